@@ -1,19 +1,20 @@
 //! Transactions on their way through a [`FeedFilter`], and what a reader gets of them.
 //!
 //! A batch is read once, into a [`Digest`], however many readers sift it. A transaction of which nothing is left
-//! is a *blank*, and a run of them travels as one number. Their stamps are lost, so a reader gives each the lowest
-//! that it could have had. That is safe because stamps only order changes and bound frames, and a blank has no
-//! change and no need. The last transaction of a batch always has its own stamp.
+//! is a *blank*. It keeps its stamp, by which a reader tells whether it belongs to a frame.
+//!
+//! Nodes of release 0.3 send a run of blanks as one number, without their stamps. A reader gives each of those the
+//! lowest that it could have had. The last transaction of a batch always has its own stamp.
 
 use crate::FeedFilter;
 use crate::log::{Change, LoneUpdate, Txn};
-use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
+use zonedb_model::codec::{self, Malformed, take_varint};
 use zonedb_model::{RowId, Stamp};
 
 /// A run begins with this, where a transaction would have its stamp, which is never 0.
 const RUN: u8 = 0;
 
-/// What the `txns` of a batch on a feed are made of. The log's own have no blanks.
+/// What the `txns` of a batch on a feed are made of. The log's own have no runs.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     Txn(Txn),
@@ -52,10 +53,10 @@ pub fn take_blanks(txns: &mut &[u8]) -> Option<u32> {
 pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
 
 enum Shape {
-    LoneUpdate(RowId),
+    LoneUpdate(RowId, Stamp),
     Other(Box<Txn>),
-    /// What an earlier feed filter left of this many transactions.
-    Blanks(u32),
+    /// A run that an earlier feed filter has left.
+    Blanks,
 }
 
 impl<'a> Digest<'a> {
@@ -64,9 +65,9 @@ impl<'a> Digest<'a> {
         while !txns.is_empty() {
             let start = txns;
             let shape = if let Some(update) = LoneUpdate::take(&mut txns) {
-                Shape::LoneUpdate(update.id)
-            } else if let Some(count) = take_blanks(&mut txns) {
-                Shape::Blanks(count)
+                Shape::LoneUpdate(update.id, update.stamp)
+            } else if take_blanks(&mut txns).is_some() {
+                Shape::Blanks
             } else {
                 Shape::Other(codec::take(&mut txns)?)
             };
@@ -80,24 +81,24 @@ impl<'a> Digest<'a> {
 #[derive(Default)]
 pub struct Sifted {
     bytes: Vec<u8>,
-    /// Those after `bytes`.
-    blanks: u32,
     news: bool,
 }
 
 impl Sifted {
     /// For a reader that takes everything.
     pub fn add_whole(&mut self, txns: &[u8]) {
-        self.out().extend_from_slice(txns);
+        self.bytes.extend_from_slice(txns);
         self.news = true;
     }
 
     pub fn add(&mut self, digest: &Digest, feed_filter: FeedFilter) {
         for (bytes, shape) in &digest.0 {
             match shape {
-                Shape::LoneUpdate(row) if feed_filter.carries(*row) => self.add_whole(bytes),
-                Shape::LoneUpdate(_) => self.blanks += 1,
-                Shape::Blanks(count) => self.blanks = self.blanks.saturating_add(*count),
+                Shape::LoneUpdate(row, _) if feed_filter.carries(*row) => self.add_whole(bytes),
+                Shape::LoneUpdate(_, stamp) => {
+                    codec::append(&Txn { stamp: *stamp, ..Txn::default() }, &mut self.bytes)
+                }
+                Shape::Blanks => self.bytes.extend_from_slice(bytes),
                 Shape::Other(txn) => self.add_part_of(txn, feed_filter),
             }
         }
@@ -126,20 +127,7 @@ impl Sifted {
                 _ => {}
             }
         }
-        if kept.changes.is_empty() && kept.dependencies.is_empty() && kept.received.is_none() {
-            self.blanks += 1;
-        } else {
-            codec::append(&kept, self.out());
-        }
-    }
-
-    /// Ends the run, if there is one.
-    fn out(&mut self) -> &mut Vec<u8> {
-        if self.blanks > 0 {
-            self.bytes.push(RUN);
-            put_varint(std::mem::take(&mut self.blanks).into(), &mut self.bytes);
-        }
-        &mut self.bytes
+        codec::append(&kept, &mut self.bytes);
     }
 
     pub fn bytes(&self) -> usize {
@@ -151,12 +139,7 @@ impl Sifted {
         self.news
     }
 
-    /// `stamp` is that of the last transaction.
-    pub fn finish(mut self, stamp: Stamp) -> Vec<u8> {
-        if self.blanks > 0 {
-            self.blanks -= 1;
-            codec::append(&Txn { stamp, ..Txn::default() }, self.out());
-        }
+    pub fn finish(self) -> Vec<u8> {
         self.bytes
     }
 }
@@ -174,7 +157,7 @@ mod tests {
     }
 
     #[test]
-    fn runs_of_blanks_span_batches_and_keep_needs_and_the_last_stamp() {
+    fn blanks_keep_their_stamps_and_needs() {
         let dependencies = vec![Dependency { shard: ShardId(1), was: Position(0), now: Position(4) }];
         let needy = Txn { dependencies: dependencies.clone(), ..update(50, 1) };
         let batches = [
@@ -187,14 +170,16 @@ mod tests {
             sifted.add(&Digest::of(&bytes, batch.len() as u32).unwrap(), FeedFilter::of([TableId(2)]));
             assert_eq!(sifted.has_news(), has_news);
         }
-        let got: Result<Vec<_>, _> = steps(&sifted.finish(Stamp(70))).collect();
+        let got: Result<Vec<_>, _> = steps(&sifted.finish()).collect();
         let bare =
             |stamp, dependencies| Step::Txn(Txn { stamp: Stamp(stamp), dependencies, ..Txn::default() });
         let wanted = [
-            Step::Blanks(3),
+            bare(10, vec![]),
+            bare(20, vec![]),
+            bare(30, vec![]),
             Step::Txn(update(40, 2)),
             bare(50, dependencies),
-            Step::Blanks(1),
+            bare(60, vec![]),
             bare(70, vec![]),
         ];
         assert_eq!(got.unwrap(), wanted);
@@ -208,7 +193,7 @@ mod tests {
         let sift = |txns: &[u8], tables: &[u16]| {
             let mut sifted = Sifted::default();
             sifted.add(&Digest::of(txns, 9).unwrap(), FeedFilter::of(tables.iter().copied().map(TableId)));
-            sifted.finish(Stamp(9))
+            sifted.finish()
         };
         assert_eq!(sift(&sift(&whole, &[2, 3]), &[3]), sift(&whole, &[3]));
     }

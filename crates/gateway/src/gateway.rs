@@ -511,7 +511,8 @@ impl Gateway {
         let next_frames = self.make_frames(version);
         self.hand_out_answers();
         let services = self.services.as_mut().expect("it has a map");
-        let due = [services.router.next_pause(), has_chores.then_some(now), next_frames];
+        let next_closing = services.feeds.ask_for_closings(&mut self.cx, &mut services.router);
+        let due = [services.router.next_pause(), has_chores.then_some(now), next_frames, next_closing];
         due.into_iter().flatten().fold(next_ping.min(self.next_upkeep), Moment::min).max(now)
     }
 
@@ -617,6 +618,10 @@ impl Gateway {
                 let router = &mut self.services.as_mut().expect("it has a map").router;
                 self.key_claims.on_finished(&mut self.cx, router, &finished);
                 self.take_settled_keys();
+                continue;
+            }
+            if Feeds::owns(&finished) {
+                self.services.as_mut().expect("it has a map").feeds.on_finished(&finished);
                 continue;
             }
             if SigningRecord::owns(&finished) {

@@ -10,8 +10,6 @@ use zonedb_format::sifting::{Digest, Sifted};
 use zonedb_model::{FastMap, Position, Stamp};
 
 const FULL_BYTES: usize = 32 << 10;
-/// Blanks take no room here, but its reader gives each a place.
-const FULL_COUNT: u32 = 1 << 14;
 /// What reading an entry or a row is counted as, beyond its bytes.
 pub const OVERHEAD_BYTES: usize = 24;
 
@@ -54,8 +52,7 @@ impl Parcel {
 
     /// An auditor is sent the log's own batches.
     pub fn is_full(&self, detail: Detail) -> bool {
-        let count = self.head.as_ref().map_or(0, |head| head.count);
-        detail.stories || self.txns.bytes() >= FULL_BYTES || count >= FULL_COUNT
+        detail.stories || self.txns.bytes() >= FULL_BYTES
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,6 +70,6 @@ impl Parcel {
 
     pub fn take(&mut self) -> Option<Batch> {
         let head = self.head.take()?;
-        Some(Batch { txns: std::mem::take(&mut self.txns).finish(head.stamp).into(), ..head })
+        Some(Batch { txns: std::mem::take(&mut self.txns).finish().into(), ..head })
     }
 }

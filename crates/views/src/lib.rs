@@ -23,6 +23,11 @@ pub trait Mirrors {
     /// Counts the work that is done for the stream whose turn it is.
     fn work(&self) -> &Work;
 
+    /// Whether a zone is known not to close its time promptly, because it has stopped or its feed lags.
+    fn is_late(&self, _zone: ShardId) -> bool {
+        false
+    }
+
     /// Whether the shard is mirrored through a feed filter that is wide enough.
     fn has(&self, want: &Want) -> bool {
         self.mirror(want.shard).is_some_and(|mirror| mirror.feed_filter.includes(want.feed_filter))

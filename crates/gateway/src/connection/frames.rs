@@ -2,14 +2,16 @@
 
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
-use crate::feeds::Feeds;
+use crate::feeds::{Feeds, STALLED_AFTER};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
+use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
-use zonedb_views::stream::{Outcome, Progress, Request, Sealer, Wait};
+use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
@@ -19,7 +21,9 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(400);
 /// Answers that wait for a frame go on waiting while its edge is full, until this long after the last frame. If they went
 /// alone, the edge would have as many writes as before, and postponing frames would never relieve it.
 const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
-const STALLED_AFTER: Duration = Duration::from_millis(1000);
+/// A stream passes the transactions that mean nothing to its client after this long. With the wait for an empty frame, that
+/// is within `RETENTION_SLACK`.
+const PASSED_AFTER: Duration = Duration::from_millis(1000);
 /// A client that has seen more of a healthy shard than this gateway can get in this time is sent elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
 /// A turn asks for new mirrors up to this weight, and heavy identities together keep no more than it on the way.
@@ -50,6 +54,8 @@ pub struct Pace {
     waiting: Option<(ShardId, Moment, Option<Position>)>,
     /// That shard, if the wait is for a row transfer that set out for it. The shard's progress then ends nothing.
     row_transfer_via: Option<ShardId>,
+    /// The zones that it last wanted to close their time.
+    unclosed: SmallVec<[ShardId; 4]>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, FeedFilter>,
     /// Its last frame was cut short.
@@ -69,6 +75,7 @@ impl Pace {
             pins_history: false,
             waiting: None,
             row_transfer_via: None,
+            unclosed: SmallVec::new(),
             asked: BTreeMap::new(),
             is_catching_up: false,
             stalled: Vec::new(),
@@ -91,7 +98,7 @@ impl Connection {
     pub(super) fn depends_on_these_mirrors(&self, feeds: &Feeds, now: Moment) -> bool {
         let is_old = |oldest| now - oldest > feeds.world().assured_retention() / 2;
         self.stream.frontier().shards().any(|shard| feeds.is_stalled(now, shard, STALLED_AFTER))
-            || self.pace.pins_history && self.oldest_unsent(feeds).is_some_and(is_old)
+            || self.pace.pins_history && self.stream.oldest_unsent(feeds).is_some_and(is_old)
     }
 
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
@@ -174,7 +181,7 @@ impl Connection {
 
     /// A client is not late while it waits for its own socket, a shard or only a snapshot: refusing its calls would not help.
     fn note_whether_served(&mut self, cx: &Context, feeds: &Feeds) {
-        let lacks_only_snapshots = || self.stream.is_starting() && self.oldest_unsent(feeds).is_none();
+        let lacks_only_snapshots = || self.stream.is_starting() && self.stream.oldest_unsent(feeds).is_none();
         if !(self.wants_turn || self.is_postponed) || lacks_only_snapshots() {
             self.standing.note_served(cx.now, &cx.config);
         }
@@ -240,13 +247,7 @@ impl Connection {
         if self.bounce(cx, &services.router, false)? {
             return Ok(false);
         }
-        // The player may have been expelled meanwhile (R7). The client is told of the stall at the next upkeep.
-        if self.stream.granting_shards().any(|shard| services.feeds.is_stalled(cx.now, shard, STALLED_AFTER))
-        {
-            rare!("gateway: a stream waits for the shard of a column that aims it");
-            return Ok(false);
-        }
-        let oldest = self.oldest_unsent(&services.feeds);
+        let oldest = self.stream.oldest_unsent(&services.feeds);
         let request = self.request(cx, &services.feeds, slice, even_if_empty);
         let (waits, progress) = match self.stream.advance(&request, &mut services.workbench) {
             Outcome::Frame(mut progress) => (std::mem::take(&mut progress.waits), Some(progress)),
@@ -269,6 +270,11 @@ impl Connection {
         if waits.is_empty() {
             self.pace.asked.clear();
             self.pace.row_transfer_via = None;
+        }
+        self.pace.unclosed.clear();
+        let overdue = Moment(cx.now.0.saturating_sub(PASSED_AFTER.as_micros() as u64));
+        if let Some(closing) = self.stream.closing(&services.feeds, overdue) {
+            self.want_closing(cx, &mut services.feeds, &closing);
         }
         let mut waiting_for = None;
         for wait in waits {
@@ -349,13 +355,11 @@ impl Connection {
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
     }
 
-    /// When the oldest transaction that the stream has not passed was mirrored.
-    fn oldest_unsent(&self, feeds: &Feeds) -> Option<Moment> {
-        self.stream
-            .frontier()
-            .iter()
-            .filter_map(|(shard, position)| feeds.mirror(shard)?.history.mirrored_after(position))
-            .min()
+    /// The connection pays for the requests, so that a query of very many zones is served less often.
+    fn want_closing(&mut self, cx: &mut Context, feeds: &mut Feeds, closing: &Closing) {
+        let time = Step::Message.times(feeds.want_closing(cx.now, closing));
+        cx.scheduler.charge(cx.now, &mut self.standing, Cost { time, bytes: 0 });
+        self.pace.unclosed.extend_from_slice(&closing.zones);
     }
 
     /// Sets about getting what the stream waits for, and returns the shard to wait for.
@@ -370,12 +374,17 @@ impl Connection {
                 feeds.keep(cx.now, shard, FeedFilter::default());
                 return Some(shard);
             }
+            Wait::Closing(closing) => {
+                self.want_closing(cx, feeds, &closing);
+                // It may be needed only to see whether a row transfer has landed, so a wait for one goes on.
+                return self.pace.row_transfer_via;
+            }
             Wait::RowTransfer(via) => {
                 self.pace.row_transfer_via = Some(via);
                 return Some(via);
             }
             Wait::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
-            Wait::Past(..) => {
+            Wait::Past(..) | Wait::UnevenToken => {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
@@ -477,7 +486,9 @@ impl Connection {
         if self.is_stalled() {
             self.stream.put_reset_first();
         }
-        self.stream.pass_over_sources(|shard| feeds.is_stalled(now, shard, STALLED_AFTER));
+        self.stream.pass_over_sources(|shard| {
+            feeds.is_stalled(now, shard, STALLED_AFTER) || feeds.is_overdue(shard)
+        });
         if self.is_blocked {
             return Ok(());
         }
@@ -486,7 +497,8 @@ impl Connection {
             self.stream.open_searches().filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
         let leaderless =
             self.stream.frontier().shards().filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
-        let mut stalled: Vec<_> = leaderless.chain(searched).collect();
+        let late = self.pace.unclosed.iter().copied().filter(|zone| feeds.is_overdue(*zone));
+        let mut stalled: Vec<_> = leaderless.chain(searched).chain(late).collect();
         if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.row_transfer_via)
         {
             stalled.extend((now - since > STALLED_AFTER).then_some(via));

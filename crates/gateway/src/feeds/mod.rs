@@ -1,24 +1,32 @@
 //! The mirrors that streams want.
 //!
 //! A mirror is made when some stream wants it, and dropped a while after the last has left. `supply` decides what
-//! one shard's mirror holds, and `reading` keeps it up.
+//! one shard's mirror holds, `reading` keeps it up, and `closing` makes it reach the times that streams wait for.
 
+mod closing;
 mod intake;
 mod reading;
 mod supply;
 #[cfg(test)]
 mod tests;
 
+pub use closing::STALLED_AFTER;
+
+use crate::client_id::ClientId;
 use crate::context::Context;
+use crate::router::{Finished, Router};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use supply::Supply;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_format::map::World;
+use zonedb_format::request::Ask;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
-use zonedb_model::{Grid, Moment, NodeId, Position, ShardId};
+use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId};
 use zonedb_views::mirror::Mirror;
+use zonedb_views::stream::Closing;
 use zonedb_views::work::{Step, Work, time_to_apply};
 use zonedb_views::{Mirrors, Want};
 
@@ -28,6 +36,8 @@ const LINGER: Duration = Duration::from_secs(15);
 const LINGER_FAR: Duration = Duration::from_secs(1);
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
+/// Closings are asked for under this name. No connection has its slot.
+const CLOSER: ClientId = ClientId { slot: u32::MAX - 3, serial: 0 };
 
 pub struct Feeds {
     world: World,
@@ -40,6 +50,9 @@ pub struct Feeds {
     /// The work of the batches that have come since the last chores.
     work_brought: Duration,
     next_renewal: Moment,
+    last_upkeep: Moment,
+    /// The zones that are to be asked to close their time, each after when.
+    closings: BTreeSet<(Moment, ShardId)>,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
     /// Counts the work that is done for the connection whose turn it is.
@@ -59,6 +72,10 @@ impl Mirrors for Feeds {
     fn work(&self) -> &Work {
         &self.work
     }
+
+    fn is_late(&self, zone: ShardId) -> bool {
+        self.is_overdue(zone) || self.is_stalled(self.last_upkeep, zone, Duration::ZERO)
+    }
 }
 
 impl Feeds {
@@ -71,6 +88,8 @@ impl Feeds {
             developing: BTreeSet::new(),
             work_brought: Duration::ZERO,
             next_renewal: Moment(0),
+            last_upkeep: Moment(0),
+            closings: BTreeSet::new(),
             version: 0,
             work: Work::default(),
         }
@@ -94,6 +113,53 @@ impl Feeds {
     /// Whether no replica of the shard has known of a writer for `span`.
     pub fn is_stalled(&self, now: Moment, shard: ShardId, span: Duration) -> bool {
         self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.is_stalled(now, span))
+    }
+
+    /// Whether some stream has waited too long for the zone to close its time.
+    pub fn is_overdue(&self, zone: ShardId) -> bool {
+        self.supplies[usize::from(zone.0)].as_ref().is_some_and(|supply| supply.is_late())
+    }
+
+    /// Has `ask_for_closings` ask for this. Returns how many more requests that takes.
+    pub fn want_closing(&mut self, now: Moment, closing: &Closing) -> usize {
+        let before = self.closings.len();
+        for &zone in &closing.zones {
+            let supply = self.supply(zone).expect("the zone is mirrored");
+            let head = supply.mirror().expect("the zone is mirrored").head_stamp();
+            supply.wanted = now;
+            if let Some(due) = supply.closer.want(now, closing.stamp, head) {
+                self.closings.insert((due, zone));
+            }
+        }
+        self.closings.len() - before
+    }
+
+    /// Asks for the closings that are due, for up to a slice. Returns when the next is.
+    pub fn ask_for_closings(&mut self, cx: &mut Context, router: &mut Router) -> Option<Moment> {
+        for _ in 0..Step::Message.within(cx.config.slice) {
+            let Some(&(_, zone)) = self.closings.first().filter(|(due, _)| *due <= cx.now) else { break };
+            self.closings.pop_first();
+            let turn = |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp());
+            if let Some(stamp) = self.supply(zone).and_then(turn) {
+                let is_exact = cx.map().cluster_version >= ClusterVersion::SECOND;
+                let ask = if is_exact { Ask::Close(zone, stamp) } else { Ask::Head(zone) };
+                router.start(cx, CLOSER, RowId::default(), ask);
+            }
+        }
+        self.closings.first().map(|(due, _)| *due)
+    }
+
+    /// Whether the router has finished a request that was made here.
+    pub fn owns(finished: &Finished) -> bool {
+        finished.client == CLOSER
+    }
+
+    pub fn on_finished(&mut self, finished: &Finished) {
+        if let Ask::Close(zone, _) | Ask::Head(zone) = finished.ask
+            && let Some(supply) = self.supply(zone)
+        {
+            supply.closer.on_reply(finished.is_done());
+        }
     }
 
     pub fn keep(&mut self, now: Moment, shard: ShardId, feed_filter: FeedFilter) {
@@ -163,7 +229,7 @@ impl Feeds {
         for shard in &self.supplied {
             let readings =
                 self.supplies[usize::from(shard.0)].iter_mut().flat_map(|supply| supply.readings());
-            readings.for_each(|reading| _ = reading.hear(now, from, reading.id));
+            readings.for_each(|reading| reading.on_progress(now, from));
         }
     }
 
@@ -226,6 +292,7 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
+        self.last_upkeep = now;
         let mut idle = Vec::new();
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
@@ -236,7 +303,7 @@ impl Feeds {
                     LINGER_FAR
                 };
             idle.extend((now - supply.wanted > linger).then_some(shard));
-            supply.readings().for_each(|reading| reading.tend(cx));
+            supply.tend(cx);
             supply.trim(now, &self.world, &mut cx.litter);
             supply.narrow(cx, linger);
         }

@@ -1,7 +1,7 @@
 //! One feed, read from one of its shard's replicas, and the mirror that it makes and keeps up.
 //!
 //! A feed is opened at the writer, which hears of commits first, and moves on to the next replica
-//! whenever its node is silent, out of touch or unable to serve. The mirror stays through all of that.
+//! whenever its node is silent, late, out of touch or unable to serve. The mirror stays through all of that.
 
 use super::intake::Intake;
 use crate::context::Context;
@@ -18,6 +18,8 @@ const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 /// A shard counts as stalled for this long after its feed last failed, unless a batch comes.
 const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
+/// A feed that has left a node for being late stays this long where it has gone, since each move loses what is on the way.
+const STAY: Duration = Duration::from_secs(10);
 
 pub struct Reading {
     /// `None` until its feed snapshot has come and been developed.
@@ -39,6 +41,8 @@ pub struct Reading {
     trouble: Option<(Moment, Moment)>,
     /// How often its feed snapshot has been refused.
     refusals: u32,
+    /// Until then it moves only if it fails.
+    stays_until: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,6 +82,7 @@ impl Reading {
             state,
             trouble: None,
             refusals: 0,
+            stays_until: Moment(0),
         };
         reading.open(cx);
         reading
@@ -147,12 +152,12 @@ impl Reading {
         self.state == State::Diverged
     }
 
-    /// Whether a later mirror of the shard has another transaction in the place of this one's last. The stamp that a
-    /// mirror gives a blank may be too early, but is never too late.
+    /// Whether a later mirror of the shard has another transaction in the place of this one's last.
     pub fn is_contradicted_by(&self, later: &Mirror) -> bool {
         self.tip.is_some_and(|(position, stamp)| {
             (later.history.oldest().next()..=later.head()).contains(&position)
-                && later.history.stamp_at(position) > stamp
+                && !(later.history.stamp_at(position)..=later.history.highest_stamp_at(position))
+                    .contains(&stamp)
         })
     }
 
@@ -168,6 +173,24 @@ impl Reading {
             self.state = State::Open { heard: now };
         }
         is_mine
+    }
+
+    /// Its node may be sending a large message, which opening the feed again would only start again.
+    pub fn on_progress(&mut self, now: Moment, from: NodeId) {
+        if self.hear(now, from, self.id) {
+            self.stays_until = self.stays_until.max(now + RETRY_AFTER_MAX);
+        }
+    }
+
+    /// Its mirror is late. That may be for the link to its node, although nothing fails.
+    pub fn try_another_replica(&mut self, cx: &mut Context) {
+        let next = cx.cluster.replica_after(self.shard(), self.node);
+        let is_failing = !self.is_open() || self.is_stalled(cx.now, Duration::ZERO);
+        if !is_failing && cx.now >= self.stays_until && next != self.node {
+            rare!("gateway: a late feed goes to another replica");
+            self.stays_until = cx.now + STAY;
+            self.reopen_at(cx, next);
+        }
     }
 
     pub fn on_batch(&mut self, cx: &mut Context, batch: &Batch) {
@@ -250,6 +273,7 @@ impl Reading {
             State::Open { .. }
                 if self.node != writer
                     && self.mirror.is_some()
+                    && now >= self.stays_until
                     && cx.cluster.reach(now, writer, &mut cx.effects) =>
             {
                 self.reopen_at(cx, writer)

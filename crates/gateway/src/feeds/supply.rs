@@ -4,6 +4,7 @@
 //! own feed, until the new one has caught up with it. So what one client asks for never holds up another.
 //! Only the first may have a window: whoever needs a second is not just passing through.
 
+use super::closing::Closer;
 use super::reading::Reading;
 use crate::context::Context;
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub struct Supply {
     used: (FeedFilter, Moment),
     past: Past,
     pin: Option<(Position, Moment)>,
+    pub closer: Closer,
 }
 
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
@@ -63,6 +65,7 @@ impl Supply {
             used,
             past,
             pin: None,
+            closer: Closer::default(),
         };
         let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
         supply.ask(cx, feed_filter.with_margin(margin), since);
@@ -81,6 +84,20 @@ impl Supply {
     pub fn is_stalled(&self, now: Moment, span: Duration) -> bool {
         let serving = self.serving.as_ref().filter(|serving| !serving.is_left_behind());
         serving.or(self.coming.as_deref()).is_some_and(|reading| reading.is_stalled(now, span))
+    }
+
+    /// Whether its mirror lacks a stamp for which a stream has waited too long.
+    pub fn is_late(&self) -> bool {
+        self.mirror().is_some_and(|mirror| self.closer.is_late(mirror.head_stamp()))
+    }
+
+    /// Keeps its feeds going. Call every few tens of milliseconds.
+    pub fn tend(&mut self, cx: &mut Context) {
+        self.closer.upkeep(cx.now);
+        if self.is_late() {
+            self.serving.iter_mut().for_each(|serving| serving.try_another_replica(cx));
+        }
+        self.readings().for_each(|reading| reading.tend(cx));
     }
 
     /// Whether some reader has lately used all of the shard, so that no other reader's filter adds anything.

@@ -178,7 +178,7 @@ impl Feeds {
                 };
                 let mut sifted = Sifted::default();
                 sifted.add(digest, reader.feed_filter);
-                own.txns = sifted.finish(batch.stamp).into();
+                own.txns = sifted.finish().into();
             }
             self.backlogs[reader.thread] += size_of::<Output>() + own.txns.len();
             tell(out, reader.thread, node, FeedEvent::Batch { feed: reader.id, batch: own, game_version });

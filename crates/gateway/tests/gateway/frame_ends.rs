@@ -69,10 +69,11 @@ fn a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears(
     (0..5).for_each(|_| shout(&mut world, 10, "time passes"));
     join(&mut world, Some(guild));
     world.hear_of_deletion(world.row("guild", guild, &[]).id, EAST);
+    let heads: Frontier = [EAST, MIDDLE].map(|shard| world.head(shard)).into_iter().collect();
     world.resume(token, Frontier::default());
     world.pass(3);
     let named = &world.frames().find(|frame| frame.frontier.contains(MIDDLE)).unwrap().frontier;
-    let knows = |shard| named.get(shard) == Some(world.head(shard).1);
+    let knows = |shard| named.get(shard) >= heads.get(shard);
     assert!(knows(EAST) || knows(MIDDLE), "no shard of the frontier knows of the deletion");
 }
 
@@ -357,7 +358,7 @@ fn a_reset_leaves_no_result_empty_however_large_they_are_together() {
     }
 }
 
-/// The client has had the east up to a transaction that needs the expulsion, by way of the middle.
+/// The gateway has heard the east up to a transaction that needs the expulsion, by way of the middle.
 fn after_a_joining_zone_has_forced_a_long_frame() -> World {
     let guild = key_at_home_in(WEST);
     let mut world = watching(WEST, Some(guild), &["around", "hall"]);
@@ -371,7 +372,7 @@ fn after_a_joining_zone_has_forced_a_long_frame() -> World {
     world.hear_from(EAST, MIDDLE);
     world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("far"))]));
     world.pass_briefly(30);
-    assert_eq!(world.heard(), ["far"]);
+    assert_eq!(world.heard(), [""; 0]);
     world.silent.clear();
     world.pass(3);
     world
@@ -382,7 +383,7 @@ fn after_a_joining_zone_has_forced_a_long_frame() -> World {
 fn a_member_that_is_within_the_retention_is_not_reset_if_a_joining_zone_forces_a_long_frame() {
     let world = after_a_joining_zone_has_forced_a_long_frame();
     assert!(world.frames().all(|frame| frame.reset.is_none()), "a client within the retention was reset");
-    assert_eq!(world.heard(), ["far", "in time"]);
+    assert_eq!(world.heard(), ["in time", "far"]);
 }
 
 #[test]

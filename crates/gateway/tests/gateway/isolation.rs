@@ -25,6 +25,8 @@ pub struct World {
     pub rows: BTreeMap<ShardId, Vec<Row>>,
     pub feeds: BTreeMap<ShardId, FeedId>,
     pub positions: BTreeMap<ShardId, u64>,
+    /// The stamp of each zone's head.
+    pub stamps: BTreeMap<ShardId, Stamp>,
     /// Whether the keys that are searched for have rows. Those are at their homes.
     pub keys_exist: bool,
     /// Whether searches are answered at the heads of their shards, and not at the beginning.
@@ -57,6 +59,7 @@ impl World {
             rows,
             feeds,
             positions,
+            stamps: BTreeMap::new(),
             told,
             worst,
             zones,
@@ -88,9 +91,14 @@ impl World {
     }
 
     fn commit(&mut self, shard: ShardId, change: Change) {
+        let stamp = Stamp(self.stamps.get(&shard).map_or(1, |last| last.0 + 1));
+        self.log(shard, Txn { stamp, changes: [change].into(), ..Txn::default() });
+    }
+
+    fn log(&mut self, shard: ShardId, txn: Txn) {
         let position = self.positions.entry(shard).and_modify(|it| *it += 1).or_insert(1);
-        let (first, stamp) = (Position(*position), Stamp(*position));
-        let txns = codec::encode(&Txn { stamp, changes: [change].into(), ..Txn::default() }).into();
+        let (first, stamp, txns) = (Position(*position), txn.stamp, codec::encode(&txn).into());
+        self.stamps.insert(shard, stamp);
         let batch = Batch { first, count: 1, stamp, txns, ..Batch::default() };
         self.rig.hear(Message::FeedEvent(FeedEvent::Batch {
             feed: self.feeds[&shard],
@@ -107,13 +115,23 @@ impl World {
     pub fn poll(&mut self) -> Duration {
         let (before, grid, mut searches) = (self.work(), self.rig.gateway.map().unwrap().world.grid, 0);
         let outcome = Outcome::Committed(Value::Bool(self.keys_exist));
+        let mut closings = Vec::new();
         let told = self.rig.pass(Duration::from_millis(1), |ask| {
+            if let Ask::Close(shard, stamp) = *ask {
+                closings.push((shard, stamp));
+                return Ok(Answer::Done { shard, position: Position(0), outcome: outcome.clone() });
+            }
             let Ask::Locate(row) = ask else { return Err(Decline::Early) };
             searches += 1;
             let shard = grid.home(row.key());
             let head = self.positions.get(&shard).filter(|_| self.searches_at_head);
             Ok(Answer::Done { shard, position: Position(*head.unwrap_or(&0)), outcome: outcome.clone() })
         });
+        for (shard, stamp) in closings {
+            if self.stamps.get(&shard) < Some(&stamp) {
+                self.log(shard, Txn { stamp, ..Txn::default() });
+            }
+        }
         self.most_searches_a_poll = self.most_searches_a_poll.max(searches);
         for request in std::mem::take(&mut self.rig.feed_requests) {
             let FeedRequest::Open { feed, .. } = request else { continue };

@@ -27,7 +27,7 @@ pub struct Log {
     pub extra_past: usize,
     /// How far its writer's clock is ahead of the others.
     pub ahead: Duration,
-    /// Whether feeds get blanks for the transactions that their feed filters do not ask for.
+    /// Whether feeds get runs of blanks, as from release 0.3, for the transactions that their feed filters do not ask for.
     pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
     condemned: Vec<Row>,
@@ -119,7 +119,8 @@ impl World {
 
     fn commit(&mut self, shard: ShardId, change: Option<Change>, from: Option<(ShardId, Option<Seq>)>) {
         self.clock += self.pace.as_micros() as u64;
-        let stamp = Stamp(self.clock + self.log(shard).ahead.as_micros() as u64);
+        let clock = self.clock + self.log(shard).ahead.as_micros() as u64;
+        let stamp = Stamp(clock.max(self.log(shard).outline.stamp.0 + 1));
         let mut txn = Txn { stamp, changes: change.into_iter().collect(), ..Txn::default() };
         let source = from.map(|(from, seq)| (from, self.logs[usize::from(from.0)].outline.position, seq));
         let Log { txns, outline, .. } = &mut self.logs[usize::from(shard.0)];
@@ -261,10 +262,15 @@ impl World {
         self.land(from, transit);
     }
 
-    pub fn land(&mut self, from: ShardId, transit: Transit) {
+    pub fn arrive(&mut self, from: ShardId, transit: &Transit) {
         let to = transit.to;
         self.log(to).rows.insert(transit.row.id, transit.row.cells.clone());
         self.commit(to, Some(Change::Arrive(transit.row.clone())), Some((from, Some(transit.seq))));
+    }
+
+    pub fn land(&mut self, from: ShardId, transit: Transit) {
+        let to = transit.to;
+        self.arrive(from, &transit);
         self.log(from).outline.transits.retain(|other| *other != transit);
         self.commit(from, Some(Change::Release(transit)), Some((to, None)));
     }
@@ -335,8 +341,11 @@ impl World {
 
     /// The feeds send nothing until the end of the span.
     pub fn pass_and_feed(&mut self, span: Duration) {
-        let (logs, answer) = (&self.logs, self.answer);
-        self.told.extend(self.rig.pass(span, |ask| serve(logs, answer, ask)));
+        self.told.extend(self.rig.pass(span, |ask| match *ask {
+            Ask::Close(zone, _) if self.stopped.contains(&zone) => Err(Decline::NotWriter(None)),
+            Ask::Close(zone, stamp) => Ok(self.logs[usize::from(zone.0)].close(zone, stamp)),
+            _ => serve(&self.logs, self.answer, ask),
+        }));
         for request in std::mem::take(&mut self.rig.feed_requests) {
             let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
             self.feeds.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
@@ -387,6 +396,14 @@ fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer,
 }
 
 impl Log {
+    fn close(&mut self, shard: ShardId, stamp: Stamp) -> Answer {
+        if self.outline.stamp < stamp {
+            (self.outline.position, self.outline.stamp) = (self.outline.position.next(), stamp);
+            self.txns.push(Txn { stamp, ..Txn::default() });
+        }
+        Answer::Done { shard, position: self.outline.position, outcome: Outcome::Committed(Value::Null) }
+    }
+
     fn after(&self, count: usize, feed_filter: FeedFilter) -> Option<Batch> {
         let txns = self.txns.get(count..).filter(|txns| !txns.is_empty())?;
         let mut bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
@@ -394,7 +411,7 @@ impl Log {
         if self.is_sifted {
             let mut sifted = Sifted::default();
             sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), feed_filter);
-            bytes = sifted.finish(stamp);
+            bytes = with_runs(&sifted.finish());
         }
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
     }
@@ -436,6 +453,22 @@ impl Log {
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
+}
+
+/// Leaves out the stamps of all blanks but the last.
+fn with_runs(txns: &[u8]) -> Vec<u8> {
+    let (mut txns, mut bytes, mut blanks) = (codec::each::<Txn>(txns).flatten().peekable(), Vec::new(), 0u64);
+    while let Some(txn) = txns.next() {
+        if txn == (Txn { stamp: txn.stamp, ..Txn::default() }) && txns.peek().is_some() {
+            blanks += 1;
+            continue;
+        }
+        if blanks > 0 {
+            codec::append(&(0u64, std::mem::take(&mut blanks)), &mut bytes);
+        }
+        codec::append(&txn, &mut bytes);
+    }
+    bytes
 }
 
 /// The token of a client that has had these frames, from the first of a connection on.

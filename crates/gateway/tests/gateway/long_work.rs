@@ -94,6 +94,7 @@ impl Scene {
         let count = (*position + 1 - first.0) as u32;
         let batch = Batch { first, count, stamp, txns: bytes.into(), ..Batch::default() };
         self.log.push(batch.clone());
+        self.world.stamps.insert(shard, stamp);
         let Some(&feed) = self.world.feeds.get(&shard) else { return };
         self.world.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
     }

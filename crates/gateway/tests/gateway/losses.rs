@@ -38,7 +38,7 @@ fn a_gateway_that_has_mirrored_lost_transactions_says_so_and_never_joins_two_his
     world.pass(1);
     world.stopped.clear();
     world.pass(1);
-    assert_eq!(world.heard(), ["lost", "beside"], "two histories were joined");
+    assert_eq!(world.heard(), ["lost"], "two histories were joined");
     assert_eq!(world.rig.gateway.diverged_shard(), Some(WEST));
 }
 

@@ -1,6 +1,7 @@
 //! Stories of one gateway and a node that the test plays. The simulator has the rest.
 
 mod crowds;
+mod cuts;
 mod frame_ends;
 mod histories;
 mod isolation;

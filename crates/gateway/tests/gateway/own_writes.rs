@@ -304,9 +304,8 @@ fn a_zone_that_a_frame_has_shown_the_player_to_have_left_holds_up_no_snapshot() 
     let mut world = watching(WEST, None, &["around"]);
     let transit = world.depart(WEST, EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
     be_answered_in(&mut world, WEST);
-    // The gateway never hears of the release.
-    world.silent.push(WEST);
-    world.land(WEST, transit);
+    // The west stops before it has released the row.
+    world.arrive(WEST, &transit);
     world.pass(1);
     assert_snapshot_without(&mut world, WEST);
 }

@@ -476,13 +476,14 @@ fn a_frontier_has_the_zone_that_deleted_a_named_row_until_its_home_has_heard() {
     world.travel(MIDDLE, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
     let token = world.token();
     world.delete_unheard(world.row("guild", guild, &[]).id);
+    let (_, deletion) = world.head(EAST);
     join(&mut world, Some(guild));
     world.hear_of_deletion(world.row("guild", guild, &[]).id, EAST);
     world.log(EAST).extra_past = 1;
     world.resume(token, Frontier::default());
     world.pass(3);
     let named = world.frames().find(|frame| frame.frontier.contains(MIDDLE)).unwrap();
-    assert_eq!(named.frontier.get(EAST), Some(world.head(EAST).1));
+    assert!(named.frontier.get(EAST) >= Some(deletion));
 }
 
 /// While drafts hold too much memory, the largest gets the others' turns. This one cannot use them for a while.

@@ -8,6 +8,8 @@ use zonedb_protocol::{ClientMessage, FRONTIER_TAG_BYTES, Reset, SubscriptionId, 
 
 const OLD: [u8; 16] = [0; 16];
 const NEW: [u8; 16] = [1; 16];
+/// What release 0.3 seals for a player who stands in the west, and watches `around`.
+const UNTAGGED_SEAL: &[u8] = include_bytes!("release-0.3/around.seal");
 
 /// Whether a client that brings this token to a gateway with these keys goes on without a reset.
 fn goes_on(world: &mut World, token: Token, keys: &[[u8; 16]]) -> bool {
@@ -79,20 +81,24 @@ fn is_refused(world: &mut World, token: Token) -> bool {
 #[test]
 fn a_walker_gets_a_seal_once_a_second_and_when_its_subscriptions_change() {
     let mut world = watching(WEST, None, &["around"]);
-    let sealed = (1..=25).filter(|steps| seal_after(&mut world, |world| step(world, 256 + steps)) > 0);
+    let sealed = (1..=25)
+        .filter(|steps| seal_after(&mut world, |world| step(world, 256 + steps)) > FRONTIER_TAG_BYTES);
     assert_eq!(Vec::from_iter(sealed), [11, 22]);
-    assert!(seal_after(&mut world, |world| world.subscribe("inbox", [])) > 0);
-    assert!(seal_after(&mut world, |world| world.send(ClientMessage::Unsubscribe(SubscriptionId(2)))) > 0);
-    assert_eq!(seal_after(&mut world, |world| step(world, 256)), 0);
+    assert!(seal_after(&mut world, |world| world.subscribe("inbox", [])) > FRONTIER_TAG_BYTES);
+    assert!(
+        seal_after(&mut world, |world| world.send(ClientMessage::Unsubscribe(SubscriptionId(2))))
+            > FRONTIER_TAG_BYTES
+    );
+    assert_eq!(seal_after(&mut world, |world| step(world, 256)), FRONTIER_TAG_BYTES);
     world.rig.gateway.set_seal_keys(&[NEW]);
-    assert!(seal_after(&mut world, |world| step(world, 257)) > 0);
+    assert!(seal_after(&mut world, |world| step(world, 257)) > FRONTIER_TAG_BYTES);
 }
 
 #[test]
 fn a_resume_needs_no_history_from_between_its_seal_and_its_frontier() {
     let mut world = watching(WEST, None, &["around"]);
-    assert_eq!(seal_after(&mut world, |world| step(world, 100)), 0);
-    assert_eq!(seal_after(&mut world, |world| shout(world, 100, "heard already")), 0);
+    assert_eq!(seal_after(&mut world, |world| step(world, 100)), FRONTIER_TAG_BYTES);
+    assert_eq!(seal_after(&mut world, |world| shout(world, 100, "heard already")), FRONTIER_TAG_BYTES);
     world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
     let heard = missed(world, |world| {
         shout(world, 256, "where the seal has it");
@@ -101,6 +107,7 @@ fn a_resume_needs_no_history_from_between_its_seal_and_its_frontier() {
     assert_eq!(heard, ["where it is"]);
 }
 
+/// Bug x-token-positions. Only a token of release 0.3 may have a frontier that merely could have followed its seal.
 #[test]
 fn a_frontier_that_the_seal_cannot_have_led_to_gets_a_reset() {
     type Story = fn(&mut World);
@@ -116,6 +123,8 @@ fn a_frontier_that_the_seal_cannot_have_led_to_gets_a_reset() {
         let mut token = world.token();
         seal_after(&mut world, story);
         token.frontier.set(WEST, world.head(WEST).1);
+        assert!(is_refused(&mut world, token.clone()), "story {index}");
+        token.seal = UNTAGGED_SEAL.into();
         assert_eq!(is_refused(&mut world, token), is_false, "story {index}");
     }
 }
@@ -146,7 +155,7 @@ fn a_stopped_zone_is_kept_for_a_view_that_has_reached_it_since_the_seal() {
     let mut world = watching(WEST, None, &["around"]);
     world.subscribe("near", [at(middle(MIDDLE))]);
     world.pass(1);
-    assert_eq!(seal_after(&mut world, |world| step(world, 500)), 0);
+    assert_eq!(seal_after(&mut world, |world| step(world, 500)), FRONTIER_TAG_BYTES);
     world.stopped.push(MIDDLE);
     world.resume(world.token(), Frontier::default());
     world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));

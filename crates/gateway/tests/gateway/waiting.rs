@@ -35,9 +35,8 @@ fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(both_zones));
     let [ahead, behind] = pass(&mut rig, 1).0.try_into().expect("it asks for both");
 
-    let dependencies = |shard: ShardId| [(shard, Position(1))].into_iter().collect();
     let outline =
-        Outline { position: Position(1), dependencies: dependencies(behind.shard), ..Outline::default() };
+        Outline { position: Position(1), stamp: Stamp(1), stamp_before_past: Stamp(1), ..Outline::default() };
     for (feed, outline) in [(ahead, outline), (behind, Outline::default())] {
         rig.hear(Message::FeedEvent(FeedEvent::Part {
             feed,

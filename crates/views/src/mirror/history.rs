@@ -162,7 +162,7 @@ struct Boundary {
     /// How many events there had been, trimmed ones included.
     events: usize,
     mirrored: Moment,
-    /// The last position up to this one that is no blank.
+    /// The last position up to this one that is in no run of blanks.
     stamped: Position,
 }
 
@@ -441,7 +441,7 @@ impl History {
         self.head = (self.head().next(), boundary);
     }
 
-    /// Passes over transactions that a feed filter has emptied, giving each the lowest stamp that it could have had.
+    /// Passes over a run of blanks, giving each the lowest stamp that it could have had.
     pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
         let last = *self.boundary(self.head());
         for step in 1..=count {
@@ -704,7 +704,18 @@ impl History {
         self.last_where(|boundary| boundary.stamp <= stamp)
     }
 
-    /// The last position up to this one whose stamp is certain. A blank's is only the lowest that it could have had.
+    /// The same, but no lower than `low`. It is quick if that is near the head.
+    #[inline]
+    pub fn position_by_stamp_from(&self, mut low: Position, stamp: Stamp) -> Position {
+        let mut high = self.head();
+        while low < high && self.stamp_at(high) > stamp {
+            let middle = Position(low.0.midpoint(high.0));
+            if self.stamp_at(middle.next()) <= stamp { low = middle.next() } else { high = middle }
+        }
+        high
+    }
+
+    /// The last position up to this one whose stamp is certain. One in a run of blanks has the lowest that it could have had.
     pub fn before_blanks(&self, position: Position) -> Position {
         self.boundary(position).stamped.max(self.oldest)
     }

@@ -182,6 +182,12 @@ impl Mirror {
         self.history.head()
     }
 
+    /// It has every transaction that its shard will ever have up to this stamp.
+    #[inline]
+    pub fn head_stamp(&self) -> Stamp {
+        self.history.stamp_at(self.head())
+    }
+
     /// How many rows it has.
     pub fn row_count(&self) -> usize {
         self.rows.len()
@@ -502,11 +508,6 @@ impl Mirror {
     /// The shards that this one depends on.
     pub fn dependencies(&self) -> impl ExactSizeIterator<Item = ShardId> {
         self.dependencies.shards()
-    }
-
-    /// The shards of which it has come to need more after `position`, some of them several times.
-    pub fn dependencies_raised_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
-        self.dependencies.risen_after(position)
     }
 
     /// Whether it has come to need more of any shard after `position`.

@@ -38,11 +38,6 @@ impl Timeline {
         self.lines.keys().copied()
     }
 
-    /// The shard of each rise after `position`.
-    pub fn risen_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
-        self.log.range(self.log.partition_point(|(at, _)| *at <= position)..).map(|(_, shard)| *shard)
-    }
-
     #[inline]
     pub fn has_risen_after(&self, position: Position) -> bool {
         self.last_rise > position

@@ -1,7 +1,7 @@
 //! A stream's one operation: advancing within a budget.
 
 use super::cut::Cut;
-use super::draft::{Draft, Terms};
+use super::draft::{Draft, Terms, has_moved};
 use super::request::Stop;
 use super::resolution::Resolution;
 use super::wants::merge;
@@ -36,7 +36,7 @@ pub struct Progress {
     pub frame: Option<Frame>,
     /// Another frame can follow at once.
     pub is_cut_short: bool,
-    /// A shard whose lag has kept the frame short.
+    /// The shared shard, if its lag has kept the frame short.
     pub held_by: Option<ShardId>,
     pub anchors_travelled: bool,
     /// These have been dropped, since their results are too large.
@@ -96,18 +96,19 @@ impl Stream {
                 Err(_) => unreachable!("the draft begins again after any other stop"),
             };
             let mut terms = std::mem::take(&mut underway).terms;
-            // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
-            if terms.with_snapshots && !self.awaits_snapshots() {
+            // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs. But they wait for
+            // a prompt closing, or they would be beyond its time whenever it came.
+            let is_brief = |wait: &Wait| matches!(wait, Wait::Closing(it) if !it.zones.iter().any(|zone| mirrors.is_late(*zone)));
+            if terms.with_snapshots && !self.awaits_snapshots() && !more.iter().all(is_brief) {
                 underway.terms.postponed =
                     more.into_iter().filter(|wait| !matches!(wait, Wait::Past(..))).collect();
                 continue;
             }
             waits.append(&mut terms.postponed);
             // Followed rows that keep moving could keep a frame waiting for ever new mirrors, so its end is fixed now.
-            if !terms.with_snapshots
-                && more.iter().any(|it| matches!(it, Wait::Mirrors(_) | Wait::Past(..) | Wait::Rows(_)))
-            {
-                let head = |shard| mirrors.mirror(shard).map(|it| it.history.stamp_at(it.head()));
+            let is_for_more = |it: &Wait| matches!(it, Wait::Mirrors(_) | Wait::Past(..) | Wait::Rows(_));
+            if !terms.with_snapshots && (!terms.joining.is_empty() || more.iter().any(is_for_more)) {
+                let head = |shard| mirrors.mirror(shard).map(|it| it.head_stamp());
                 let heads = self
                     .readable_frontier(mirrors)
                     .shards()
@@ -130,6 +131,8 @@ impl Stream {
             .chain(self.end_of_stride(request))
             .min()
             .filter(|_| !self.awaits_snapshots());
+        // A shorter frame may not reach the same shards.
+        let awaited = if cap.is_some() && cap < awaited.cap { Terms::default() } else { awaited };
         Terms { with_snapshots: cap.is_none() && self.has_snapshots_ready(), cap, ..awaited }
     }
 
@@ -225,31 +228,12 @@ impl Stream {
         workbench: &mut Workbench,
     ) -> Progress {
         let draft = underway.draft.as_mut().expect("it is finished");
-        let first_step = draft
-            .parts
-            .iter()
-            .flat_map(|part| &part.walks)
-            .filter_map(|walk| walk.first_step)
-            .chain(draft.first_step)
-            .min();
-        // A shard may be heard so late that the stream has passed later transactions of others without a frame. Those
-        // were judged by the old bindings, so the client is told of them in a frame of their own. One with the step's
-        // own timestamp is later too, if its shard has a higher number.
-        if self.unsent_until > Stamp(0) && first_step.is_some_and(|stamp| stamp <= self.unsent_until) {
-            rare!("gateway: a binding changes before transactions that were passed in silence");
-            if self.awaits_snapshots() {
-                self.reset(Reset::Redefined);
-                return Progress { is_cut_short: true, waits, ..Progress::default() };
-            }
-            // No frame begins before the last has been sent, so each ends in all that had been heard by then.
-            underway.draft = None;
-            let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
-            let frame = Frame { frontier: self.frontier.clone(), seal, ended, ..Frame::default() };
-            self.underway = Some(std::mem::take(underway).into());
-            return Progress { frame: Some(frame), is_cut_short: true, waits, ..Progress::default() };
-        }
+        let has_stepped =
+            draft.has_stepped || draft.parts.iter().flat_map(|part| &part.walks).any(|walk| walk.has_stepped);
         waits.append(&mut underway.terms.postponed);
-        let is_cut_short = underway.terms.cap.is_some();
+        // One that is held back at its start could be followed only by another of its kind.
+        let is_cut_short =
+            underway.terms.cap.is_some() && (self.awaited.is_some() || has_moved(&draft.start, &draft.end));
         if is_cut_short {
             rare!("gateway: a frame is cut short");
             // The next frame spans as many changes as should give its busiest query the limit.
@@ -294,7 +278,7 @@ impl Stream {
         if let Some(anchors) = anchors {
             self.anchors = anchors;
         }
-        if draft.first_step.is_some() {
+        if draft.has_stepped {
             self.move_areas(request.mirrors.grid());
         }
         let sections = self.take_parts(draft, is_reshaped, workbench);
@@ -302,12 +286,9 @@ impl Stream {
         workbench.recycle(&mut draft.parts);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
-        let is_news = !sections.is_empty() || first_step.is_some() || is_reshaped || anchors_travelled;
+        let is_news = !sections.is_empty() || has_stepped || is_reshaped || anchors_travelled;
         if has_snapshots || is_reshaped || anchors_travelled {
             self.outdate_seal();
-        }
-        if !is_news {
-            self.note_unsent(request.mirrors, &frontier);
         }
         (self.frontier, self.awaited) = (frontier, None);
         self.remove_all(&draft.too_large);
@@ -375,15 +356,6 @@ impl Stream {
             }
         }
         sections
-    }
-
-    /// Call before the stream moves to `next`, of which the client may not be told.
-    fn note_unsent(&mut self, mirrors: &dyn Mirrors, next: &Frontier) {
-        // It goes by the mirrors' heads, since the frontier may be at a blank, whose timestamp is not known.
-        let moved = next.iter().filter(|(shard, position)| self.frontier.get(*shard) != Some(*position));
-        let heads =
-            moved.filter_map(|(shard, _)| mirrors.mirror(shard)).map(|it| it.history.stamp_at(it.head()));
-        self.unsent_until = heads.fold(self.unsent_until, Stamp::max);
     }
 
     /// Fails unless history reaches back to `start`.

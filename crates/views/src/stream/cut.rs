@@ -1,18 +1,15 @@
-//! Picks where a frame ends: at one logical timestamp, in all that the mirrors have heard.
+//! Picks where a frame ends: at one logical timestamp, up to which every zone's log is known.
 
-use super::Wait;
 use super::follow::point_of;
+use super::{Closing, Wait};
 use crate::Mirrors;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
-use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
 use zonedb_model::{Frontier, Point, Position, Rect, RowId, ShardId, Stamp, TableId};
 
-/// Among this many shards, checking every pair is quicker than finding out which pairs need it.
-const FEW_SHARDS: usize = 4;
 /// The work of one row's pass over 640,000 changes.
 const LOOKAHEAD_MAX: Duration = Duration::from_micros(250);
 
@@ -21,124 +18,54 @@ pub struct Cut<'a> {
     pub frontier: Frontier,
     /// In the frontier's order.
     mirrors: SmallVec<[&'a Mirror; 4]>,
-    /// A shard whose lag kept another short of its head.
+    /// The shared shard, if a zone has used a version that its mirror lacks.
     pub held_by: Option<ShardId>,
     /// Counts the work of reading it.
     pub work: &'a Work,
 }
 
 impl<'a> Cut<'a> {
-    /// The latest consistent frontier over the shards of `lowest`, which must all be mirrored, that ends at one timestamp.
-    /// That is no later than `cap`, and earlier than any transaction whose dependencies have not been heard. But the frontier
-    /// is nowhere below `lowest` and what that depends on.
+    /// The latest cut of the shards of `lowest`, which must all be mirrored. Each zone is at its last transaction up to one
+    /// time, which makes the cut consistent, since a transaction is later than all that it needs.
     ///
-    /// If the frame `guards_access`, those lower bounds take every shard along. Otherwise a client could forge a floor, and
-    /// see a guild as it is now with the access that its column gave earlier (R7).
-    ///
-    /// `known` is a consistent frontier over some of those shards, no later than `lowest`. Only the dependencies that
-    /// have arisen since then need checking, so the time is linear in the shards and in those dependencies.
+    /// That time is no later than `cap`, unless `lowest` or the start of a mirror's history is. Such a bound takes all zones
+    /// along. The shared shard has no part in this, and ends at a whole version. `start` is where the frame begins.
     pub fn latest(
         all: &'a dyn Mirrors,
-        known: &Frontier,
+        start: &Frontier,
         lowest: &Frontier,
         cap: Option<Stamp>,
-        guards_access: bool,
     ) -> Result<Self, Wait> {
-        let (shards, work) = (lowest, all.work());
-        let mut mirrors = SmallVec::<[_; 4]>::new();
-        lowest.shards().for_each(|shard| mirrors.push(all.mirror(shard).expect("it is mirrored")));
-        if cap.is_none()
-            && let Some(frontier) = consistent_heads(&mirrors, known, lowest)
-        {
-            work.add(Step::Change, mirrors.len());
-            return Ok(Self { frontier, mirrors, held_by: None, work });
-        }
-        let mut lowest: SmallVec<[Position; 4]> = mirrors
-            .iter()
-            .zip(lowest.iter())
-            .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
-            .collect();
-        let given = lowest.clone();
-        if cap.is_some() {
-            raise_to_dependencies(&mirrors, known, &mut lowest, work);
-        }
-        if let Some((late, _)) = mirrors.iter().zip(&lowest).find(|(mirror, low)| mirror.head() < **low) {
-            return Err(Wait::Progress(late.shard));
-        }
-        // A position that was given may be a blank, and so later than it seems. One that is needed is no later than what needs it.
-        let least_stamp = |lowest: &[Position]| {
-            let raised = (0..mirrors.len())
-                .filter(|x| guards_access && known.get(mirrors[*x].shard) != Some(lowest[*x]));
-            let stamp = |x: usize| {
-                let (mirror, needed) = (mirrors[x], mirrors[x].history.stamp_at(lowest[x]));
-                let is_doubtful =
-                    mirror.feed_filter != FeedFilter::ALL && known.get(mirror.shard) != Some(given[x]);
-                if is_doubtful { needed.max(mirror.history.highest_stamp_at(given[x])) } else { needed }
-            };
-            raised.map(stamp).max().unwrap_or_default()
-        };
-        let cap = cap.map(|cap| cap.max(least_stamp(&lowest)));
-        let end_by = |mirror: &Mirror, low, stamp: Option<Stamp>| {
-            stamp.map_or(mirror.head(), |stamp| mirror.history.position_by_stamp(stamp).max(low))
-        };
-        let mut ends: SmallVec<[_; 4]> =
-            mirrors.iter().zip(&lowest).map(|(it, low)| end_by(it, *low, cap)).collect();
-
-        let joined: SmallVec<[_; 4]> = shards.shards().filter(|shard| !known.contains(*shard)).collect();
-        // Stepping one shard back can strand another, so go round until nothing moves.
-        let (mut held_by, mut is_consistent, mut first_held) = (None, false, Stamp(u64::MAX));
-        while !std::mem::replace(&mut is_consistent, true) {
-            work.add(Step::Lookup, mirrors.len());
-            for (x, mirror) in mirrors.iter().enumerate() {
-                let mut satisfy = |other: ShardId| {
-                    work.add(Step::Change, 1);
-                    let Some((y, _)) = shards.index_of(other).filter(|(y, _)| *y != x) else { return Ok(()) };
-                    let content = mirror.last_content_with(other, ends[y]);
-                    if content < ends[x] {
-                        let culprit = *held_by.get_or_insert(other);
-                        if content < lowest[x] {
-                            return Err(Wait::Progress(culprit));
-                        }
-                        (ends[x], is_consistent) = (content, false);
-                        first_held = first_held.min(mirror.history.stamp_at(content.next()));
-                    }
-                    Ok(())
-                };
-                // Go through the shortest list that has every shard on which this one can be waiting.
-                let since = known.get(mirror.shard).filter(|_| shards.len() > FEW_SHARDS);
-                match since.map(|position| mirror.dependencies_raised_after(position)) {
-                    Some(raised)
-                        if raised.len() + joined.len() < shards.len().min(mirror.dependencies().len()) =>
-                    {
-                        raised.chain(joined.iter().copied()).try_for_each(&mut satisfy)?
-                    }
-                    _ if mirror.dependencies().len() < shards.len() => {
-                        mirror.dependencies().try_for_each(&mut satisfy)?
-                    }
-                    _ => shards.shards().try_for_each(&mut satisfy)?,
-                }
+        let (mut frontier, work) = (lowest.clone(), all.work());
+        work.add(Step::Change, lowest.len());
+        let mut mirrors = SmallVec::<[&Mirror; 4]>::new();
+        for (shard, low) in lowest.shards().zip(frontier.positions_mut()) {
+            let mirror = all.mirror(shard).expect("it is mirrored");
+            if mirror.head() < *low {
+                return Err(Wait::Progress(shard));
             }
+            *low = mirror.history.oldest().max(*low);
+            mirrors.push(mirror);
         }
-        if let Some(late) = held_by {
-            raise_to_dependencies(&mirrors, known, &mut lowest, work);
-            if least_stamp(&lowest) >= first_held {
-                return Err(Wait::Progress(late));
-            }
-            for (x, mirror) in mirrors.iter().enumerate() {
-                ends[x] = ends[x].min(end_by(mirror, lowest[x], Some(Stamp(first_held.0 - 1))));
-            }
+        // The shared shard sorts last.
+        let shared = mirrors.last().copied().filter(|it| it.shard == all.grid().shared_shard());
+        let zones = &mirrors[..mirrors.len() - usize::from(shared.is_some())];
+        let bounds = zones.iter().zip(frontier.iter()).map(|(it, (_, low))| it.history.highest_stamp_at(low));
+        let least = bounds.max().unwrap_or_default();
+        let closed = zones.iter().map(|it| it.head_stamp()).min().unwrap_or_default();
+        let unheard = shared.and_then(|shared| first_use_of_unheard_version(zones, shared));
+        let latest = unheard.map_or(closed, |it| closed.min(Stamp(it.0.saturating_sub(1))));
+        let held_by = shared.filter(|_| latest < closed).map(|it| it.shard);
+        if least <= latest {
+            raise_to(cap.map_or(latest, |cap| cap.clamp(least, latest)), zones, &mut frontier, work);
+        } else if !frontier.iter().take(zones.len()).eq(start.iter().take(zones.len())) {
+            // A frame in which no zone moves needs nothing closed. It may be the one that drops a stopped zone (L3).
+            let closing = Closing::of(all, lowest, least);
+            return Err(closing.map_or(Wait::Progress(all.grid().shared_shard()), Wait::Closing));
         }
-        if cap.is_some() || held_by.is_some() {
-            step_back_over_blanks(&mirrors, &lowest, &mut ends, work);
+        if let Some(shared) = shared {
+            frontier.set(shared.shard, version_for(zones, shared, &frontier, cap)?);
         }
-        // The shared shard sorts last. It needs no other, and others need only its whole versions.
-        if let Some(x) = mirrors.len().checked_sub(1)
-            && mirrors[x].shard == all.grid().shared_shard()
-        {
-            ends[x] = mirrors[x].whole_near(ends[x], lowest[x]).ok_or(Wait::Progress(mirrors[x].shard))?;
-        }
-        let mut frontier = Frontier::default();
-        mirrors.iter().zip(ends).for_each(|(mirror, end)| frontier.set(mirror.shard, end));
         Ok(Self { frontier, mirrors, held_by, work })
     }
 
@@ -150,11 +77,6 @@ impl<'a> Cut<'a> {
         };
         let mirrors = frontier.iter().map(readable).collect::<Option<_>>()?;
         Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: all.work() })
-    }
-
-    /// The same cut, with the shard that held it back when it was chosen.
-    pub fn held_back_by(self, held_by: Option<ShardId>) -> Self {
-        Self { held_by, ..self }
     }
 
     /// The changes of one of its shards, from `after` to the cut, that may fit the clue.
@@ -256,57 +178,45 @@ impl<'a> Cut<'a> {
     }
 }
 
-/// The heads of a few mirrors, if they are consistent and nowhere below `lowest`. They nearly always are.
-#[inline]
-fn consistent_heads(mirrors: &[&Mirror], known: &Frontier, lowest: &Frontier) -> Option<Frontier> {
-    let mut heads =
-        (mirrors.len() <= 2 * FEW_SHARDS && known.len() == lowest.len()).then(|| lowest.clone())?;
-    for ((mirror, position), (_, checked)) in mirrors.iter().zip(heads.positions_mut()).zip(known.iter()) {
-        let head = mirror.head();
-        let is_ahead_of = |other: &&Mirror| mirror.last_content_with(other.shard, other.head()) < head;
-        if head < *position
-            || mirror.has_raised_dependencies_after(checked) && mirrors.iter().any(is_ahead_of)
-        {
-            return None;
-        }
-        *position = head;
+/// Takes each zone of a frontier to its last transaction up to `time`.
+fn raise_to(time: Stamp, zones: &[&Mirror], frontier: &mut Frontier, work: &Work) {
+    let mut uncertain = SmallVec::<[ShardId; 4]>::new();
+    for (zone, end) in zones.iter().zip(frontier.positions_mut()) {
+        let last = zone.history.position_by_stamp_from(*end, time);
+        // A blank without its stamp may be later than `time`, and may hold a change that a query's next binding must see.
+        *end = zone.history.before_blanks(last).max(*end);
+        uncertain.extend((*end < last).then_some(zone.shard));
     }
-    Some(heads)
-}
-
-/// Raises `lowest` until it is consistent. It already is among the shards that are where `known` has them.
-fn raise_to_dependencies(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position], work: &Work) {
-    let is_new = |x: &usize| known.get(mirrors[*x].shard) != Some(lowest[*x]);
-    let mut unchecked: Vec<_> = (0..mirrors.len()).filter(is_new).collect();
-    for &y in &unchecked {
-        let dependencies =
-            mirrors.iter().zip(&*lowest).map(|(other, low)| other.dependency_at(*low, mirrors[y].shard));
-        lowest[y] = dependencies.fold(lowest[y], Position::max);
-    }
-    while let Some(x) = unchecked.pop() {
-        work.add(Step::Change, mirrors.len());
-        for (y, other) in mirrors.iter().enumerate() {
-            let dependency = mirrors[x].dependency_at(lowest[x], other.shard);
-            if dependency > lowest[y] {
-                lowest[y] = dependency;
-                unchecked.push(y);
-            }
-        }
+    // One that another zone needs is not.
+    for shard in uncertain {
+        work.add(Step::Change, zones.len());
+        let needs =
+            zones.iter().zip(frontier.iter()).map(|(other, (_, end))| other.dependency_at(end, shard));
+        frontier.raise(shard, needs.max().unwrap_or_default());
     }
 }
 
-/// A blank may be later than the cap, and may hold a change that a query's next binding must see.
-fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [Position], work: &Work) {
-    for (x, mirror) in mirrors.iter().enumerate().filter(|(_, mirror)| mirror.feed_filter != FeedFilter::ALL)
-    {
-        let certain = mirror.history.before_blanks(ends[x]).max(lowest[x]);
-        if certain < ends[x] && ends[x] < mirror.head() {
-            work.add(Step::Change, mirrors.len());
-            let dependencies =
-                mirrors.iter().zip(&*ends).map(|(other, end)| other.dependency_at(*end, mirror.shard));
-            ends[x] = dependencies.fold(certain, Position::max).min(ends[x]);
-        }
-    }
+/// When some zone first used a version of the shared tables that their mirror lacks, if any has.
+fn first_use_of_unheard_version(zones: &[&Mirror], shared: &Mirror) -> Option<Stamp> {
+    let uses = zones.iter().filter_map(|zone| {
+        let content = zone.last_content_with(shared.shard, shared.head());
+        (content < zone.head()).then(|| zone.history.stamp_at(content.next().max(zone.history.oldest())))
+    });
+    uses.min()
+}
+
+/// A whole version of the shared tables near `cap`, and no older than `frontier` has or its zones have used.
+fn version_for(
+    zones: &[&Mirror],
+    shared: &Mirror,
+    frontier: &Frontier,
+    cap: Option<Stamp>,
+) -> Result<Position, Wait> {
+    let used =
+        zones.iter().zip(frontier.iter()).map(|(zone, (_, end))| zone.dependency_at(end, shared.shard));
+    let lowest = used.chain(frontier.get(shared.shard)).max().filter(|it| *it <= shared.head());
+    let near = cap.map_or(shared.head(), |cap| shared.history.position_by_stamp(cap));
+    lowest.and_then(|lowest| shared.whole_near(near.max(lowest), lowest)).ok_or(Wait::Progress(shared.shard))
 }
 
 /// Tells whether a look ahead that begins now may go on. It only saves round trips later, so it can stop anywhere.

@@ -13,7 +13,7 @@ use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::steady::Steady;
 use super::wants::{Reads, merge};
-use super::{Query, Request, Search, Stream, Wait, Workbench};
+use super::{Closing, Query, Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use smallvec::SmallVec;
@@ -33,7 +33,7 @@ pub struct Terms {
     pub with_snapshots: bool,
     /// Why the snapshots are left out, if a draft with them has been tried.
     pub postponed: Vec<Wait>,
-    /// The frame has no transaction stamped after this, as far as consistency allows.
+    /// The frame has no transaction stamped after this, unless a floor or the start of a mirror is later.
     pub cap: Option<Stamp>,
     /// The mirrors that the frame has been found to read, beyond what its start has.
     pub joining: Vec<Want>,
@@ -46,7 +46,7 @@ pub struct Draft {
     pub start: Frontier,
     /// Over every shard that the frame reads.
     pub end: Frontier,
-    /// A shard whose lag has kept the end short.
+    /// The shared shard, if its lag has kept the end short.
     pub held_by: Option<ShardId>,
     /// One for each live query that the frame may concern, and then one for each snapshot.
     pub parts: Vec<Part>,
@@ -58,12 +58,17 @@ pub struct Draft {
     pub has_lost_part: bool,
     /// Whether the frame is steady. Its parts then need not have all its queries, or walks.
     is_steady: bool,
-    /// If it is: the timestamp of the first step of a centre, and the anchors at its end if any has changed.
-    pub first_step: Option<Stamp>,
+    /// If it is: whether a centre takes a step, and the anchors at its end if any has changed.
+    pub has_stepped: bool,
     anchors: Option<SmallVec<[Anchor; 1]>>,
     findings: Findings,
     /// Between turns: for each shard of the end, the oldest position that is still to be read, and the feed filter.
     reads: Vec<(ShardId, Position, FeedFilter)>,
+}
+
+/// Whether a frame passes any transaction of the shards that it starts with.
+pub fn has_moved(start: &Frontier, end: &Frontier) -> bool {
+    start.iter().any(|(shard, position)| end.get(shard) != Some(position))
 }
 
 impl Draft {
@@ -113,22 +118,20 @@ impl Draft {
                 lowest.raise(shard, position);
             }
         }
-        let guards_access = live.clone().chain(starting.clone()).any(|query| query.plan.has_references);
-        // The start may come of a client's claim, so a snapshot that a column aims trusts it no more than a floor.
-        let none = Frontier::default();
-        let known = if starting.clone().any(|query| query.plan.has_references) { &none } else { &start };
-        let end = Cut::latest(mirrors, known, &lowest, terms.cap, guards_access)?;
+        let end = Cut::latest(mirrors, &start, &lowest, terms.cap)?;
         stream.check_held_version(&start, &end, shared)?;
-        let has_stood_still =
-            || start.iter().all(|(shard, position)| end.frontier.get(shard) == Some(position));
-        if let Some(late) = end.held_by.filter(|_| {
-            (terms.cap.is_some() || !terms.with_snapshots && lowest.len() > start.len()) && has_stood_still()
-        }) {
-            return Err(Wait::Progress(late));
+        // A zone that joins may have been heard only up to the frame's start, where nothing reaches it yet.
+        if !terms.with_snapshots
+            && lowest.len() > start.len()
+            && !has_moved(&start, &end.frontier)
+            && let Some(closing) = Closing::of(mirrors, &lowest, terms.cap.unwrap_or(Time::END.stamp))
+        {
+            return Err(Wait::Closing(closing));
         }
 
+        let has_references = live.clone().chain(starting.clone()).any(|query| query.plan.has_references);
         let anchor_count =
-            if guards_access { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
+            if has_references { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
         let is_sifted = end.iter().any(|(it, _)| it.feed_filter != FeedFilter::ALL && it.shard != shared);
         let draft = slot.insert(Self {
             end: end.frontier.clone(),
@@ -139,7 +142,7 @@ impl Draft {
             too_large: Vec::new(),
             has_lost_part: false,
             is_steady: false,
-            first_step: None,
+            has_stepped: false,
             anchors: None,
             findings: Findings { anchor_count, is_sifted, ..Findings::default() },
             reads: Vec::new(),
@@ -184,9 +187,7 @@ impl Draft {
             if !is_concerned {
                 continue;
             }
-            if let Some(Time { stamp, .. }) = steady.first_step(query) {
-                self.first_step = Some(self.first_step.map_or(stamp, |first| first.min(stamp)));
-            }
+            self.has_stepped |= steady.has_steps(query);
             // A crowd shares the walks of a fixed plan.
             let out = &mut workbench.spare;
             if query.plan.is_fixed || steady.write(query, room, out).is_none() {
@@ -222,7 +223,7 @@ impl Draft {
         let is_whole = end.iter().zip(&self.reads).all(|((it, _), (_, oldest, feed_filter))| {
             it.history.oldest() <= *oldest && it.feed_filter.includes(*feed_filter)
         });
-        is_whole.then(|| end.held_back_by(self.held_by))
+        is_whole.then_some(end)
     }
 
     pub fn reads(&self) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
@@ -302,7 +303,12 @@ impl Draft {
             }
             room = room.saturating_sub(part.bytes());
             if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
-                stream.check_row_transfers(end, &self.parts)?.into_iter().for_each(|id| self.remove(id));
+                let waiting = stream.check_row_transfers(end, &self.parts).map_err(|wait| {
+                    // The landing may have been heard already, and be later than some zone of the end.
+                    let closing = Closing::of(request.mirrors, &end.frontier, Time::END.stamp);
+                    Stop::Wait(closing.map(Wait::Closing).into_iter().chain([wait]).collect())
+                })?;
+                waiting.into_iter().for_each(|id| self.remove(id));
             }
             request.check_budget()?;
         }

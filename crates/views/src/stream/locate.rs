@@ -6,31 +6,17 @@
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::reader::{Reader, Time};
-use super::{Search, Wait};
+use super::{Closing, Search, Wait};
 use crate::mirror::{Clue, Kind};
 use crate::work::Step;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
 use zonedb_model::{Cells, Position, RowId, ShardId, rare};
 
-pub enum Located {
-    At(Anchor),
-    /// The row's shards do not count yet. At this later time they may, or the row may be in others.
-    Later(Time),
-    /// The draft lacks a search or a mirror for it, and has noted that.
-    Unknown,
-}
-
 impl<'a> Reader<'_, 'a> {
-    /// `cut` has all the shards of the frame's end, as they were at `time`. A row that `is_followed` by the selection
-    /// already, in another role, need not wait for its shards to count.
-    pub fn locate(
-        &mut self,
-        row: RowId,
-        is_followed: bool,
-        time: Time,
-        cut: &Cut<'a>,
-    ) -> Result<Located, Wait> {
+    /// `cut` has all the shards of the frame's end, as they were at `time`. After `None` the draft lacks a search or a
+    /// mirror for the row, and has noted that.
+    pub fn locate(&mut self, row: RowId, time: Time, cut: &Cut<'a>) -> Result<Option<Anchor>, Wait> {
         cut.work.add(Step::Lookup, 2);
         let (stream, grid) = (self.stream, self.request.mirrors.grid());
         let searches = stream.searches.get(&row).filter(|_| time == Time::END);
@@ -41,24 +27,16 @@ impl<'a> Reader<'_, 'a> {
         } else {
             rare!("gateway: a frame waits for a row that a column names");
             self.findings.rows.push(row);
-            Located::Unknown
+            None
         };
-        let Located::At(anchor) = located else { return Ok(located) };
-        let mut counts_from = time;
+        let Some(anchor) = located else { return Ok(None) };
         for shard in anchor.whereabouts.shards(row, grid) {
             if !self.require(shard, FeedFilter::of_row(row), time) {
-                return Ok(Located::Unknown);
+                return Ok(None);
             }
-            counts_from = counts_from.max(self.join(shard, time)?);
+            self.join(shard, time)?;
         }
-        if counts_from == time || is_followed {
-            return Ok(located);
-        }
-        let shard = anchor.whereabouts.next_in(row, grid);
-        let later = self.end.marks(shard, cut.at(shard).1, Clue::Row(row)).filter(|(mark, _)| mark.id == row);
-        let moves =
-            later.map(|(_, event)| event).find(|event| Whereabouts::after(event) != anchor.whereabouts);
-        Ok(Located::Later(moves.map_or(counts_from, |event| counts_from.min(Time::of(event)))))
+        Ok(located)
     }
 
     fn trace_from_search(
@@ -67,19 +45,23 @@ impl<'a> Reader<'_, 'a> {
         (shard, position, exists): (ShardId, Position, bool),
         time: Time,
         cut: &Cut<'a>,
-    ) -> Result<Located, Wait> {
+    ) -> Result<Option<Anchor>, Wait> {
         let is_there = match time {
             Time::END => self.require_since(shard, FeedFilter::of_row(row), Some(Since::Position(position))),
             _ => self.require(shard, FeedFilter::of_row(row), time),
         };
         if !is_there {
-            return Ok(Located::Unknown);
+            return Ok(None);
         }
-        self.join_with_past(shard, time)?;
+        self.join(shard, time)?;
         let (mirror, reached) = cut.at(shard);
         if reached < position {
             return match time {
-                Time::END => Err(Wait::Progress(self.end.held_by.unwrap_or(shard))),
+                Time::END if mirror.head() < position => Err(Wait::Progress(shard)),
+                Time::END => {
+                    let closing = Closing::of(self.request.mirrors, &cut.frontier, mirror.head_stamp());
+                    Err(closing.map_or(Wait::Progress(self.end.held_by.unwrap_or(shard)), Wait::Closing))
+                }
                 _ => self.trace_back(row, (shard, position), time, cut),
             };
         }
@@ -94,24 +76,18 @@ impl<'a> Reader<'_, 'a> {
         self.trace_forward(anchor, trace, cut).map_err(|_| Wait::Search(row))
     }
 
-    /// Like `join`, but needs the history since `time` even if a floor keeps the shard from counting until later. Without
-    /// it a row that has come from a shard which does count could not be traced there.
-    fn join_with_past(&mut self, shard: ShardId, time: Time) -> Result<Time, Wait> {
-        let (counts_from, (mirror, _)) = (self.join(shard, time)?, self.end.at(shard));
-        let oldest = mirror.history.oldest();
-        if counts_from > time && Time::at(mirror, oldest) > time && self.dependency_on(shard) < oldest {
-            return Err(Wait::Past(shard, time.since()));
-        }
-        Ok(counts_from)
-    }
-
     /// Follows a row's changes up to `cut`.
-    fn trace_forward(&mut self, mut anchor: Anchor, mut trace: Trace, cut: &Cut) -> Result<Located, Wait> {
+    fn trace_forward(
+        &mut self,
+        mut anchor: Anchor,
+        mut trace: Trace,
+        cut: &Cut,
+    ) -> Result<Option<Anchor>, Wait> {
         let (row, grid) = (anchor.row, self.request.mirrors.grid());
         while !anchor.is_ignored() {
             let shard = anchor.whereabouts.next_in(row, grid);
             if !self.require_since(shard, FeedFilter::of_row(row), Some(trace.since())) {
-                return Ok(Located::Unknown);
+                return Ok(None);
             }
             let after = trace.start_in(cut.at(shard).0).ok_or(Wait::Past(shard, trace.since()))?;
             for (mark, event) in cut.marks(shard, after, Clue::Row(row)).filter(|(mark, _)| mark.id == row) {
@@ -124,7 +100,7 @@ impl<'a> Reader<'_, 'a> {
                 break;
             }
         }
-        Ok(Located::At(anchor))
+        Ok(Some(anchor))
     }
 
     /// `found` is where a search found the row after `cut`, or found that it does not exist.
@@ -134,22 +110,22 @@ impl<'a> Reader<'_, 'a> {
         found: (ShardId, Position),
         time: Time,
         cut: &Cut,
-    ) -> Result<Located, Wait> {
+    ) -> Result<Option<Anchor>, Wait> {
         rare!("gateway: a row that a column names is traced back");
         let home = self.request.mirrors.grid().home(row.key());
-        let at = |whereabouts, cells: Option<&Cells>| {
-            Located::At(Anchor { row, whereabouts, point: point_of(cells) })
-        };
+        let at =
+            |whereabouts, cells: Option<&Cells>| Some(Anchor { row, whereabouts, point: point_of(cells) });
         // The shards in which it may have been, each with a position by which it had left.
         let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
-        let (mut deleted_in, mut retry, mut next_change) = (home, Time::END, Time::END);
+        let mut deleted_in = home;
         while let Some(&(shard, known)) = leads.get(next) {
             next += 1;
             if !self.require(shard, FeedFilter::of_row(row), time) {
                 is_complete = false;
                 continue;
             }
-            let ((mirror, reached), counts_from) = (cut.at(shard), self.join_with_past(shard, time)?);
+            self.join(shard, time)?;
+            let (mirror, reached) = cut.at(shard);
             if let Some(cells) = mirror.row_at(reached, row, cut.work) {
                 return Ok(at(Whereabouts::Held(shard), Some(cells)));
             }
@@ -169,11 +145,6 @@ impl<'a> Reader<'_, 'a> {
             mirror.transits_of(reached, row).for_each(|it| lead(it.to, reached));
             let mut later = counted_marks(&mirror.history, reached, mirror.head(), Clue::Row(row), cut.work);
             let first = later.find(|(mark, _)| mark.id == row).map(|(_, event)| event);
-            // A shard that is ahead may have released the row to this one already, so that the cut has it nowhere.
-            if counts_from > time && self.dependency_on(shard) > reached {
-                retry = retry.min(counts_from);
-            }
-            next_change = first.map_or(next_change, |event| next_change.min(Time::of(event)));
             let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
             let tombstone = mirror.tombstone_after(reached, row).filter(is_first);
             match (tombstone, first.map(|event| (event.kind, event.at.position))) {
@@ -185,13 +156,8 @@ impl<'a> Reader<'_, 'a> {
                 _ => lead(home, reached),
             }
         }
-        Ok(match (is_complete, retry != Time::END) {
-            (false, _) => Located::Unknown,
-            (true, true) => Located::Later(retry.min(next_change)),
-            (true, false) => {
-                at(Whereabouts::Gone(last_to_delete(row, &leads, cut).unwrap_or(deleted_in)), None)
-            }
-        })
+        let gone = || at(Whereabouts::Gone(last_to_delete(row, &leads, cut).unwrap_or(deleted_in)), None);
+        Ok(if is_complete { gone() } else { None })
     }
 }
 

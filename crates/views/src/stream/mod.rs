@@ -5,7 +5,7 @@
 //! one that has just brought its token from another gateway differ only in how far back their frontiers are.
 //!
 //! A frame is defined in `testing/checker/frames.md`, and is made as a `draft`, in four stages:
-//! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
+//! 1. `cut` picks its end: one logical timestamp, which every zone's mirror has reached. `closing` names those that have not.
 //! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
 //!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. `merge` reads the
 //!    shards' changes in order, and copies the updates that need no judging. Most selections are `steady`, and are
@@ -17,6 +17,7 @@ mod advance;
 mod area;
 mod band;
 mod binding;
+mod closing;
 mod crowds;
 mod cut;
 mod draft;
@@ -44,6 +45,7 @@ mod wants;
 mod workbench;
 
 pub use advance::{Outcome, Progress};
+pub use closing::Closing;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};
 pub use token::Resumed;
@@ -65,7 +67,7 @@ use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 #[derive(Default)]
 pub struct Stream {
     frontier: Frontier,
-    /// No shard may join the frontier below this: the client has seen it there.
+    /// No frame may end below this: the client has seen it there.
     floors: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
     answered: Frontier,
@@ -99,10 +101,8 @@ pub struct Stream {
     horizon: Stamp,
     /// The id of the keys of that seal, unless the token state has changed since.
     sealed_with: Option<u32>,
-    /// The id of that seal, if it has a frontier tag.
-    tagged_seal: Option<u64>,
-    /// The latest timestamp of the transactions that this stream has passed since it last sent a frame.
-    unsent_until: Stamp,
+    /// The id of that seal, to which frontier tags refer.
+    seal_id: u64,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
     /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
@@ -222,14 +222,6 @@ impl Stream {
     #[inline]
     fn anchor(&self, row: RowId) -> Option<Anchor> {
         self.anchors.binary_search_by_key(&row, |anchor| anchor.row).ok().map(|index| self.anchors[index])
-    }
-
-    /// The shards in which a column's next change would take some of the client's access away.
-    pub fn granting_shards(&self) -> impl Iterator<Item = ShardId> {
-        let queries = self.live.iter().filter(|query| query.plan.has_references);
-        let named = queries.flat_map(|query| &query.bindings).filter_map(|binding| binding.named.as_deref());
-        let rows = named.filter(|named| !named.keys.is_empty()).flat_map(|named| &named.through);
-        rows.filter_map(|row| Some(self.anchor(*row)?.whereabouts.shard()))
     }
 
     /// The subscriptions that have had no snapshot yet.

@@ -157,7 +157,7 @@ impl Part {
                 (Vec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
             for (index, (selection, walk)) in query.plan.selections.iter().zip(&self.walks).enumerate().rev()
             {
-                if !cuts.is_reshaped && walk.first_step.is_none() && walk.exceptions.len() == 0 {
+                if !cuts.is_reshaped && !walk.has_stepped && walk.exceptions.len() == 0 {
                     continue;
                 }
                 let between =

@@ -59,10 +59,6 @@ impl Time {
         self.slot.is_multiple_of(2).then_some(ShardId((self.slot / 2) as u16))
     }
 
-    pub fn just_after(self) -> Self {
-        Self { slot: self.slot.saturating_add(1), ..self }
-    }
-
     pub fn just_before(self) -> Self {
         match self.slot.checked_sub(1) {
             Some(slot) => Self { slot, ..self },
@@ -164,32 +160,27 @@ impl<'a> Reader<'_, 'a> {
         is_there
     }
 
-    /// How far the frame's start depends on a shard that it lacks.
-    pub fn dependency_on(&self, shard: ShardId) -> Position {
-        let dependencies =
-            self.start.iter().map(|(other, position)| self.end.at(other).0.dependency_at(position, shard));
-        dependencies.max().unwrap_or_default()
-    }
-
-    /// From when a shard of the end counts for a selection that reaches it at `time`. It cannot count at a position that
-    /// the client has already seen it pass, or that contradicts what the client has seen of other shards.
-    pub fn join(&mut self, shard: ShardId, time: Time) -> Result<Time, Wait> {
+    /// Makes sure that a selection can read a shard of the end from `time` on, at which it reaches that shard.
+    pub fn join(&mut self, shard: ShardId, time: Time) -> Result<(), Wait> {
         if self.start.contains(shard) || time == Time::END {
-            return Ok(Time::START);
+            return Ok(());
         }
         self.note_join(time);
         let (mirror, _) = self.end.at(shard);
-        let (oldest, floor) = (mirror.history.oldest(), self.stream.floors.get(shard).unwrap_or_default());
-        let lowest = floor.max(self.dependency_on(shard));
-        let seen = Time::at(mirror, lowest.max(oldest));
-        if seen < time {
-            return Ok(time);
-        }
-        if lowest < oldest {
+        if Time::at(mirror, mirror.history.oldest()) >= time {
             return Err(Wait::Past(shard, time.since()));
         }
-        rare!("gateway: a shard counts from later than a query reached it");
-        Ok(seen.just_after())
+        if self.has_overtaken(shard, time) { Err(Wait::UnevenToken) } else { Ok(()) }
+    }
+
+    /// Whether a zone of the frame's start is later than `time`, and the client has seen more of `shard` than it had then, or
+    /// what needs more. Rows could then show twice. Only a token of release 0.3 has a zone that is later than a change to come.
+    fn has_overtaken(&self, shard: ShardId, time: Time) -> bool {
+        let shared = self.request.mirrors.grid().shared_shard();
+        let zones = self.start.iter().filter(|(it, _)| *it != shared).map(|(it, at)| (self.end.at(it).0, at));
+        let later = zones.filter(|(zone, position)| Time::at(zone, *position) > time);
+        let needed = later.map(|(zone, position)| zone.dependency_at(position, shard)).max();
+        needed.is_some() && needed.max(self.stream.floors.get(shard)) > Some(self.position(shard, time))
     }
 
     /// Makes sure that the frame can read a followed row's next change after `time`. Returns the shard of that change,

@@ -1,6 +1,6 @@
 //! What a stream is given for one turn, and why it may stop short.
 
-use super::Sealer;
+use super::{Closing, Sealer};
 use crate::{Limits, Mirrors, Want};
 use std::time::Duration;
 use zonedb_format::feed::Since;
@@ -41,6 +41,8 @@ pub enum Wait {
     Mirrors(Vec<Want>),
     /// This mirror has not got far enough.
     Progress(ShardId),
+    /// These zones have not been heard up to the time that the frame must reach.
+    Closing(Closing),
     /// A row transfer that set out for this shard has not reached an owner whose rows the client has asked for.
     RowTransfer(ShardId),
     /// This mirror does not reach far enough back.
@@ -53,6 +55,8 @@ pub enum Wait {
     TooManyRows(SubscriptionId),
     /// The token that the stream began with is of transactions that the logs do not have.
     FalseToken,
+    /// That token ends at several times, and the client has been shown what follows a change that it is still owed.
+    UnevenToken,
 }
 
 /// Why work on a draft has stopped.

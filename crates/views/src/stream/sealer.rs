@@ -9,6 +9,9 @@ use std::hash::Hasher;
 use zonedb_model::{Frontier, HistoryId, Key, codec};
 use zonedb_protocol::FRONTIER_TAG_BYTES;
 
+/// The first byte of a seal that has a frontier tag.
+const TAGGED: u8 = 1;
+
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
     pub secret: [u8; 16],
@@ -61,7 +64,8 @@ impl TokenKeys {
 
 /// Makes and opens the seals of one caller's tokens.
 ///
-/// A seal is a byte that says whether it has a frontier tag, the encrypted token state, and that tag.
+/// A seal is a byte that says whether it has a frontier tag, the encrypted token state, and that tag. Only
+/// gateways of release 0.3 leave the tag out.
 #[derive(Clone, Copy)]
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
@@ -91,13 +95,13 @@ impl<'a> Sealer<'a> {
         self.keys.cipher.decrypt(&nonce, Payload { msg: ciphertext, aad: &aad }).ok()
     }
 
-    pub(super) fn encrypt(&self, state: &impl Serialize, is_tagged: bool, out: &mut Vec<u8>) {
-        let (nonce, aad) = self.context(is_tagged.into());
+    pub(super) fn encrypt(&self, state: &impl Serialize, out: &mut Vec<u8>) {
+        let (nonce, aad) = self.context(TAGGED);
         out.clear();
         codec::append(state, out);
         let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: out, aad: &aad });
         out.clear();
-        out.push(is_tagged.into());
+        out.push(TAGGED);
         out.extend(ciphertext.expect("a token state is far below the cipher's limit"));
     }
 }

@@ -165,6 +165,10 @@ impl Stream {
     /// Their mirrors are asked for in batches, and each source is forgotten once it has nothing in transit.
     pub(super) fn thin_sources(&mut self, mirrors: &dyn Mirrors, most: usize) -> Result<(), Wait> {
         let grid = mirrors.grid();
+        // Reading a source takes a commit of it, so a late one is forgotten if its mirror shows that its rows have arrived.
+        self.settle_sources_at(mirrors, &Frontier::default(), |it| {
+            mirrors.is_late(it.shard).then(|| it.head())
+        });
         if self.sources.len() <= most || self.wants_of_sources(grid).nth(most).is_none() {
             return Ok(());
         }

@@ -104,11 +104,10 @@ impl<'c, 'a> Steady<'c, 'a> {
         steps.map(|(time, mark, _)| (*time, mark.to.point()))
     }
 
-    /// When the first centre of a query steps.
+    /// Whether any centre of a query steps.
     #[inline]
-    pub fn first_step(&self, query: &Query) -> Option<Time> {
-        let selections = if self.anchors_rest() { &[] } else { &query.plan.selections[..] };
-        selections.iter().filter_map(|selection| Some(self.steps(selection).next()?.0)).min()
+    pub fn has_steps(&self, query: &Query) -> bool {
+        !self.anchors_rest() && query.plan.selections.iter().any(|it| self.steps(it).next().is_some())
     }
 
     /// The stream's anchors at the frame's end, if any has changed.

@@ -2,18 +2,13 @@
 //!
 //! The token state is what changes seldom: the queries' fingerprints, the frontier's shards, where followed rows are,
 //! what columns name and where limits end. A frame has a seal only if that has changed, or its horizon has passed.
-//! The positions that a client brings with an older seal are therefore a claim, which `verify` holds against the mirrors.
-//!
-//! A claim is not enough for a stream with a limit, or with a query that a column aims. Its client could name a frontier
-//! at which the column's shard is early and a guild's is late, and read what it has lost access to (R7). Such a seal ends
-//! with a *frontier tag*, a MAC of the positions, and each frame brings a new one. So does the seal of a stream that is
-//! catching up, whose client could otherwise look at a zone's present from where its player stood long ago.
+//! Every frame has a *frontier tag*, a MAC of its positions that takes the place of the seal's last bytes. So a client
+//! cannot alter its token's positions, and pair one zone's past with another's present.
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
 use super::sealer::{Sealer, TokenKeys, seal_id};
 use super::{Query, Request, Stream, Workbench};
-use crate::Mirrors;
 use crate::plan::{Plan, Resolved};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -133,38 +128,25 @@ fn take_bindings(plan: &Plan, mut bytes: &[u8], anchors: &[Anchor], grid: &Grid)
 }
 
 impl Stream {
-    /// The `seal` of a frame that ends where the stream now is: nothing, a frontier tag, or a whole seal.
+    /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
     pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
         let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
-        self.unsent_until = Stamp(0);
         // It goes by the mirrors' heads, since the frontier may be at a blank, whose timestamp is not known.
         let heads = self.frontier.shards().filter_map(|shard| mirrors.mirror(shard));
-        let latest = heads.map(|it| it.history.stamp_at(it.head())).max().filter(|_| !self.is_unverified);
+        let latest = heads.map(|it| it.head_stamp()).max().filter(|_| !self.is_unverified);
         if latest.is_some() {
             self.find_entangled(*mirrors);
         }
         out.clear();
         if self.sealed_with != Some(sealer.keys.id) || latest > Some(self.horizon) {
             self.horizon = latest.map_or(self.horizon, |it| self.horizon.max(Stamp(it.0 + SEAL_LASTS)));
-            let is_tagged = self.bindings().any(|(it, _)| it.reference.is_some() || it.limit.is_some())
-                || latest.map_or(self.is_unverified, |latest| self.is_behind(*mirrors, latest));
-            sealer.encrypt(&self.token_state(sealer.keys, out), is_tagged, out);
-            (self.sealed_with, self.tagged_seal) = (Some(sealer.keys.id), seal_id(out).filter(|_| is_tagged));
+            sealer.encrypt(&self.token_state(sealer.keys, out), out);
+            self.sealed_with = Some(sealer.keys.id);
+            self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
         }
-        if let Some(id) = self.tagged_seal {
-            out.extend(sealer.keys.tag_frontier(id, &self.frontier).to_le_bytes());
-        }
-        if out.is_empty() { Bytes::new() } else { workbench.shelf.put(out) }
-    }
-
-    /// Whether a change that the stream has yet to read may be over a second older than a seal with its horizon.
-    fn is_behind(&self, mirrors: &dyn Mirrors, latest: Stamp) -> bool {
-        let unread = self.frontier.iter().filter_map(|(shard, position)| {
-            let history = &mirrors.mirror(shard)?.history;
-            history.stamp_beyond(position.max(history.oldest()), history.head(), 0)
-        });
-        unread.chain([latest]).any(|stamp| stamp.0 + 2 * SEAL_LASTS < self.horizon.0)
+        out.extend(sealer.keys.tag_frontier(self.seal_id, &self.frontier).to_le_bytes());
+        workbench.shelf.put(out)
     }
 
     /// Call it when the token state changes. The next frame then has a whole seal.

@@ -72,5 +72,5 @@ fn sifted(batch: &Batch, feed_filter: FeedFilter) -> Batch {
     let mut txns = Sifted::default();
     txns.add(&Digest::of(&batch.txns, batch.count).unwrap(), feed_filter);
     let Batch { first, count, stamp, .. } = *batch;
-    Batch { first, count, stamp, txns: txns.finish(stamp).into(), ..Batch::default() }
+    Batch { first, count, stamp, txns: txns.finish().into(), ..Batch::default() }
 }

@@ -24,8 +24,8 @@ use crate::work::Step as Price;
 use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
-use state::{Carried, Followed};
-use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
+use state::Followed;
+use zonedb_model::{FastSet, Rect, RowId, ShardId};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes of up to this many keys are found by the index of a history. For more, a pass over their tables is quicker.
@@ -43,8 +43,8 @@ pub struct Walk {
     pub base: Binding,
     pub binding: Binding,
     pub exceptions: Exceptions,
-    /// The timestamp of the first transaction that changed the binding, or the shards that the selection reads.
-    pub first_step: Option<Stamp>,
+    /// Whether a transaction has changed the binding, or the shards that the selection reads.
+    pub has_stepped: bool,
     /// Whether any of its anchors has changed.
     pub has_moved: bool,
     /// Whether a row of its owner may have come to be apart from that owner.
@@ -58,14 +58,10 @@ pub struct Walk {
     binding_row: SmallVec<[BindingRow; 1]>,
     /// The rows that it names by key, in order.
     keys: SmallVec<[Followed; 1]>,
-    /// The named rows that it cannot follow yet, each with the time at which to look for it again.
-    deferred: FastMap<RowId, Time>,
-    /// The first of those times, among the rows that are still named.
-    retry: Time,
-    /// The shards that it reads beyond the frame's start, in order, each with the time from which it counts.
+    /// The named rows for which the draft lacks a search or a mirror.
+    unlocated: FastSet<RowId>,
+    /// The shards that it reads beyond the frame's start, in order, each with the time at which it reached that.
     joined: Vec<(ShardId, Time)>,
-    /// Its owner's rows that are, or were, in shards which do not count yet.
-    carried: FastMap<RowId, Carried>,
     /// For an area: all that the base, the band and every binding so far have covered.
     watched: Rect,
     /// The band and the present binding have their edges in this ring. Each row inside it is in the result, and the client
@@ -78,7 +74,7 @@ pub struct Walk {
     loads: u32,
 }
 
-/// A transaction, or the moment at which a shard begins to count, that needs more than a look at its changes.
+/// A transaction that needs more than a look at its changes.
 struct Step {
     time: Time,
     before: Binding,
@@ -112,7 +108,7 @@ impl Walk {
             base_edge: None,
             binding,
             exceptions: Exceptions::default(),
-            first_step: None,
+            has_stepped: false,
             has_moved: false,
             is_stirred: false,
             owned: Vec::new(),
@@ -120,10 +116,8 @@ impl Walk {
             step: None,
             binding_row: SmallVec::new(),
             keys: SmallVec::new(),
-            deferred: FastMap::default(),
-            retry: Time::END,
+            unlocated: FastSet::default(),
             joined: Vec::new(),
-            carried: FastMap::default(),
             band: None,
             loads: 0,
         }
@@ -150,20 +144,14 @@ impl Walk {
             let mut step = match self.step.take() {
                 Some(step) => *step,
                 None => {
-                    let joins = self.joined.iter().map(|(_, time)| *time).filter(|time| *time > self.cursor);
-                    let next = self
-                        .binding_row
-                        .iter()
-                        .map(BindingRow::next_time)
-                        .chain(joins)
-                        .fold(self.retry, Time::min);
+                    let next = self.binding_row.iter().map(BindingRow::next_time).fold(Time::END, Time::min);
                     let disturbed = self.read_before(next, cx)?;
                     let time = disturbed.unwrap_or(next);
                     if time == Time::END && !self.has_planted_binding() {
                         self.find_owned_rows(cx);
                         return Ok(());
                     }
-                    self.first_step.get_or_insert(time.stamp);
+                    self.has_stepped = true;
                     let only_ranks = disturbed.is_some()
                         && matches!(self.binding.target, Target::Area(_) | Target::Shared);
                     let phase = if only_ranks { Phase::Ranking(None) } else { Phase::Binding };
@@ -308,7 +296,7 @@ impl Walk {
                 Some(false) => {
                     before = Some(self.binding.clone());
                     band.set_last(&mut self.binding, selection, cx.reader.request.mirrors.grid());
-                    self.first_step.get_or_insert(time.stamp);
+                    self.has_stepped = true;
                 }
                 None => {
                     self.band = None;
@@ -407,14 +395,13 @@ impl Walk {
                 request.check_budget()?;
             }
         }
-        request.mirrors.work().add(Price::Change, self.exceptions.len() + self.carried.len());
+        request.mirrors.work().add(Price::Change, self.exceptions.len());
         // The step itself may have given rows to the new owner, and the client has had those.
         let owner = self.binding.target.owner().map(Spot::with);
         let events = self.events_at(time, cx).into_iter();
         let gained: FastSet<_> =
             events.filter(|(mark, _)| Some(mark.to) == owner).map(|(mark, _)| mark.id).collect();
         cx.section(&mut self.exceptions).lose_sight_of(|row| !gained.contains(&row));
-        self.carried.retain(|_, row| Some(Spot::of(Some(&row.cells))) == owner);
         self.base = nothing;
         Ok(())
     }

@@ -138,14 +138,8 @@ impl Walk {
                     found.push(rank.clone());
                     if found.len() == wanted { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
                 });
-                let mut found = is_over.then(|| std::mem::take(found))?;
+                let found = is_over.then(|| std::mem::take(found))?;
                 let high = found.last().filter(|_| found.len() == wanted).cloned();
-                let carried = self.carried.iter().filter(|(_, row)| row.is_there_after(time));
-                let ranks = carried.filter_map(|(id, row)| rank(*id, &row.cells));
-                cut.work.add(Step::Change, self.carried.len());
-                found.extend(ranks.filter(|rank| high.as_ref().is_none_or(|high| rank <= high)));
-                found.sort();
-                found.dedup();
                 Some(Band::Ordered(Ranks::new(count, found, high)))
             }
         }

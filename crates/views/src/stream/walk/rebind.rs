@@ -5,8 +5,7 @@ use super::super::area::Region;
 use super::super::band::Band;
 use super::super::binding::{Binding, Keys, Target};
 use super::super::cut::Cut;
-use super::super::follow::{Anchor, Trace, find_all};
-use super::super::locate::Located;
+use super::super::follow::{Anchor, Trace, Whereabouts, find_all};
 use super::super::reader::{Reader, Time};
 use super::super::request::Stop;
 use super::state::Followed;
@@ -122,7 +121,6 @@ impl Walk {
             return Ok(());
         }
         self.is_stirred = true;
-        self.retry = Time::END;
         let mut in_use = SmallVec::<[RowId; 4]>::new();
         let named = self.resolve_columns(time, &cut, cx)?;
         in_use.extend(named.iter().flat_map(|it| it.through.iter().copied()));
@@ -215,7 +213,7 @@ impl Walk {
         Ok(Some(named))
     }
 
-    /// Begins to read the shards and follow the rows of a new binding. Returns the part of its target that counts by now.
+    /// Begins to read the shards and follow the rows of a new binding. Returns its target, less the rows that are unlocated.
     fn reach_target<'a>(
         &mut self,
         next: &Binding,
@@ -236,7 +234,10 @@ impl Walk {
             }
             Target::Owner(owner) => {
                 let Some(anchor) = self.bind_by(*owner, time, cut, cx)? else { return Ok(Target::Nothing) };
-                shards.extend(anchor.whereabouts.shards(*owner, grid));
+                match anchor.whereabouts {
+                    Whereabouts::Gone(_) => shards.push(grid.home(owner.key())),
+                    whereabouts => shards.extend(whereabouts.shards(*owner, grid)),
+                }
                 // Its rows may be in any zone of the frame's start, whose feeds need not carry them while no owner is named.
                 if cx.reader.findings.is_sifted && self.binding.target.owner().is_none() {
                     shards.extend(cx.reader.start.shards().filter(|shard| *shard != grid.shared_shard()));
@@ -305,7 +306,7 @@ impl Walk {
         Ok(Some(anchor))
     }
 
-    /// Finds a row that the selection has come to name, or defers it.
+    /// Finds a row that the selection has come to name, unless the draft lacks something for that.
     fn locate<'a>(
         &mut self,
         row: RowId,
@@ -313,8 +314,7 @@ impl Walk {
         cut: &OnceCell<Cut<'a>>,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<Option<Anchor>, Stop> {
-        if let Some(&retry) = self.deferred.get(&row).filter(|retry| **retry > time || **retry == Time::END) {
-            self.retry = self.retry.min(retry);
+        if self.unlocated.contains(&row) {
             return Ok(None);
         }
         // Each such row takes a search, so one frame passes no more of them than a stream may follow.
@@ -326,14 +326,10 @@ impl Walk {
             rare!("gateway: a frame ends early since its columns name many rows");
             return Err(Stop::EndAt(time.stamp));
         }
-        let is_followed = self.key(row).is_some() || self.binding_row.iter().any(|it| it.anchor.row == row);
-        let retry = match reader.locate(row, is_followed, time, whole_cut(cut, time, reader))? {
-            Located::At(anchor) => return Ok(Some(anchor)),
-            Located::Later(retry) => retry,
-            Located::Unknown => Time::END,
-        };
-        self.deferred.insert(row, retry);
-        self.retry = self.retry.min(retry);
+        if let Some(anchor) = reader.locate(row, time, whole_cut(cut, time, reader))? {
+            return Ok(Some(anchor));
+        }
+        self.unlocated.insert(row);
         reader.request.check_budget().map(|()| None)
     }
 

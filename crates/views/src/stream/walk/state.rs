@@ -1,6 +1,6 @@
 //! Which values are in a selection's state, as its rows move between shards that it reads and shards that it does not.
 //!
-//! The state is the rows in the shards that count, and those in transit between two of them. A row that the selection
+//! The state is the rows in the shards that it has reached, and those in transit between two of them. A row that the selection
 //! follows stays in it wherever it goes: each row that it names by key, and each row of its owner that it has once had.
 
 use super::super::Wait;
@@ -14,27 +14,13 @@ use super::{Changes, Context, Events, Walk};
 use crate::mirror::{Event, Kind, Mark, Spot};
 use crate::plan::Selection;
 use crate::work::Step;
-use zonedb_model::{Cells, RowId, ShardId, rare};
+use zonedb_model::{RowId, ShardId};
 
 /// A row that is named by key.
 pub struct Followed {
     pub anchor: Anchor,
     /// The time of the last transaction in which the walk has taken a change of it, or may yet.
     pub changed: Time,
-}
-
-/// An owner's row that is in the state although its shard does not count yet.
-pub struct Carried {
-    pub cells: Cells,
-    /// It is in the state after the transactions from `since` up to, but not including, `until`.
-    since: Time,
-    until: Time,
-}
-
-impl Carried {
-    pub fn is_there_after(&self, time: Time) -> bool {
-        (self.since..self.until).contains(&time)
-    }
 }
 
 impl Walk {
@@ -55,24 +41,19 @@ impl Walk {
             (reader.start.contains(shard), self.joined.binary_search_by_key(&shard, |(other, _)| *other))
         {
             let is_keyed = matches!(self.binding.target, Target::Keys(_));
+            if !is_keyed {
+                reader.join(shard, time)?;
+            }
             self.joined
-                .insert(index, (shard, if is_keyed { Time::START } else { reader.join(shard, time)? }));
+                .insert(index, (shard, if is_keyed || time == Time::END { Time::START } else { time }));
         }
         Ok(())
     }
 
     /// Whether a row's value that these shards have is in the state just after `time`.
     #[inline]
-    fn is_in_state(&self, id: RowId, shards: [ShardId; 2], time: Time, reader: &Reader) -> bool {
+    fn is_in_state(&self, shards: [ShardId; 2], time: Time, reader: &Reader) -> bool {
         shards.iter().all(|shard| self.counts_from(*shard, reader) <= time)
-            || self.carried.get(&id).is_some_and(|row| row.is_there_after(time))
-    }
-
-    /// Whether the selection has an owner that is in this shard, or on its way to or from it.
-    fn has_owner_in(&self, shard: ShardId, reader: &Reader) -> bool {
-        self.anchors().find(|it| Some(it.row) == self.binding.target.owner()).is_some_and(|owner| {
-            owner.whereabouts.shards(owner.row, reader.request.mirrors.grid()).any(|it| it == shard)
-        })
     }
 
     /// Goes with the rows that the selection follows. Taking the same transaction again changes nothing.
@@ -89,7 +70,7 @@ impl Walk {
         self.keys.binary_search_by_key(&id, |it| it.anchor.row).ok()
     }
 
-    /// Takes an event if it is the next in the life of a named row. A shard that lags may show an earlier one.
+    /// Takes an event if it is the next in the life of a named row. After a token of release 0.3, a shard may show an earlier one.
     fn follow_key(
         &mut self,
         time: Time,
@@ -141,7 +122,7 @@ impl Walk {
         (mark, event): (&Mark, &Event),
         cx: &mut Context,
     ) -> Result<(), Wait> {
-        let (id, spot, [old, new]) = (mark.id, Spot::with(owner), shards_of(event));
+        let (spot, [old, new]) = (Spot::with(owner), shards_of(event));
         let Some(binding_row) = self.binding_row.iter().find(|it| it.anchor.row == owner) else {
             return Ok(());
         };
@@ -153,24 +134,10 @@ impl Walk {
         }
         cx.reader.end.work.add(Step::Lookup, 1);
         self.is_stirred = true;
-        let was_there = (mark.from == spot || event.is_arrival())
-            && self.is_in_state(id, old, time.just_before(), cx.reader);
+        let was_there =
+            (mark.from == spot || event.is_arrival()) && self.is_in_state(old, time.just_before(), cx.reader);
         if was_there && mark.to == spot && cx.reader.require(new[1], cx.selection.feed_filter(), time) {
             self.reach(new[1], time, cx.reader)?;
-        }
-        let counts = |shard: &ShardId| self.counts_from(*shard, cx.reader) <= time;
-        let is_gained = || {
-            new.iter().all(|it| *it == with_owner || counts(it))
-                && !is_shown_by_start(id, spot, time, cx.reader)
-        };
-        let is_carried = mark.to == spot && !new.iter().all(counts) && (was_there || is_gained());
-        if let Some(cells) = event.new.clone().filter(|_| is_carried) {
-            rare!("gateway: an owned row is followed into a shard that does not count yet");
-            let earlier = self.carried.get(&id).filter(|row| row.is_there_after(time.just_before()));
-            let since = earlier.map_or(time, |row| row.since);
-            self.carried.insert(id, Carried { cells, since, until: Time::END });
-        } else if let Some(row) = self.carried.get_mut(&id) {
-            row.until = row.until.min(time);
         }
         Ok(())
     }
@@ -189,28 +156,14 @@ impl Walk {
         reader.end.work.add(Step::Change, events.len());
         let is_taken = |id| !is_keyed || self.key(id).is_some_and(|index| self.keys[index].changed == time);
         for &(mark, event) in events.iter().filter(|(mark, _)| is_taken(mark.id)) {
-            // An owner's events are logged where it is, so they are followed with it. One of its rows may also lead
-            // the walk to a shard that the owner has left, whose events the client has had.
-            let is_followed =
-                is_keyed || event.kind == Kind::Emit && self.has_owner_in(event.at.shard, reader);
             let is_local = event.kind == Kind::Local && self.joined.is_empty();
             let change = Change::new(selection, mark, event, |shards, is_old| {
                 let is_in_start =
                     is_keyed || is_local || shards.iter().all(|shard| reader.start.contains(*shard));
                 let time = if is_old { time.just_before() } else { time };
-                (is_in_start || is_followed || self.is_in_state(mark.id, shards, time, reader))
-                    .then_some(is_in_start)
+                (is_in_start || self.is_in_state(shards, time, reader)).then_some(is_in_start)
             });
             change.into_iter().for_each(|change| changes.push(change));
         }
     }
-}
-
-/// Whether the shards of the frame's start have a row in this place. One that is ahead may have a later value of it.
-fn is_shown_by_start(id: RowId, spot: Spot, time: Time, reader: &Reader) -> bool {
-    let cut = reader.cut_at(time, reader.start.shards());
-    cut.iter().any(|(mirror, position)| {
-        let moving = || cut.transit_of(mirror.shard, id).map(|transit| &transit.row.cells);
-        Spot::of(mirror.row_at(position, id, cut.work).or_else(moving)) == spot
-    })
 }

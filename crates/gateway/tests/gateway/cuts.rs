@@ -1,0 +1,228 @@
+//! Every frame ends at one time in all its zones, however late or quiet some of them are.
+
+use crate::logs::{World, at, text};
+use crate::resuming::*;
+use std::time::Duration;
+use zonedb_format::request::{Ask, Decline};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_model::{Cells, Frontier, Key, ShardId};
+use zonedb_protocol::{ClientMessage, Reset, ServerMessage, Subscription, SubscriptionId, Token};
+
+fn stalls(world: &World) -> Vec<&[ShardId]> {
+    world
+        .told
+        .iter()
+        .filter_map(|it| if let ServerMessage::Stalled(shards) = it { Some(&shards[..]) } else { None })
+        .collect()
+}
+
+fn resets(world: &World) -> Vec<Reset> {
+    world.frames().filter_map(|frame| frame.reset).collect()
+}
+
+fn put_up(world: &mut World, zone: ShardId, key: u64, words: &str) {
+    world.insert(zone, world.row("sign", key, &[("at", at(middle(zone))), ("text", text(words))]));
+}
+
+/// Another client makes the gateway mirror all of a zone, from now on.
+fn mirror_for_another(world: &mut World, zone: ShardId) {
+    let other = world.rig.connect(key_at_home_in(zone), None);
+    let subscription = Subscription { id: SubscriptionId(1), query: "around".into(), args: Cells::default() };
+    world.rig.gateway.on_client(world.rig.now, other, ClientMessage::Subscribe(subscription));
+    world.pass_briefly(20);
+}
+
+/// What the client hears if it is away while `story` happens, and comes back to the same gateway.
+fn missed_at_one_gateway(mut world: World, story: impl FnOnce(&mut World)) -> Vec<String> {
+    let token = world.token();
+    world.rig.gateway.on_disconnect(world.rig.now, world.client);
+    story(&mut world);
+    world.told.clear();
+    world.rig.token = Some(token);
+    world.rig.connect_session(1, 3, Some(1));
+    world.pass(3);
+    assert_eq!(resets(&world), []);
+    world.heard()
+}
+
+/// Bugs record-1, record-2 and x-r7-window with the column's zone late, and record-7 with the guilds' zone late.
+#[test]
+fn a_member_hears_each_guild_for_just_its_time_there_whichever_feed_is_late() {
+    let mut keys = (100..).filter(|key| World::grid().home(Key(*key)) == EAST);
+    let [old, new] = [(); 2].map(|()| keys.next().unwrap());
+    for late in [WEST, EAST] {
+        let mut world = watching(WEST, Some(old), &["hall"]);
+        found(&mut world, new);
+        world.subscribe("near", [at(middle(EAST))]);
+        world.pass(3);
+        world.silent.push(late);
+        for (guild, words) in [(None, "first"), (Some(new), "second"), (None, "third")] {
+            decree(&mut world, EAST, old, &format!("old {words}"));
+            decree(&mut world, EAST, new, &format!("new {words}"));
+            join(&mut world, guild);
+        }
+        world.pass_briefly(160);
+        let told = Vec::from_iter(stalls(&world).into_iter().map(Vec::from));
+        world.silent.clear();
+        world.pass(1);
+        assert_eq!(world.heard(), ["old first", "new third"], "with {late} late");
+        assert_eq!(told, [[late]]);
+        assert_eq!(stalls(&world), [&[late][..], &[]]);
+    }
+}
+
+/// Bugs record-3 and x-late-zone. A subscription that ends meanwhile gives the zone a floor.
+#[test]
+fn a_view_has_a_zone_from_the_step_that_reaches_it_however_late_that_is_heard() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(MIDDLE))]);
+    world.pass(1);
+    world.silent.push(WEST);
+    shout(&mut world, 520, "before the step");
+    step(&mut world, 500);
+    shout(&mut world, 520, "after the step");
+    world.pass(1);
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    world.pass(1);
+    world.silent.clear();
+    world.pass(1);
+    assert_eq!((world.heard(), resets(&world)), (vec!["after the step".to_owned()], vec![]));
+}
+
+/// Bug streams-1. The west's wider mirror has so many changes that the first frame ends before any step.
+#[test]
+fn a_frame_that_is_cut_short_does_not_pass_a_zone_that_only_a_later_frame_reaches() {
+    let mut world = watching(MIDDLE, None, &[]);
+    world.log(WEST).is_sifted = true;
+    put_up(&mut world, WEST, 7, "tracked");
+    for query in ["track", "around"] {
+        world.subscribe(query, []);
+        world.pass(1);
+    }
+    let heard = missed_at_one_gateway(world, |world| {
+        (0..6000).for_each(|_| shout(world, 10, "far away"));
+        step(world, 1020);
+        shout(world, 1030, "over the border");
+        step(world, 520);
+        mirror_for_another(world, EAST);
+    });
+    assert_eq!(heard, ["over the border"]);
+}
+
+/// Bugs streams-2 and x-seed-440102321.
+#[test]
+fn a_deleted_owners_home_is_read_from_the_deletion_whatever_its_floor_and_its_mirror() {
+    let home = World::grid().home(Key(1));
+    let heard = missed_at_one_gateway(watching(ShardId((home.0 + 1) % 3), None, &["inbox"]), |world| {
+        world.delete_unheard(world.row("player", 1, &[]).id);
+        world
+            .emit(home, world.row("notice", 0, &[("to", world.owner("player", 1)), ("text", text("slain"))]));
+        put_up(world, home, 7, "later");
+        mirror_for_another(world, home);
+        world.rig.floors = [world.head(home)].into_iter().collect();
+    });
+    assert_eq!(heard, ["slain"]);
+}
+
+/// The player watches its surroundings in the west, and a place in the east.
+fn watching_both_ends() -> World {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    world
+}
+
+#[test]
+fn a_change_costs_a_quiet_zone_one_commit_and_an_idle_world_commits_nothing() {
+    let mut world = watching_both_ends();
+    let before = [WEST, EAST].map(|zone| world.head(zone).1);
+    shout(&mut world, 256, "hello");
+    world.pass_briefly(4);
+    assert_eq!(world.heard(), ["hello"]);
+    world.pass(10);
+    assert_eq!([WEST, EAST].map(|zone| world.head(zone).1), before.map(|it| it.next()));
+    assert!(stalls(&world).is_empty());
+}
+
+#[test]
+fn nodes_are_asked_only_for_their_heads_until_the_upgrade_is_finalized() {
+    let mut world = watching_both_ends();
+    world.rig.cluster_version = ClusterVersion::FIRST;
+    world.rig.publish(world.schema.clone());
+    shout(&mut world, 256, "hello");
+    world.feed();
+    let mut asked = Vec::new();
+    world.rig.pass(Duration::from_millis(20), |ask| {
+        asked.push(ask.clone());
+        Err(Decline::Overloaded)
+    });
+    assert_eq!(asked, [Ask::Head(EAST)]);
+}
+
+#[test]
+fn a_stream_goes_on_once_it_has_unsubscribed_from_the_zone_that_stalls_it() {
+    let mut world = watching_both_ends();
+    world.stopped.push(EAST);
+    (0..5000).for_each(|_| shout(&mut world, 256, "held up"));
+    world.pass(2);
+    assert_eq!((world.heard().len(), stalls(&world)), (0, vec![&[EAST][..]]));
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    world.pass(1);
+    assert_eq!((world.heard().len(), stalls(&world)), (5000, vec![&[EAST][..], &[]]));
+}
+
+/// The west changes several times while the east closes once.
+#[test]
+fn a_busy_subscription_does_not_outrun_the_closing_that_a_snapshot_waits_for() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    for count in 0..100 {
+        world.silent = Vec::from_iter((count % 10 != 0).then_some(EAST));
+        shout(&mut world, 256, "busy");
+        world.pass_briefly(1);
+    }
+    assert!(world.token().frontier.contains(EAST));
+}
+
+#[test]
+fn a_snapshot_of_a_zone_that_is_mirrored_and_late_lets_other_subscriptions_go_on() {
+    let mut world = watching(WEST, None, &["around"]);
+    mirror_for_another(&mut world, EAST);
+    world.silent.push(EAST);
+    world.subscribe("near", [at(middle(EAST) + 100)]);
+    shout(&mut world, 256, "meanwhile");
+    world.pass(2);
+    assert_eq!((world.heard(), stalls(&world)), (vec!["meanwhile".to_owned()], vec![&[EAST][..]]));
+}
+
+/// Release 0.3 has sent the client a sign in the east, ahead of its own step and two shouts in the west and the middle.
+fn with_an_uneven_token() -> (World, Token) {
+    let mut world = watching(WEST, None, &[]);
+    let west = world.head(WEST);
+    world.pace = Duration::from_millis(100);
+    step(&mut world, 500);
+    shout(&mut world, 500, "in the west");
+    shout(&mut world, 520, "in the middle");
+    put_up(&mut world, EAST, 7, "seen already");
+    let (frontier, seal) = ([west, world.head(EAST)], include_bytes!("release-0.3/both-ends.seal"));
+    put_up(&mut world, EAST, 8, "in the east");
+    let (frontier, seal) = (frontier.into_iter().collect(), seal[..].into());
+    (world, Token { frontier, seal, ..watching_both_ends().token() })
+}
+
+#[test]
+fn a_token_of_the_last_release_that_ends_at_several_times_resumes_without_a_reset() {
+    let (mut world, token) = with_an_uneven_token();
+    world.resume(token, Frontier::default());
+    world.pass(2);
+    assert_eq!(resets(&world), []);
+    assert_eq!(world.heard(), ["in the west", "in the middle", "in the east"]);
+}
+
+#[test]
+fn such_a_token_is_reset_if_its_client_has_passed_a_change_that_it_may_never_have_had() {
+    let (mut world, token) = with_an_uneven_token();
+    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+    world.pass(2);
+    assert_eq!(resets(&world), [Reset::Expired]);
+}

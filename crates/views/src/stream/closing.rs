@@ -1,0 +1,75 @@
+//! Which zones a stream must hear from before its frames can go further.
+//!
+//! A mirror cannot tell a quiet zone from a late one. Only a committed transaction shows that a zone has nothing more up
+//! to some time. So a stream names the zones that hold it back, and its gateway asks them to *close* their time.
+
+use super::Stream;
+use crate::Mirrors;
+use crate::mirror::Mirror;
+use crate::work::Step;
+use smallvec::SmallVec;
+use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp};
+
+/// Zones whose logs a stream needs to reach a stamp.
+#[derive(Clone, Debug)]
+pub struct Closing {
+    /// That of a committed transaction, and never one that a client has named.
+    pub stamp: Stamp,
+    /// At least one.
+    pub zones: SmallVec<[ShardId; 4]>,
+}
+
+impl Closing {
+    /// What a cut of these shards lacks to reach `time`, or their latest transaction if that is earlier.
+    pub(super) fn of(mirrors: &dyn Mirrors, shards: &Frontier, time: Stamp) -> Option<Self> {
+        mirrors.work().add(Step::Change, shards.len());
+        let heads = || zones_of(mirrors, shards).map(|(mirror, _)| (mirror.shard, mirror.head_stamp()));
+        let stamp = heads().map(|(_, head)| head).max()?;
+        let zones: SmallVec<_> =
+            heads().filter(|(_, head)| *head < time.min(stamp)).map(|(zone, _)| zone).collect();
+        (!zones.is_empty()).then_some(Self { stamp, zones })
+    }
+}
+
+/// The mirrored zones of a frontier, each with its position there.
+fn zones_of<'a>(
+    mirrors: &'a dyn Mirrors,
+    frontier: &Frontier,
+) -> impl Iterator<Item = (&'a Mirror, Position)> {
+    let shared = mirrors.grid().shared_shard();
+    let zones = frontier.iter().filter(move |(shard, _)| *shard != shared);
+    zones.filter_map(|(zone, position)| Some((mirrors.mirror(zone)?, position)))
+}
+
+impl Stream {
+    /// What it lacks to pass all that its mirrors have. A transaction that means nothing to the client is worth no
+    /// closing unless it was mirrored before `overdue`, since the client's token must then be kept within the retention.
+    pub fn closing(&self, mirrors: &dyn Mirrors, overdue: Moment) -> Option<Closing> {
+        if self.frontier.len() < 2 {
+            return None;
+        }
+        let times = zones_of(mirrors, &self.frontier).filter_map(|(mirror, position)| {
+            let (history, head) = (&mirror.history, mirror.head());
+            if history.mirrored_after(position)? < overdue
+                || mirror.has_raised_dependencies_after(position)
+                || self.answered.get(mirror.shard).is_some_and(|it| position < it && it <= head)
+            {
+                return Some(mirror.head_stamp());
+            }
+            history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?)
+        });
+        Closing::of(mirrors, &self.frontier, times.max()?)
+    }
+
+    /// When the oldest transaction was mirrored that it could have passed by now, and has not.
+    pub fn oldest_unsent(&self, mirrors: &dyn Mirrors) -> Option<Moment> {
+        let closed = zones_of(mirrors, &self.frontier).map(|(mirror, _)| mirror.head_stamp()).min();
+        let moments = self.frontier.iter().filter_map(|(shard, position)| {
+            let history = &mirrors.mirror(shard)?.history;
+            history.mirrored_after(position).filter(|_| {
+                Some(history.stamp_at(position.next())) <= closed || shard == mirrors.grid().shared_shard()
+            })
+        });
+        moments.min()
+    }
+}
