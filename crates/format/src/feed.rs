@@ -4,7 +4,7 @@
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
 use crate::FeedFilter;
-use crate::log::{Batch, Expected, RowTransfer, Transit};
+use crate::log::{Batch, Expected, Lull, RowTransfer, Transit};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::{Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
@@ -90,6 +90,8 @@ pub enum Part {
     End(Outline),
     /// Rows that have been condemned and not yet purged. They are only for a reader that undoes the past.
     Condemned(Vec<Row>),
+    /// The lull in which the past begins, if there is one. It takes cluster version 2.
+    Lull(Lull),
 }
 
 /// All of a shard's visible state but its own rows, at a committed position.

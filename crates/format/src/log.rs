@@ -98,6 +98,23 @@ pub struct Dependency {
     pub now: Position,
 }
 
+/// Consecutive transactions that have only closed a zone's time. A reader that lacks just these has missed nothing, so
+/// it need not be reset once they are beyond the retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lull {
+    /// The position before the first, and the stamp there.
+    pub after: Position,
+    pub stamp: Stamp,
+    pub last: Position,
+}
+
+impl Lull {
+    /// Whether the zone at this position is as it was throughout the lull.
+    pub fn covers(self, position: Position) -> bool {
+        (self.after..=self.last).contains(&position)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     pub from: ShardId,

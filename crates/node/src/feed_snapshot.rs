@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
-use zonedb_model::{Row, prefetch};
+use zonedb_format::log::Lull;
+use zonedb_format::record::Payload;
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_model::{Row, codec, prefetch};
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -18,6 +21,7 @@ pub struct FeedSnapshot {
     condemned: Rows,
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
+    lull: Option<Lull>,
     outline: Outline,
     parts: u32,
 }
@@ -30,7 +34,7 @@ impl FeedSnapshot {
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
-        Self { detail, rows, condemned, past, outline, parts: 0 }
+        Self { detail, rows, condemned, lull: lull_before(shard, log, past.clone()), past, outline, parts: 0 }
     }
 
     /// In bytes, like all work on feeds.
@@ -49,6 +53,8 @@ impl FeedSnapshot {
             Part::Rows(next_rows(&mut self.rows, limit, &mut work))
         } else if self.condemned.len() > 0 && !self.past.is_empty() {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
+        } else if let Some(lull) = self.lull.take() {
+            Part::Lull(lull)
         } else {
             self.next_past(log, limit, &mut work)
                 .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))
@@ -72,6 +78,19 @@ impl FeedSnapshot {
         batches.extend(parcel.take());
         (!batches.is_empty()).then_some(Part::Past(batches))
     }
+}
+
+/// The lull that leads up to the entries of `past`, as far as it is before them.
+fn lull_before(shard: &Shard, log: &Log, mut past: Range<u64>) -> Option<Lull> {
+    let last = log.base_at(past.start - 1)?.position;
+    let first_notes = past.find_map(|index| match log.slot(index)?.payload() {
+        Payload::Batch(batch) => Some(batch.system_state),
+        _ => None,
+    });
+    let noted = codec::each(first_notes.unwrap_or_default())
+        .find_map(|note| if let Ok(SystemChange::Lull(lull)) = note { lull } else { None });
+    let lull = noted.or(shard.lull()).filter(|lull| lull.after < last && lull.covers(last))?;
+    Some(Lull { last, ..lull })
 }
 
 fn next_rows(rows: &mut Rows, limit: usize, work: &mut usize) -> Vec<Row> {

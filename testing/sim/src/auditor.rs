@@ -157,7 +157,7 @@ impl Auditor {
             FeedEvent::Part { part: Part::Rows(rows), .. } => {
                 feed.feed_snapshot.get_or_insert_default().rows.extend(rows)
             }
-            FeedEvent::Part { part: Part::Condemned(_), .. } => {}
+            FeedEvent::Part { part: Part::Condemned(_) | Part::Lull(_), .. } => {}
             FeedEvent::Part { part: Part::End(outline), .. } => {
                 feed.snapshotted_up_to = Some(outline.position);
                 let feed_snapshot = FeedSnapshot { outline, ..feed.feed_snapshot.take().unwrap_or_default() };

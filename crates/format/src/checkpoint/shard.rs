@@ -1,10 +1,11 @@
 //! A shard's whole state, as it is stored in a node's folder or a backup, and sent to a replica that is behind.
 //!
-//! The bytes are a marker, the number of the layout, and the fields of [`Checkpoint`] in order. A new field therefore
-//! takes a new layout, and a reader for the last one in `migrations`.
+//! The bytes are a marker, the number of the layout, and the fields of [`Checkpoint`] in order. What later cluster
+//! versions have added to the system state follows as the changes that make it, so a cluster that has none writes none.
 
 use crate::migrations;
 use crate::shard::mail::Ack;
+use crate::shard::system_change::SystemChange;
 use crate::shard::system_state::SystemState;
 use serde::{Deserialize, Serialize};
 use zonedb_model::codec::{self, Malformed};
@@ -30,14 +31,25 @@ pub struct Checkpoint<S = SystemState> {
 
 impl Checkpoint {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(MARKER, LAYOUT, self))
+        let mut bytes = codec::encode(&(MARKER, LAYOUT, self));
+        if let lull @ Some(_) = self.system_state.lull {
+            codec::append(&SystemChange::Lull(lull), &mut bytes);
+        }
+        bytes
     }
 
     /// Reads a checkpoint of this release or of an earlier one.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         match bytes.strip_prefix(&MARKER) {
             None => migrations::shard::read_layout_1(bytes),
-            Some([LAYOUT, fields @ ..]) => codec::decode(fields),
+            Some([LAYOUT, fields @ ..]) => {
+                let mut rest = fields;
+                let mut checkpoint: Self = codec::take(&mut rest)?;
+                for change in codec::each(rest) {
+                    checkpoint.system_state.take(change?)?;
+                }
+                Ok(checkpoint)
+            }
             Some(_) => Err(Malformed),
         }
     }

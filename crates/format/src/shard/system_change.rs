@@ -1,6 +1,6 @@
 //! The changes to a shard's system state, which is the part of its state that no query sees.
 
-use crate::log::{DeadLetter, Expected, RowMessage, RowTransfer};
+use crate::log::{DeadLetter, Expected, Lull, RowMessage, RowTransfer};
 use crate::minting::KeyHistory;
 use crate::registry::Fingerprint;
 use crate::request::{Answer, Outcome};
@@ -102,6 +102,9 @@ pub enum SystemChange {
     KeyHistory(KeyHistory),
     Registered(Key, Option<Fingerprint>),
     LostHistory(Option<LostHistory>),
+    /// Each transaction of a lull notes it, and so does the next one. So a log tells whether it begins in a lull, wherever
+    /// it is trimmed. It takes cluster version 2.
+    Lull(Option<Lull>),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

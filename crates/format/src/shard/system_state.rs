@@ -1,6 +1,6 @@
 //! The part of a shard's state that no query sees, how each change applies to it, and how that is undone.
 
-use crate::log::{DeadLetter, Expected, RowMessage, RowTransfer};
+use crate::log::{DeadLetter, Expected, Lull, RowMessage, RowTransfer};
 use crate::minting::KeyHistory;
 use crate::registry::Fingerprint;
 use crate::shard::calls::{Archive, Called, Calls};
@@ -95,6 +95,9 @@ pub struct SystemState {
     pub row_transfers: BTreeMap<(Position, RowId), RowTransfer>,
     /// For the steps of exchanges whose messages are parked, by their positions: what their row transfers' landings need.
     pub landings: FastMap<Position, Frontier>,
+    /// The latest. A checkpoint has it as a change.
+    #[serde(skip)]
+    pub lull: Option<Lull>,
 }
 
 /// How to take back one step. They are applied last first.
@@ -209,6 +212,7 @@ impl SystemState {
             SystemChange::LostHistory(new) => {
                 Undo::SystemChange(SystemChange::LostHistory(replace(&mut self.lost_history, new)))
             }
+            SystemChange::Lull(new) => Undo::SystemChange(SystemChange::Lull(replace(&mut self.lull, new))),
             SystemChange::Job(job, new) => {
                 Undo::SystemChange(SystemChange::Job(job, put(&mut self.jobs, job, new)))
             }

@@ -103,10 +103,9 @@ impl Reading {
         self.mirror.as_ref().map(Mirror::head).or(self.development.as_ref().map(|it| it.head))
     }
 
-    /// Where its history begins, once its feed snapshot has come.
-    pub fn oldest(&self) -> Option<(Position, Stamp)> {
-        let history = &self.mirror.as_ref().or(self.development.as_ref().map(|it| &it.mirror))?.history;
-        Some((history.oldest(), history.stamp_at(history.oldest())))
+    /// Its mirror once its feed snapshot has come, even if that cannot be read yet.
+    pub fn future_mirror(&self) -> Option<&Mirror> {
+        self.mirror.as_ref().or(self.development.as_ref().map(|it| &it.mirror))
     }
 
     /// What it will take to apply the past that has come so far, while its feed snapshot is on the way.

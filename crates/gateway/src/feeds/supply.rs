@@ -11,7 +11,7 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
 use zonedb_format::map::World;
-use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
 use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
@@ -50,6 +50,8 @@ struct Past {
     ask_next: Option<NodeId>,
     /// No replica has more than the mirror does.
     is_all: bool,
+    /// From any position before this, more than a lull is missing.
+    changed_until: Position,
 }
 
 impl Supply {
@@ -120,7 +122,9 @@ impl Supply {
     /// Asks for more history than the mirror has. Returns false if there is none to be had.
     pub fn want_past(&mut self, cx: &mut Context, since: Since) -> bool {
         self.wanted = cx.now;
-        if self.coming.is_none() && !self.past.is_all {
+        // A feed filter makes any transaction look like a closing, so only a node can tell whether there has been a lull.
+        let may_be_lull = matches!(since, Since::Position(position) if position >= self.past.changed_until);
+        if self.coming.is_none() && (!self.past.is_all || may_be_lull) {
             rare!("gateway: a warm mirror fetches more of the past");
             self.ask(cx, self.feed_filter().opened(), Some(since));
         }
@@ -157,9 +161,9 @@ impl Supply {
         if self.holds_up_present() {
             return self.ask(cx, self.feed_filter(), Some(RECENT));
         }
-        match self.coming.as_ref().and_then(|coming| coming.oldest()) {
-            Some(oldest) if !self.is_accepted => self.on_feed_snapshot(cx, oldest),
-            oldest => self.is_accepted &= oldest.is_some(),
+        match self.coming.as_ref().is_some_and(|coming| coming.future_mirror().is_some()) {
+            true if !self.is_accepted => self.on_feed_snapshot(cx),
+            has_come => self.is_accepted &= has_come,
         }
         if self.goal.is_none() && self.coming.as_ref().is_some_and(|coming| coming.mirror.is_some()) {
             self.goal = Some(self.mirror().map(Mirror::head).unwrap_or_default());
@@ -203,16 +207,22 @@ impl Supply {
     }
 
     /// A feed snapshot that adds nothing is dropped without being developed.
-    fn on_feed_snapshot(&mut self, cx: &mut Context, (oldest, oldest_stamp): (Position, Stamp)) {
+    fn on_feed_snapshot(&mut self, cx: &mut Context) {
         let (coming, world) = (self.coming.as_deref().expect("it has just had its picture"), &cx.map().world);
+        let new = coming.future_mirror().expect("it has just had its picture");
+        let (oldest, lull) = (new.history.oldest(), new.lull);
+        let unchanged_since = lull.map_or(oldest, |lull| lull.after);
         let is_short = coming.since.is_some_and(|since| match since {
-            Since::Position(position) => position < oldest,
-            Since::Stamp(stamp) => stamp < oldest_stamp,
+            Since::Position(position) => position < unchanged_since,
+            Since::Stamp(stamp) => stamp < new.history.stamp_at(oldest),
         });
         if is_short {
             rare!("gateway: a replica lacks the past");
             self.past.short_feed_snapshots = self.past.short_feed_snapshots.saturating_add(1);
-            self.past.is_all |= self.past.short_feed_snapshots >= world.replicas;
+            if self.past.short_feed_snapshots >= world.replicas {
+                let changed_until = self.past.changed_until.max(unchanged_since);
+                self.past = Past { is_all: true, changed_until, ..Past::default() };
+            }
             self.past.ask_next = Some(cx.cluster.replica_after(self.shard, coming.node));
         }
         let adds_nothing = self.mirror().is_some_and(|old| {
@@ -223,6 +233,9 @@ impl Supply {
             return;
         }
         coming.close(cx);
+        if let Some(Reading { mirror: Some(mirror), .. }) = &mut self.serving {
+            mirror.lull = lull.or(mirror.lull);
+        }
         if let Some(serving) = self.serving.as_mut().filter(|serving| serving.is_left_behind()) {
             serving.reopen_at(cx, coming.node);
         }
@@ -264,6 +277,7 @@ impl Supply {
         }
         self.past.is_all |= self.coming.is_none();
         mirror.trim(upto, litter);
+        self.past.changed_until = self.past.changed_until.max(mirror.history.last_trimmed_change);
     }
 
     fn pinned(&self, now: Moment) -> Option<Position> {

@@ -221,3 +221,38 @@ fn nobody_waits_for_a_mirror_while_the_long_past_that_another_asked_for_comes() 
     send_past(&mut rig, long);
     assert!(rig.feed_snapshot_asked_of().is_none(), "it now comes beside a mirror that serves");
 }
+
+/// Bug record-1. Batches keep coming, so nothing fails.
+#[test]
+fn a_feed_that_is_a_second_late_goes_to_another_replica_and_stays_there() {
+    let (mut rig, feed) = Rig::new();
+    let mut opened = Vec::new();
+    for tenths in 1..=20 {
+        rig.1.want_closing(rig.0.now, &Closing { stamp: Stamp(100), zones: [ZONE][..].into() });
+        rig.0.now = rig.0.now + Duration::from_millis(100);
+        rig.0.cluster.on_pong(rig.0.now, NODE, 1, None, &mut rig.0.effects);
+        rig.send_txn(feed, 10 + tenths);
+        rig.1.upkeep(&mut rig.0, Duration::ZERO);
+        opened.extend(rig.0.effects.0.drain(..).filter_map(|effect| match effect {
+            Effect::Send(Peer::Node(node), Message::FeedRequest(FeedRequest::Open { .. })) => {
+                Some((tenths, node))
+            }
+            _ => None,
+        }));
+    }
+    assert_eq!(opened, [(10, NodeId(2))]);
+}
+
+#[test]
+fn a_closing_with_an_earlier_stamp_in_the_place_of_a_mirrored_transaction_shows_a_loss() {
+    let (mut rig, _) = Rig::new();
+    rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, feed_filter: FeedFilter::ALL });
+    let (feed, stamp) = (rig.feed_snapshot_asked(), Stamp(9));
+    let closing =
+        Batch { stamp, txns: codec::encode(&Txn { stamp, ..Txn::default() }).into(), ..batch_of(10, None) };
+    let outline = Outline { position: Position(10), stamp, ..Outline::default() };
+    for (index, part) in (0..).zip([Part::Past(vec![closing]), Part::End(outline)]) {
+        rig.send(FeedEvent::Part { feed, index, part, game_version: 0 });
+    }
+    assert_eq!(rig.1.diverged_shard(), Some(ZONE));
+}

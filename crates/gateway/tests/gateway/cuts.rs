@@ -195,6 +195,61 @@ fn a_snapshot_of_a_zone_that_is_mirrored_and_late_lets_other_subscriptions_go_on
     assert_eq!((world.heard(), stalls(&world)), (vec!["meanwhile".to_owned()], vec![&[EAST][..]]));
 }
 
+/// Another client watches the middle and the east, and so closes the east with each change in the middle.
+fn close_the_east_for_another(world: &mut World) {
+    let (other, args) = (world.rig.connect(2, None), Cells::numbered([at(1024)]));
+    let subscription = Subscription { id: SubscriptionId(1), query: "near".into(), args };
+    world.rig.gateway.on_client(world.rig.now, other, ClientMessage::Subscribe(subscription));
+    world.pass(1);
+}
+
+#[test]
+fn closings_beyond_the_retention_expire_a_token_only_if_a_change_is_among_them() {
+    for (is_warm, has_changed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = watching(WEST, None, &[]);
+        world.subscribe("near", [at(middle(EAST))]);
+        world.pass(1);
+        let token = world.token();
+        world.rig.gateway.on_disconnect(world.rig.now, world.client);
+        close_the_east_for_another(&mut world);
+        for key in 0..3 {
+            put_up(&mut world, if has_changed && key == 1 { EAST } else { MIDDLE }, key, "long ago");
+            world.pass(1);
+        }
+        world.pass(70);
+        world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
+        put_up(&mut world, EAST, 7, "lately");
+        if is_warm {
+            world.told.clear();
+            world.rig.token = Some(token);
+            world.rig.connect_session(1, 3, Some(1));
+        } else {
+            world.resume(token, Frontier::default());
+        }
+        world.pass(2);
+        assert_eq!(resets(&world), Vec::from_iter(has_changed.then_some(Reset::Expired)), "warm: {is_warm}");
+        assert!(world.heard().contains(&"lately".to_owned()));
+    }
+}
+
+/// The world is put back to a copy, and a closing with an old stamp takes the place of the client's last change.
+#[test]
+fn a_token_whose_lost_position_a_closing_has_filled_gets_a_reset() {
+    let mut world = watching(MIDDLE, None, &[]);
+    let copy = world.logs.clone();
+    put_up(&mut world, EAST, 7, "lost");
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(1);
+    let token = world.token();
+    let mut world = World::new(GAME, |_| {});
+    world.logs = copy;
+    close_the_east_for_another(&mut world);
+    assert_eq!(token.frontier.get(EAST), Some(world.head(EAST).1));
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert_eq!(resets(&world), [Reset::BadToken]);
+}
+
 /// Release 0.3 has sent the client a sign in the east, ahead of its own step and two shouts in the west and the middle.
 fn with_an_uneven_token() -> (World, Token) {
     let mut world = watching(WEST, None, &[]);

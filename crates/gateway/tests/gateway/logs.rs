@@ -4,7 +4,7 @@ use crate::rig::Rig;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_format::log::{Batch, Change, Dependency, Expected, Receipt, RowTransfer, Transit, Txn};
+use zonedb_format::log::{Batch, Change, Dependency, Expected, Lull, Receipt, RowTransfer, Transit, Txn};
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_format::sifting::{Digest, Sifted};
 use zonedb_format::{FeedFilter, Message};
@@ -451,6 +451,12 @@ impl Log {
             Part::Past(Vec::from_iter(self.after(skipped, feed_filter))),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
+        let is_closing = |txn: &Txn| txn.changes.is_empty() && txn.dependencies.is_empty();
+        let after =
+            self.txns[..skipped].iter().rposition(|txn| !is_closing(txn)).map_or(0, |index| index + 1);
+        let stamp = self.txns[..after].last().map_or(Stamp(0), |txn| txn.stamp);
+        let lull = Lull { after: Position(after as u64), stamp, last: Position(skipped as u64) };
+        let parts = (after < skipped).then_some(Part::Lull(lull)).into_iter().chain(parts);
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
 }

@@ -40,7 +40,7 @@ fn a_feed_snapshot_has_its_rows_and_past_and_runs_on_into_batches() {
                 assert_eq!(Some(index), parts.next());
                 match part {
                     Part::Rows(more) => rows += more.len(),
-                    Part::Condemned(_) => {}
+                    Part::Condemned(_) | Part::Lull(_) => {}
                     Part::Past(more) => batches.extend(more),
                     Part::End(outline) => end = Some((outline, batches.last().unwrap().last())),
                 }
@@ -141,6 +141,42 @@ fn a_zone_closes_its_time_once_at_the_stamp_asked_for_and_tells_a_filtered_feed_
     };
     let heard = [last + 7, last + 7, last + 3, u64::MAX, last + 9].map(&mut close);
     assert_eq!(heard, [Some((1, 7)), None, None, None, Some((2, 9))]);
+}
+
+#[test]
+fn a_past_that_begins_among_closings_says_where_they_began_even_after_a_restart() {
+    let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let ([writer, ..], end, stamp) = (rig.cast(), rig.auditor.end(ZONE), rig.auditor.last_stamp(ZONE));
+    let request = |ask| Message::Request(Request { ticket: 1, shard: ZONE, awaiting: None, ask });
+    for step in 1..=600 {
+        rig.ask(writer, request(Ask::Close(ZONE, Stamp(stamp.0 + step))));
+        rig.run(ms(10));
+    }
+    rig.run(ms(6000));
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(8000));
+    let [writer, follower, _] = rig.cast();
+    let events = read(&mut rig, follower, Start::After(end));
+    assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+    let lull = |rig: &mut Rig| {
+        let events = read(rig, follower, Start::FeedSnapshot(Some(Since::Position(end))));
+        events.into_iter().find_map(|event| match event {
+            FeedEvent::Part { part: Part::Lull(lull), .. } => Some((lull.after, lull.stamp)),
+            _ => None,
+        })
+    };
+    assert_eq!(lull(&mut rig), Some((end, stamp)));
+    // Another transaction ends the lull, and a second lull follows.
+    rig.ask(writer, request(Ask::Head(ZONE)));
+    rig.run(ms(300));
+    rig.ask(writer, request(Ask::Close(ZONE, Stamp(rig.auditor.last_stamp(ZONE).0 + 1))));
+    rig.run(ms(300));
+    assert_eq!(lull(&mut rig), Some((end, stamp)));
+    rig.run(ms(6000));
+    assert_eq!(lull(&mut rig).map(|(after, _)| after.0 - end.0), Some(601));
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl Cursor {
         self.parts += 1;
         match part {
             Part::Rows(rows) => self.rows.extend(rows),
-            Part::Past(_) | Part::Condemned(_) => {}
+            Part::Past(_) | Part::Condemned(_) | Part::Lull(_) => {}
             Part::End(outline) => {
                 (self.at, self.stamp) = (Some(outline.position), Some(outline.stamp));
                 return Ok(Some(Tailed::FeedSnapshot {

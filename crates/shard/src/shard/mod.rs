@@ -226,6 +226,11 @@ impl Shard {
         (outline, rows, condemned)
     }
 
+    /// Its latest lull, of which a writer may not have committed all.
+    pub fn lull(&self) -> Option<zonedb_format::log::Lull> {
+        self.state.system_state.lull
+    }
+
     /// Fetches from memory what a call on `row` will read. It has no effect but on speed.
     #[inline]
     pub fn expect_call(&self, row: RowId) {

@@ -15,7 +15,7 @@ use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
-use zonedb_format::log::{Cause, Receipt};
+use zonedb_format::log::{Cause, Lull, Receipt};
 use zonedb_format::request::{
     Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
 };
@@ -87,6 +87,9 @@ fn close(mut tx: Transaction, stamp: Stamp) -> Held {
         return tx.reply(Err(Decline::Early));
     }
     tx.txn.stamp = stamp;
+    let lull =
+        tx.state.present_lull().unwrap_or(Lull { after: position, stamp: tx.state.stamp, last: position });
+    tx.note(SystemChange::Lull(Some(Lull { last: tx.position(), ..lull })));
     tx.answer(Cause::Upkeep, outcome)
 }
 

@@ -12,7 +12,7 @@ pub mod sort_key;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
-use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, RowMessageId, Txn};
+use zonedb_format::log::{Batch, Change, LoneUpdate, Lull, Receipt, RowMessageId, Txn};
 use zonedb_format::shard::mail::Ack;
 use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::queue::Queue;
@@ -72,6 +72,12 @@ impl State {
 
     pub fn received(&self, source: ShardId) -> Seq {
         self.inbox.get(&source).map_or(Seq(0), |ack| ack.seq)
+    }
+
+    /// The lull that its last transaction belongs to, if any.
+    #[inline]
+    pub fn present_lull(&self) -> Option<Lull> {
+        self.system_state.lull.filter(|lull| lull.last == self.position)
     }
 
     pub fn is_home_of(&self, row: RowId) -> bool {

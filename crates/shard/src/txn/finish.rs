@@ -4,6 +4,7 @@ use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::{Cause, Change, Story};
 use zonedb_format::request::{Answer, Decline, Outcome, RowsSent};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::Position;
 use zonedb_model::usage::Cost;
 
@@ -11,6 +12,9 @@ impl<'a> Transaction<'a> {
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
         self.settle_shared();
+        if let ended @ Some(_) = self.state.present_lull() {
+            self.note(SystemChange::Lull(ended));
+        }
         let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, payer, .. } =
             self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);

@@ -349,6 +349,8 @@ pub struct History {
     head: (Position, Boundary),
     events: Reel<Event>,
     trimmed_events: usize,
+    /// The position of the last of those.
+    pub last_trimmed_change: Position,
     /// The first is that of the first event, and may begin with marks that are trimmed.
     blocks: Reel<Block, 4>,
     /// Those that have all their changes, from that of the first event on.
@@ -371,6 +373,7 @@ impl History {
             head: (position, first),
             events: Reel::new(),
             trimmed_events: 0,
+            last_trimmed_change: Position(0),
             blocks: Reel::new(),
             epochs: VecDeque::new(),
             losses: Losses::default(),
@@ -451,6 +454,9 @@ impl History {
 
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         let events = self.span(self.oldest, position).end;
+        if let Some(last) = events.checked_sub(1) {
+            self.last_trimmed_change = self.events[last].at.position;
+        }
         litter.extend(self.events.take_front(events));
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.epochs.drain(..(self.trimmed_events % CHANGES_AN_EPOCH + events) / CHANGES_AN_EPOCH);

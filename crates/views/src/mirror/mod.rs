@@ -38,7 +38,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use timeline::Timeline;
 use zonedb_format::FeedFilter;
-use zonedb_format::log::{Expected, Transit};
+use zonedb_format::log::{Expected, Lull, Transit};
 use zonedb_model::{
     Cells, FastMap, FastSet, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
 };
@@ -56,6 +56,8 @@ pub struct Mirror {
     /// The rows that it is sure to have. It may have been made with more.
     pub feed_filter: FeedFilter,
     pub history: History,
+    /// The last lull that a node has told of, since a history began in it.
+    pub lull: Option<Lull>,
     /// It is higher for a mirror that was made later. One that replaces another numbers the same changes differently.
     pub serial: u64,
     pub row_transfers: row_transfers::RowTransfers,
@@ -155,6 +157,7 @@ impl Mirror {
             feed_filter,
             serial: MIRRORS_MADE.fetch_add(1, Relaxed),
             history: History::new(area, position, stamp),
+            lull: None,
             row_transfers: Default::default(),
             area,
             rows: FastMap::default(),
@@ -188,6 +191,12 @@ impl Mirror {
         self.history.stamp_at(self.head())
     }
 
+    /// The lull that leads from `position` to the start of its history, if there is one.
+    pub fn lull_since(&self, position: Position) -> Option<Lull> {
+        let oldest = self.history.oldest();
+        self.lull.filter(|lull| position < oldest && lull.covers(position) && lull.covers(oldest))
+    }
+
     /// How many rows it has.
     pub fn row_count(&self) -> usize {
         self.rows.len()
@@ -195,6 +204,8 @@ impl Mirror {
 
     /// Forgets the transactions up to and including `position`.
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
+        // The stamp of the oldest position is taken as certain.
+        let position = self.history.before_blanks(position);
         self.history.trim(position, litter);
         self.expected.retain(|(_, span)| span.end > position);
         self.row_transfers.trim(position);

@@ -162,6 +162,7 @@ impl Stream {
             let end = match draft.as_ref().and_then(|draft| draft.resume(mirrors)) {
                 Some(end) => end,
                 None => {
+                    self.pass_lulls(mirrors);
                     let start = self.readable_frontier(mirrors);
                     *draft = None;
                     self.verify_token(&start, request)?;

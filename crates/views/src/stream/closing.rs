@@ -8,7 +8,7 @@ use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp};
+use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp, rare};
 
 /// Zones whose logs a stream needs to reach a stamp.
 #[derive(Clone, Debug)]
@@ -59,6 +59,18 @@ impl Stream {
             history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?)
         });
         Closing::of(mirrors, &self.frontier, times.max()?)
+    }
+
+    /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.
+    pub(super) fn pass_lulls(&mut self, mirrors: &dyn Mirrors) {
+        let lulled = zones_of(mirrors, &self.frontier).filter(|(zone, position)| {
+            zone.lull_since(*position).is_some_and(|lull| !self.is_unverified || lull.stamp <= self.horizon)
+        });
+        for (Mirror { shard, history, .. }, _) in lulled.collect::<SmallVec<[_; 4]>>() {
+            rare!("gateway: a stream passes closings that are beyond the retention");
+            self.frontier.set(*shard, history.oldest());
+            self.lulled.extend(self.is_unverified.then_some(*shard));
+        }
     }
 
     /// When the oldest transaction was mirrored that it could have passed by now, and has not.

@@ -99,12 +99,16 @@ pub struct Stream {
     pub takes_partial_resets: bool,
     /// Its last seal is good for no frontier with a later transaction than this.
     horizon: Stamp,
+    /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before that.
+    is_dated: bool,
     /// The id of the keys of that seal, unless the token state has changed since.
     sealed_with: Option<u32>,
     /// The id of that seal, to which frontier tags refer.
     seal_id: u64,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
+    /// The zones in which it has left that token's position by passing a lull.
+    lulled: Vec<ShardId>,
     /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
     reach_searches: Option<Vec<verify::ReachSearch>>,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.

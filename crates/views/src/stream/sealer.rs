@@ -9,8 +9,11 @@ use std::hash::Hasher;
 use zonedb_model::{Frontier, HistoryId, Key, codec};
 use zonedb_protocol::FRONTIER_TAG_BYTES;
 
-/// The first byte of a seal that has a frontier tag.
+/// The first byte of a seal without a frontier tag, which only gateways of release 0.3 make.
+const UNTAGGED: u8 = 0;
 const TAGGED: u8 = 1;
+/// It is tagged, and its horizon tells the time of the sealed frontier. Release 0.3 takes it for merely tagged.
+pub const DATED: u8 = 2;
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
@@ -64,8 +67,7 @@ impl TokenKeys {
 
 /// Makes and opens the seals of one caller's tokens.
 ///
-/// A seal is a byte that says whether it has a frontier tag, the encrypted token state, and that tag. Only
-/// gateways of release 0.3 leave the tag out.
+/// A seal is a byte that tells its kind, the encrypted token state, and a frontier tag.
 #[derive(Clone, Copy)]
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
@@ -75,33 +77,34 @@ pub struct Sealer<'a> {
 
 impl<'a> Sealer<'a> {
     /// Returns the nonce and the associated data. The cipher lets a nonce be used again, so gateways need no counters.
-    fn context(&self, is_tagged: u8) -> (Nonce, [u8; 8]) {
-        let mut nonce = [is_tagged; 12];
+    fn context(&self, kind: u8) -> (Nonce, [u8; 8]) {
+        let mut nonce = [kind; 12];
         nonce[..8].copy_from_slice(&self.caller.0.to_le_bytes());
         (nonce.into(), self.history.0.to_le_bytes())
     }
 
     /// Returns the plaintext of a seal that is authentic, and whose frontier tag, if it has one, is that of `frontier`.
     pub(super) fn decrypt(&self, frontier: &Frontier, seal: &[u8]) -> Option<Vec<u8>> {
-        let (&is_tagged, mut ciphertext) = seal.split_first()?;
-        if is_tagged != 0 {
+        let (&kind, mut ciphertext) = seal.split_first()?;
+        if kind != UNTAGGED {
             let tag;
             (ciphertext, tag) = ciphertext.split_last_chunk::<FRONTIER_TAG_BYTES>()?;
             if u64::from_le_bytes(*tag) != self.keys.tag_frontier(seal_id(ciphertext)?, frontier) {
                 return None;
             }
         }
-        let (nonce, aad) = self.context(is_tagged);
+        let (nonce, aad) = self.context(kind);
         self.keys.cipher.decrypt(&nonce, Payload { msg: ciphertext, aad: &aad }).ok()
     }
 
-    pub(super) fn encrypt(&self, state: &impl Serialize, out: &mut Vec<u8>) {
-        let (nonce, aad) = self.context(TAGGED);
+    pub(super) fn encrypt(&self, state: &impl Serialize, is_dated: bool, out: &mut Vec<u8>) {
+        let kind = if is_dated { DATED } else { TAGGED };
+        let (nonce, aad) = self.context(kind);
         out.clear();
         codec::append(state, out);
         let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: out, aad: &aad });
         out.clear();
-        out.push(TAGGED);
+        out.push(kind);
         out.extend(ciphertext.expect("a token state is far below the cipher's limit"));
     }
 }

@@ -7,7 +7,7 @@
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
-use super::sealer::{Sealer, TokenKeys, seal_id};
+use super::sealer::{DATED, Sealer, TokenKeys, seal_id};
 use super::{Query, Request, Stream, Workbench};
 use crate::plan::{Plan, Resolved};
 use bytes::Bytes;
@@ -18,8 +18,8 @@ use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Grid, Point, RowId, Stamp, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
-/// A seal's horizon is this many microseconds beyond the latest transaction that its gateway has heard of.
-const SEAL_LASTS: u64 = 1_000_000;
+/// A seal's horizon is this many microseconds beyond the latest transaction of its frontier.
+pub const SEAL_LASTS: u64 = 1_000_000;
 /// No mirror holds this many positions, so a claim of more than this beyond a seal is refused without reading any.
 const CLAIM_MAX: u64 = 1 << 30;
 
@@ -73,6 +73,7 @@ impl From<&SealedAnchor> for Anchor {
 /// A token whose seal some gateway made for this caller, and whose frontier may follow from that seal.
 pub struct OpenedToken<'a> {
     state: TokenState,
+    is_dated: bool,
     frontier: Frontier,
     keys: &'a TokenKeys,
 }
@@ -90,7 +91,12 @@ impl<'a> Sealer<'a> {
                 .iter()
                 .zip(state.frontier.iter())
                 .all(|((_, claimed), (_, sealed))| (sealed.0..sealed.0 + CLAIM_MAX).contains(&claimed.0));
-        follows.then(|| OpenedToken { state, frontier: frontier.clone(), keys: self.keys })
+        follows.then(|| OpenedToken {
+            state,
+            is_dated: seal[0] == DATED,
+            frontier: frontier.clone(),
+            keys: self.keys,
+        })
     }
 }
 
@@ -132,16 +138,22 @@ impl Stream {
     #[inline]
     pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
         let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
-        // It goes by the mirrors' heads, since the frontier may be at a blank, whose timestamp is not known.
-        let heads = self.frontier.shards().filter_map(|shard| mirrors.mirror(shard));
-        let latest = heads.map(|it| it.head_stamp()).max().filter(|_| !self.is_unverified);
+        let (mut latest, mut is_certain) = (None, true);
+        for (shard, position) in self.frontier.iter().filter(|_| !self.is_unverified) {
+            let history = mirrors.mirror(shard).map(|mirror| &mirror.history);
+            let history = history.filter(|it| (it.oldest()..=it.head()).contains(&position));
+            latest = latest.max(history.map(|it| it.highest_stamp_at(position)));
+            is_certain &= history.is_some_and(|it| it.before_blanks(position) == position);
+        }
         if latest.is_some() {
             self.find_entangled(*mirrors);
         }
         out.clear();
         if self.sealed_with != Some(sealer.keys.id) || latest > Some(self.horizon) {
-            self.horizon = latest.map_or(self.horizon, |it| self.horizon.max(Stamp(it.0 + SEAL_LASTS)));
-            sealer.encrypt(&self.token_state(sealer.keys, out), out);
+            let horizon = latest.map_or(self.horizon, |it| Stamp(it.0 + SEAL_LASTS));
+            self.is_dated = is_certain && latest.is_some();
+            self.horizon = if self.is_dated { horizon } else { horizon.max(self.horizon) };
+            sealer.encrypt(&self.token_state(sealer.keys, out), self.is_dated, out);
             self.sealed_with = Some(sealer.keys.id);
             self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
         }
@@ -188,8 +200,8 @@ impl Stream {
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let is_authentic = token.is_some();
-        let taken = token.and_then(|OpenedToken { state, frontier, keys }| {
-            self.frontier = frontier;
+        let taken = token.and_then(|OpenedToken { state, is_dated, frontier, keys }| {
+            (self.frontier, self.is_dated) = (frontier, is_dated);
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
                 && queries.is_empty() == state.queries.is_empty();

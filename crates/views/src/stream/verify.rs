@@ -6,6 +6,7 @@
 //!
 //! Nor does an authentic seal prove that the logs have what it says. A world that has been put back to an earlier
 //! copy of its folders keeps its history's id and its secret, and then fills the same positions with other transactions.
+//! Those are later than the seal's horizon or, if they only close time, may be earlier than the seal.
 //! Until it has, only a shard's writer can tell a position that is ahead of its log from one that is ahead of a mirror.
 
 use super::binding::Target;
@@ -13,8 +14,10 @@ use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all, point_of};
 use super::nearest::Nearest;
 use super::request::Stop;
+use super::token::SEAL_LASTS;
 use super::{Request, Stream, Wait};
 use crate::Mirrors;
+use crate::mirror::Mirror;
 use crate::work::Step;
 use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, Stamp, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
@@ -176,13 +179,23 @@ impl Stream {
 
     /// Whether a frame could have ended at `start` without a new seal.
     fn could_be_at(&self, start: &Cut, grid: &Grid) -> bool {
-        self.areas(grid).flat_map(|(_, area)| area.zones(grid)).all(|zone| start.frontier.contains(zone))
+        let reaches_seal = |(mirror, position): (&Mirror, _)| {
+            mirror.history.highest_stamp_at(position).0 + SEAL_LASTS >= self.horizon.0
+        };
+        let is_too_early =
+            self.is_dated && start.frontier.len() == self.frontier.len() && !start.iter().any(reaches_seal);
+        !is_too_early
+            && self
+                .areas(grid)
+                .flat_map(|(_, area)| area.zones(grid))
+                .all(|zone| start.frontier.contains(zone))
             && start.iter().all(|(mirror, position)| {
                 start.work.add(Step::Change, mirror.dependencies().len());
                 let is_met = |other| {
                     start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
                 };
-                mirror.history.stamp_at(position) <= self.horizon && mirror.dependencies().all(is_met)
+                (mirror.history.stamp_at(position) <= self.horizon || self.lulled.contains(&mirror.shard))
+                    && mirror.dependencies().all(is_met)
             })
     }
 

@@ -113,23 +113,28 @@ async fn a_token_older_than_retention_gets_a_cut_and_a_snapshot() {
 }
 
 /// MongoDB SERVER-80427 and Kubernetes' bookmarks: a quiet shard held a stream up, or let its token go stale.
-/// One of the two shards is still at position 0, which etcd 3.4.3 took to mean "now".
+/// One token is at position 0, which etcd 3.4.3 took to mean "now". The other's stream then closes that shard.
 #[tokio::test]
 async fn a_quiet_shard_never_expires_a_token() {
     let retention = Duration::from_secs(1);
     let mut stage = Stage::with_retention(retention).await;
     let (walker, watcher) = (stage.player(at(150, 250)).await, stage.onlooker(0));
+    let loner = stage.onlooker(0);
+    loner.subscribe(city(FAR, FAR)).await;
+    assert_eq!(loner.state().core.frontier().get(FAR), Some(Position(0)));
+    loner.go_offline();
     let both = watcher.subscribe(city(ShardId(7), FAR)).await;
-    assert_eq!(watcher.state().core.frontier().get(FAR), Some(Position(0)));
     watcher.passes(walker.commit(walk(at(151, 250))).await).await;
     watcher.go_offline();
-    let token = watcher.act(|core, _| core.save());
+    let tokens = [&loner, &watcher].map(|client| (client, client.act(|core, _| core.save())));
 
     tokio::time::sleep(5 * retention).await;
     for gateway in [0, 1] {
-        watcher.act(|core, _| core.restore(token.clone()));
-        watcher.go_online(stage.gateway(gateway));
-        assert_eq!(watcher.came_back().await, None);
+        for (client, token) in &tokens {
+            client.act(|core, _| core.restore(token.clone()));
+            client.go_online(stage.gateway(gateway));
+            assert_eq!(client.came_back().await, None);
+        }
     }
     walker.commit(walk(at(250, 250))).await;
     watcher.sees_at(both, &walker, at(250, 250)).await;
