@@ -1,5 +1,7 @@
 # A seal once a second
 
+Since [exact cuts](exact-cuts.md), every frame has the MAC, and no client may make a claim. The checks of claims remain for tokens of release 0.3, and for worlds that are put back to a copy.
+
 ## The problem
 
 Every frame carried a seal: 69 of its 198 bytes in `world.toml`, and about a fifth of its cost. Its cipher was our own construction, from AES in counter mode and a 64-bit SipHash.

@@ -14,7 +14,7 @@ The arrival was then missing, the row seemed not to exist, and its changes in th
 
 ## Fix
 
-Tracing asks for the history since the naming, whatever the floor (`join_with_past` in `crates/views/src/stream/locate.rs`). If no replica has it, the stream is reset as expired, as it is without a floor.
+Tracing asks for the history since the naming, whatever the floor (`Reader::join` in `crates/views/src/stream/reader.rs`, which now does so for every shard that joins). If no replica has it, the stream is reset as expired, as it is without a floor.
 
 ## Test
 

@@ -12,8 +12,8 @@ The guild's shard went on in the player's frontier while the shard of the aiming
 
 ## Fix
 
-Once the feed of an aiming row's shard has been failing for 1 s, the stream makes no frames until that feed is back. It then catches up through the expulsion like any stream that is behind.
-A shorter lag is allowed, since no order is promised between shards.
+No frame passes a time up to which one of its zones has not been heard ([exact cuts](../exact-cuts.md)).
+The first fix stopped the stream only once the feed had been failing for 1 s. That missed a feed that is merely slow, which became [record-1](record-1-expelled-member-reads-on-over-a-slow-link.md).
 
 ## Test
 
