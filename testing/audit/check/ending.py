@@ -2,21 +2,8 @@
 
 from . import later
 from .driftmere import MINTED
-from .history import History, whole
+from .history import whole
 from .record import Broken, row_of
-
-SEAL_LASTS_US: int = 1_000_000
-
-
-def is_within_its_seal(history: History, attempt: dict) -> bool:
-    """Whether the claimed frontier is at most a second beyond all that the gateway could have heard when it sealed (S7)."""
-    heard = max(
-        stamp
-        for shard, sealed in attempt["sealed"]
-        for position, stamp in enumerate(history.shards[shard].stamps)
-        if position <= sealed or history.shards[shard].times_s[position] <= attempt["sealed_by"]
-    )
-    return all(history.shards[shard].stamps[at] <= heard + SEAL_LASTS_US for shard, at in attempt["claimed"])
 
 
 def check(history, notes):
@@ -25,8 +12,6 @@ def check(history, notes):
     if notes["never_whole"]:
         raise Broken("recovers", f"the cluster was never whole again after: {notes['never_whole']}")
     for attempt in notes["forged"]:
-        if "claimed" in attempt and is_within_its_seal(history, attempt):
-            continue
         if (attempt["reset"] == "bad_token") == (attempt["how"] == "unaltered"):
             raise Broken("bad tokens", f"a binary token was presented: {attempt}")
     check_picture(history, notes["picture"])

@@ -2,7 +2,6 @@
 
 import asyncio
 import struct
-import time
 from contextlib import suppress
 
 from websockets.asyncio.client import connect
@@ -56,21 +55,20 @@ async def first_frame(urls, credential, random, token=b"\x00", then=()):
 async def forge(urls, credential, random, tried):
     """Gets true tokens, presents them as they are and altered in six ways, and adds what each got to `tried`."""
 
-    async def present(how, *parts, **facts):
+    async def present(how, *parts):
         with suppress(*LOST):
             reset, _, _ = await first_frame(urls, credential, random, token(*parts))
-            tried.append({"how": how, "reset": reset} | facts)
+            tried.append({"how": how, "reset": reset})
 
     try:
         _, frontier, seal = await first_frame(urls, credential, random, then=[uint(2) + view(1)])
-        sealed_by = time.time()
     except LOST:
         return
     (shard, position), *rest = frontier
     at = random.randrange(len(seal))
     await asyncio.gather(
         present("unaltered", view(1), frontier, seal),
-        present("a later position", view(1), [(shard, position + 2**30), *rest], seal),
+        present("a later position", view(1), [(shard, position + 1), *rest], seal),
         present("an earlier position", view(1), [(shard, position - 1), *rest], seal),
         present("another query", view(2), frontier, seal),
         present("another seal", view(1), frontier, seal[:at] + bytes([seal[at] ^ 1]) + seal[at + 1 :]),
@@ -82,4 +80,4 @@ async def forge(urls, credential, random, tried):
     await asyncio.sleep(OUTLASTS_A_SEAL_S)
     with suppress(*LOST):
         _, later, _ = await first_frame(urls, credential, random, then=[uint(2) + view(1)])
-        await present("a later frontier", view(1), later, seal, sealed=frontier, sealed_by=sealed_by, claimed=later)
+        await present("a later frontier", view(1), later, seal)

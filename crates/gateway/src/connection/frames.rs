@@ -376,8 +376,8 @@ impl Connection {
             }
             Wait::Closing(closing) => {
                 self.want_closing(cx, feeds, &closing);
-                // It may be needed only to see whether a row transfer has landed, so a wait for one goes on.
-                return self.pace.row_transfer_via;
+                // Only the draft that follows it can tell whether an earlier wait is over.
+                return self.pace.waiting.map(|(shard, ..)| shard);
             }
             Wait::RowTransfer(via) => {
                 self.pace.row_transfer_via = Some(via);

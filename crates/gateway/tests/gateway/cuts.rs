@@ -195,6 +195,23 @@ fn a_snapshot_of_a_zone_that_is_mirrored_and_late_lets_other_subscriptions_go_on
     assert_eq!((world.heard(), stalls(&world)), (vec!["meanwhile".to_owned()], vec![&[EAST][..]]));
 }
 
+/// Each try of the snapshot first waits for the middle to close, and only then finds that it lacks the east.
+#[test]
+fn a_snapshot_that_waits_for_a_stopped_zone_says_so_between_closings_of_another() {
+    let mut world = watching(WEST, None, &["around"]);
+    put_up(&mut world, MIDDLE, 7, "leaving");
+    world.silent = vec![MIDDLE, EAST];
+    world.subscribe("track", []);
+    world.pass_briefly(10);
+    world.depart(MIDDLE, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
+    world.silent = vec![EAST];
+    for _ in 0..20 {
+        shout(&mut world, 256, "busy");
+        world.pass_briefly(10);
+    }
+    assert_eq!((world.heard().len(), stalls(&world)), (20, vec![&[EAST][..]]));
+}
+
 /// Another client watches the middle and the east, and so closes the east with each change in the middle.
 fn close_the_east_for_another(world: &mut World) {
     let (other, args) = (world.rig.connect(2, None), Cells::numbered([at(1024)]));

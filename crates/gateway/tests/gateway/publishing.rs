@@ -315,3 +315,21 @@ fn a_frame_ends_a_result_whose_query_is_dropped_while_it_waits_to_be_replaced() 
     world.pass(3);
     assert_eq!(world.frames().count(), before + 1);
 }
+
+/// Open bug record-4.
+#[test]
+#[should_panic(expected = "an unchanged query has lost events")]
+fn a_publish_loses_no_event_of_an_unchanged_query_however_many_were_missed() {
+    use crate::resuming::{GAME, key_at_home_in, shout};
+    let mut world = World::new(GAME, |it| (it.limits.snapshot_bytes, it.limits.changes_a_frame) = (500, 16));
+    world.insert(WEST, world.row("player", 1, &[("at", at(256))]));
+    ["around", "track"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    (0..200).for_each(|_| shout(&mut world, 256, "one of many"));
+    world.schema =
+        World::new(&GAME.replace("keys(7)", &format!("keys({})", key_at_home_in(WEST))), |_| {}).schema;
+    world.rig.features = zonedb_protocol::Features::PARTIAL_RESETS;
+    world.resume(world.token(), Frontier::default());
+    world.pass(3);
+    assert_eq!(world.heard().len(), 200, "an unchanged query has lost events");
+}
