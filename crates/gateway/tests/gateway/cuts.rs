@@ -249,6 +249,24 @@ fn closings_beyond_the_retention_expire_a_token_only_if_a_change_is_among_them()
     }
 }
 
+/// The west has stopped with a shout that is earlier than the east's closing.
+#[test]
+fn no_frame_passes_a_lull_before_its_other_zones_have_been_heard_that_far() {
+    let mut world = watching_both_ends();
+    let before = world.token().frontier;
+    world.stopped.push(WEST);
+    shout(&mut world, 256, "held up");
+    put_up(&mut world, MIDDLE, 7, "later");
+    close_the_east_for_another(&mut world);
+    world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
+    world.pass(70);
+    assert_eq!(world.token().frontier, before);
+    world.stopped.clear();
+    world.pass(3);
+    assert_eq!((world.heard(), resets(&world)), (vec!["held up".to_owned()], vec![]));
+    assert_eq!(world.token().frontier.get(EAST), Some(world.head(EAST).1));
+}
+
 /// The world is put back to a copy, and a closing with an old stamp takes the place of the client's last change.
 #[test]
 fn a_token_whose_lost_position_a_closing_has_filled_gets_a_reset() {

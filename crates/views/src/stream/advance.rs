@@ -117,6 +117,7 @@ impl Stream {
                 self.awaited = terms.cap.or(heads).map(|cap| Box::new(Terms { cap: Some(cap), ..terms }));
             }
             waits.extend(more);
+            self.return_before_lulls();
             return Outcome::Wait(waits);
         }
     }
@@ -262,6 +263,9 @@ impl Stream {
         }
         if !left.is_empty() && !self.sources.is_empty() {
             self.settle_sources(request.mirrors, &draft.end, &frontier);
+        }
+        for (zone, position) in std::mem::take(&mut self.lulled).iter().filter(|_| draft.stands_still) {
+            if left.contains(zone) { left.set(zone, position) } else { frontier.set(zone, position) }
         }
         let anchors_travelled = anchors.as_ref().is_some_and(|new| {
             !new.iter().map(|anchor| anchor.whereabouts).eq(self.anchors.iter().map(|old| old.whereabouts))

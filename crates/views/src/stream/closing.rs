@@ -50,7 +50,8 @@ impl Stream {
         }
         let times = zones_of(mirrors, &self.frontier).filter_map(|(mirror, position)| {
             let (history, head) = (&mirror.history, mirror.head());
-            if history.mirrored_after(position)? < overdue
+            if mirror.lull_since(position).is_some()
+                || history.mirrored_after(position)? < overdue
                 || mirror.has_raised_dependencies_after(position)
                 || self.answered.get(mirror.shard).is_some_and(|it| position < it && it <= head)
             {
@@ -66,11 +67,18 @@ impl Stream {
         let lulled = zones_of(mirrors, &self.frontier).filter(|(zone, position)| {
             zone.lull_since(*position).is_some_and(|lull| !self.is_unverified || lull.stamp <= self.horizon)
         });
-        for (Mirror { shard, history, .. }, _) in lulled.collect::<SmallVec<[_; 4]>>() {
+        for (Mirror { shard, history, .. }, position) in lulled.collect::<SmallVec<[_; 4]>>() {
             rare!("gateway: a stream passes closings that are beyond the retention");
             self.frontier.set(*shard, history.oldest());
-            self.lulled.extend(self.is_unverified.then_some(*shard));
+            self.lulled.set(*shard, self.lulled.get(*shard).unwrap_or(position));
         }
+    }
+
+    /// Undoes that, since no frame has taken the other zones to the time of those closings.
+    pub(super) fn return_before_lulls(&mut self) {
+        std::mem::take(&mut self.lulled)
+            .iter()
+            .for_each(|(zone, position)| self.frontier.set(zone, position));
     }
 
     /// When the oldest transaction was mirrored that it could have passed by now, and has not.

@@ -20,6 +20,8 @@ pub struct Cut<'a> {
     mirrors: SmallVec<[&'a Mirror; 4]>,
     /// The shared shard, if a zone has used a version that its mirror lacks.
     pub held_by: Option<ShardId>,
+    /// Its zones are where the frame starts, since some have not been heard up to the others' time.
+    pub stands_still: bool,
     /// Counts the work of reading it.
     pub work: &'a Work,
 }
@@ -66,7 +68,7 @@ impl<'a> Cut<'a> {
         if let Some(shared) = shared {
             frontier.set(shared.shard, version_for(zones, shared, &frontier, cap)?);
         }
-        Ok(Self { frontier, mirrors, held_by, work })
+        Ok(Self { frontier, mirrors, held_by, stands_still: least > latest, work })
     }
 
     /// The cut at a frontier that is known to be consistent, if every mirror can be read there.
@@ -76,7 +78,13 @@ impl<'a> Cut<'a> {
             all.mirror(shard).filter(|mirror| (mirror.history.oldest()..=mirror.head()).contains(&position))
         };
         let mirrors = frontier.iter().map(readable).collect::<Option<_>>()?;
-        Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: all.work() })
+        Some(Self {
+            frontier: frontier.clone(),
+            mirrors,
+            held_by: None,
+            stands_still: false,
+            work: all.work(),
+        })
     }
 
     /// The changes of one of its shards, from `after` to the cut, that may fit the clue.
@@ -122,7 +130,7 @@ impl<'a> Cut<'a> {
     /// The same mirrors at an earlier frontier, which has no other shards.
     pub fn back_to(&self, frontier: &Frontier) -> Self {
         let mirrors = frontier.shards().map(|shard| self.at(shard).0).collect();
-        Self { frontier: frontier.clone(), mirrors, held_by: None, work: self.work }
+        Self { frontier: frontier.clone(), mirrors, held_by: None, stands_still: false, work: self.work }
     }
 
     #[inline]

@@ -48,6 +48,8 @@ pub struct Draft {
     pub end: Frontier,
     /// The shared shard, if its lag has kept the end short.
     pub held_by: Option<ShardId>,
+    /// That of the end's `Cut`.
+    pub stands_still: bool,
     /// One for each live query that the frame may concern, and then one for each snapshot.
     pub parts: Vec<Part>,
     /// It is set once every part has been walked.
@@ -137,6 +139,7 @@ impl Draft {
             end: end.frontier.clone(),
             start,
             held_by: end.held_by,
+            stands_still: end.stands_still,
             parts: std::mem::take(&mut workbench.spare_parts),
             resolution: None,
             too_large: Vec::new(),

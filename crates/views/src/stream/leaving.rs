@@ -12,7 +12,7 @@ use crate::Mirrors;
 use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_format::log::Transit;
-use zonedb_model::{Grid, Place, ShardId, rare};
+use zonedb_model::{Frontier, Grid, Place, ShardId, rare};
 use zonedb_protocol::{Frame, Reset};
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
@@ -90,6 +90,8 @@ impl Stream {
         }
         rare!("gateway: a stream leaves a stopped zone without reading it");
         self.discard_work();
+        self.return_before_lulls();
+        let left: Frontier = self.frontier.iter().filter(|(shard, _)| left.contains(*shard)).collect();
         self.outdate_seal();
         self.frontier.retain(|shard| !left.contains(shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));

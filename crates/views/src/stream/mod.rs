@@ -67,6 +67,8 @@ use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 #[derive(Default)]
 pub struct Stream {
     frontier: Frontier,
+    /// While a frame is being made: where the frontier was in the zones in which it has passed a lull for that.
+    lulled: Frontier,
     /// No frame may end below this: the client has seen it there.
     floors: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
@@ -107,8 +109,6 @@ pub struct Stream {
     seal_id: u64,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
-    /// The zones in which it has left that token's position by passing a lull.
-    lulled: Vec<ShardId>,
     /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
     reach_searches: Option<Vec<verify::ReachSearch>>,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
@@ -434,6 +434,7 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
+        self.lulled = Frontier::default();
         (self.is_unverified, self.reach_searches) = (false, None);
         self.outdate_seal();
         for query in std::mem::take(&mut self.live) {

@@ -194,7 +194,7 @@ impl Stream {
                 let is_met = |other| {
                     start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
                 };
-                (mirror.history.stamp_at(position) <= self.horizon || self.lulled.contains(&mirror.shard))
+                (mirror.history.stamp_at(position) <= self.horizon || self.lulled.contains(mirror.shard))
                     && mirror.dependencies().all(is_met)
             })
     }
