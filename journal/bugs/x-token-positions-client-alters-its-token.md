@@ -20,4 +20,4 @@ Every frame has that MAC, which clients already accept. An untagged token of rel
 
 ## Cost
 
-Nine bytes a frame, which is about 1 kbit/s.
+Nine bytes a frame, which is about 1 kbit/s at 14 frames a second.
