@@ -31,10 +31,10 @@ class Step(Protocol):
 class Logs(NamedTuple):
     stamps: Callable[[int], Sequence[int]]  # A shard's logical timestamps, by position.
     steps: Callable[[int, int], Sequence[Step]]  # Those of one transaction.
-    need: Callable[[int, int, int], int]  # What a shard's log says, at a position, that it needs of another.
     life: Callable[[Row], Sequence[Step]]
     home: Callable[[Row], int]
     state: Callable[[Frontier], Mapping[Row, Step]]  # The frontier need not be consistent.
+    shared_shard: int
 
 
 def home_zone(key: int, zones: int) -> int:
@@ -60,12 +60,11 @@ Select = Callable[[Mapping[Row, Step]], Aim]
 
 
 class Change(NamedTuple):
-    """`old` and `new` are the row as it is shown. A change that is not `required` may come as any verb, or not at all."""
+    """`old` and `new` are the row as it is shown."""
 
     verb: str
     old: Cells | None
     new: Cells | None
-    required: bool = True
 
 
 Changes = dict[tuple[int, int, Row], Change]  # By shard, position and row.
@@ -74,8 +73,8 @@ Changes = dict[tuple[int, int, Row], Change]  # By shard, position and row.
 class Frame:
     """The transactions from `start`, whose true state is `state`, to `end`."""
 
-    def __init__(self, logs: Logs, state: Mapping[Row, Step], start: Frontier, end: Frontier, floors: Frontier) -> None:
-        self.logs, self.state, self.start, self.end, self.floors = logs, state, start, end, floors
+    def __init__(self, logs: Logs, state: Mapping[Row, Step], start: Frontier, end: Frontier) -> None:
+        self.logs, self.state, self.start, self.end = logs, state, start, end
 
     def time(self, shard: int, position: int) -> Time:
         return self.logs.stamps(shard)[position], shard
@@ -96,16 +95,8 @@ class Frame:
 
     def owed(self, select: Select) -> tuple[Changes, list[int]]:
         """The changes that a select is owed, and the shards that it reaches and the frame does not read."""
-        late = Walk(self, select, is_late=True)
-        changes = late.finish()
-        if late.has_waited:
-            walk = Walk(self, select, is_late=False)
-            early = walk.finish()
-            for key in early.keys() | changes.keys():
-                is_new = key[1] > self.floors.get(key[0], 0) or (key[0], key[2]) in walk.entered
-                if early.get(key) != changes.get(key) and (key in changes or is_new):
-                    changes[key] = (changes.get(key) or early[key])._replace(required=False)
-        return changes, sorted(late.visited - self.end.keys())
+        walk = Walk(self, select)
+        return walk.finish(), sorted((walk.reached | walk.visited) - self.end.keys())
 
     def disorder(self, ops: Sequence[dict[str, Any]]) -> Iterator[str]:
         """Finds changes that are out of order, and rows that enter or leave when they need not."""
@@ -128,6 +119,15 @@ class Frame:
                 yield f"{row} enters only to leave"
 
 
+def unevenness(logs: Logs, end: Frontier) -> Iterator[str]:
+    """Finds the zones that stop short of a frame's timestamp, which is the greatest of its zones' timestamps."""
+    zones = [(shard, at, logs.stamps(shard)) for shard, at in end.items() if shard != logs.shared_shard]
+    latest = max((stamps[at] for _, at, stamps in zones), default=0)
+    for shard, at, stamps in zones:
+        if at + 1 < len(stamps) and stamps[at + 1] <= latest:
+            yield f"{end} goes on to the timestamp {latest}, and lacks {shard}:{at + 1} of {stamps[at + 1]}"
+
+
 def differences(owed: Changes, sent: Iterable[tuple[tuple[int, int, Row], Change]]) -> Iterator[tuple[str, Any, str]]:
     """Yields each flaw as "extra", "wrong" or "missing", with its change's verb and some evidence."""
     owed = dict(owed)
@@ -135,24 +135,21 @@ def differences(owed: Changes, sent: Iterable[tuple[tuple[int, int, Row], Change
         due = owed.pop(key, None)
         if not due:
             yield "extra", change.verb, f"the {change.verb} {key} came, which is not due"
-        elif due.required and change != due:
-            yield "wrong", due.verb, f"{key} came as {change[:3]}, and should be {due[:3]}"
-    yield from (("missing", due.verb, f"the {due.verb} {key} never came") for key, due in owed.items() if due.required)
+        elif change != due:
+            yield "wrong", due.verb, f"{key} came as {change}, and should be {due}"
+    yield from (("missing", due.verb, f"the {due.verb} {key} never came") for key, due in owed.items())
 
 
 class Walk:
-    """One select on its way through a frame. A shard that joins counts at once, or as late as it may."""
+    """One select on its way through a frame. It reads a shard from the instant at which it reaches it."""
 
-    def __init__(self, frame: Frame, select: Select, is_late: bool) -> None:
-        self.frame, self.logs, self.select, self.is_late = frame, frame.logs, select, is_late
+    def __init__(self, frame: Frame, select: Select) -> None:
+        self.frame, self.logs, self.select = frame, frame.logs, select
         self.now: Time = (0, 0)
-        self.is_after = self.has_waited = False
-        self.counted, self.reached = set(frame.start), set(frame.start)
-        self.visited: set[int] = set()
-        # Each key, owner and owned row, with the shards that it was followed to. No floor keeps its changes there back.
-        self.entered: set[tuple[int, Row]] = set()
+        self.is_after = False
+        self.reached = set(frame.start)
+        self.visited: set[int] = set()  # The shards into which it has followed a row.
         self.followed: dict[Row, Step | None] = {}  # The last step of each, which may be its deletion.
-        self.unknown: set[Row] = set()  # Those of them that a column has come to name, until their shards count.
         self.owner: Row | None = None
         self.owned: dict[Row, Step] = {}
         self.last_rank: list[Any] = []  # Empty until it is needed. It then has the rank of a full result's last row.
@@ -172,8 +169,6 @@ class Walk:
 
     def take(self, steps: Sequence[Step]) -> Changes:
         self.is_after = False
-        if self.unknown or self.counted != self.reached:
-            self.aim_anew()
         olds = [self.old_value(step) for step in steps]
         shown = [old and self.is_within(old) and self.aim.show(old) for old in olds]
         moves_bound = self.aim.count is not None and any(map(self.may_move_bound, steps, olds))
@@ -181,17 +176,14 @@ class Walk:
         owner, destinations = self.owner, set[int]()
         if [step for step in steps if self.advance(step, destinations)]:
             self.aim_anew()
-        if self.owner == owner:  # The rows of an owner that this transaction has stopped naming lead nowhere.
-            self.visited |= destinations
-            if destinations - self.reached:
-                self.reached |= destinations
-                self.aim_anew()
+        # The rows of an owner that this transaction has stopped naming lead nowhere.
+        if self.owner == owner and destinations - self.reached:
+            self.take_owner(destinations)
+            self.last_rank.clear()
         for step in steps:
             is_new = step.op != "event" and step.row not in self.owned and self.is_owned(step)
-            if is_new and all(map(self.shows_owned_rows, self.shards_of(step.row, step))):
+            if is_new and self.reached.issuperset(self.shards_of(step.row, step)):
                 self.owned[step.row] = step
-                if (step.shard, self.owner) in self.entered and step.shard == self.shard_of_owner():
-                    self.entered.add((step.shard, step.row))
         if moves_bound:
             self.last_rank.clear()
         changes = {}
@@ -221,10 +213,11 @@ class Walk:
         if step.value is None:
             return False
         if self.aim.kind == "owner":
-            return self.shows_owned_rows(step.shard) if step.op == "event" else self.owned.get(step.row) is step
+            is_heard = self.owner is not None and step.shard in self.reached
+            return is_heard if step.op == "event" else self.owned.get(step.row) is step
         if self.aim.kind == "keys":
-            return self.followed.get(step.row) is step and step.row not in self.unknown
-        return step.shard in self.counted and (step.to is None or step.to in self.counted)
+            return self.followed.get(step.row) is step
+        return step.shard in self.reached and (step.to is None or step.to in self.reached)
 
     def is_within(self, step: Step) -> bool:
         aim = self.aim
@@ -242,13 +235,13 @@ class Walk:
         return self.now[0], self.now[1] + self.is_after
 
     def state(self) -> Mapping[Row, Step]:
-        """The true state of the shards that count."""
-        cut = {shard: self.frame.position_before(shard, self.instant()) for shard in self.counted}
+        """The true state of the shards that the select reads."""
+        cut = {shard: self.frame.position_before(shard, self.instant()) for shard in self.reached}
         return self.frame.state if cut == self.frame.start else self.logs.state(cut)
 
     def known(self) -> dict[Row, Step]:
         steps = self.followed.items()
-        return {row: step for row, step in steps if step and step.value is not None and row not in self.unknown}
+        return {row: step for row, step in steps if step and step.value is not None}
 
     def shards_of(self, row: Row, step: Step | None) -> tuple[int, int]:
         """The shard that holds a row or is its home, and the one in which its next step will be."""
@@ -258,9 +251,6 @@ class Walk:
 
     def advance(self, step: Step, destinations: set[int]) -> bool:
         """Moves a followed or owned row on, and notes where an owned one goes. Returns whether to aim the select anew."""
-        is_key = self.aim.kind == "keys" and step.row in self.followed
-        if step.op == "arrive" and (is_key or step.row == self.owner or step.row in self.owned):
-            self.entered.add((step.shard, step.row))
         following = self.shards_of(step.row, step)[1]
         if step.before and self.owned.get(step.row) is step.before:
             del self.owned[step.row]
@@ -273,27 +263,12 @@ class Walk:
         is_birth = step.op != "arrive" and (not step.before or step.before.value is None)
         if step.before is last if last else is_birth and step.shard == self.logs.home(step.row):
             self.followed[step.row] = step
-            self.visited |= set() if step.row in self.unknown else {following}
+            self.visited.add(following)
             return True
         return False
 
     def is_owned(self, step: Step) -> bool:
         return bool(self.owner and step.value is not None and step.row[0] in self.aim.tables and self.aim.owns(step))
-
-    def shows_owned_rows(self, shard: int) -> bool:
-        return bool(self.owner) and (shard in self.counted or shard == self.shard_of_owner())
-
-    def shard_of_owner(self) -> int:
-        return self.shards_of(self.owner, self.followed[self.owner])[1]
-
-    def may_count(self, shard: int) -> bool:
-        frame = self.frame
-        if shard in frame.start or not self.is_late:
-            return True
-        lowest = max(frame.floors.get(shard, 0), *(self.logs.need(*place, shard) for place in frame.start.items()))
-        is_ready = frame.time(shard, min(lowest, len(self.logs.stamps(shard)) - 1)) < self.now
-        self.has_waited |= not is_ready
-        return is_ready
 
     def locate(self, row: Row) -> Step | None:
         """A row's last step so far, which is no earlier than the frame's start has it."""
@@ -306,45 +281,28 @@ class Walk:
         return life[index - 1] if index else None
 
     def name_rows(self) -> bool:
-        """Looks for the rows that columns have come to name. Returns whether the select now knows more of them."""
-        self.aim, knows_more = self.select(self.known()), False
-        for row in [row for row in self.aim.anchors if row not in self.followed or row in self.unknown]:
-            step = self.followed[row] = self.followed[row] if row in self.followed else self.locate(row)
-            shards = set(self.shards_of(row, step))
-            if not step or step.value is None:  # A gateway traces an absent row back from where it is later.
-                life = self.logs.life(row)
-                shards |= {it.shard for it in life[life.index(step) if step else 0 :]}
-            self.unknown.add(row)
-            if all(map(self.may_count, shards)):
-                self.unknown.remove(row)
-                self.visited |= set(self.shards_of(row, step))
-                knows_more = True
-        return knows_more
+        """Looks for the rows that columns have come to name. Returns whether there were any."""
+        self.aim = self.select(self.known())
+        new = {row: self.locate(row) for row in self.aim.anchors if row not in self.followed}
+        self.followed |= new
+        self.visited.update(*(self.shards_of(row, step) for row, step in new.items()))
+        return bool(new)
 
     def aim_anew(self) -> None:
         while self.name_rows():
             pass
         self.followed = {row: self.followed[row] for row in self.aim.anchors}
-        self.unknown &= self.followed.keys()
         self.reached.update(self.aim.zones)
         self.take_owner()
         self.last_rank.clear()
 
-    def take_owner(self) -> None:
-        """Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there."""
-        owner = None if self.aim.owner in self.unknown else self.aim.owner
+    def take_owner(self, destinations: Iterable[int] = ()) -> None:
+        """Reaches the owner's shards and those that its rows have left for, and takes in the owner's rows there."""
+        owner, had_reached = self.aim.owner, len(self.reached)
         is_new = owner != self.owner
         if is_new:
             self.owner, self.owned = owner, {}
         if owner:
-            step = self.followed[owner]
-            self.reached |= set(self.shards_of(owner, step))
-            # A gateway may or may not have to read the shard that deleted an owner before a column named it.
-            if is_new and step and step.value is None and step.shard in self.frame.end.keys() - self.reached:
-                self.has_waited = True
-                self.reached |= set() if self.is_late else {step.shard}
-        joining = {shard for shard in self.reached - self.counted if self.may_count(shard)}
-        self.counted |= joining
-        self.visited |= joining
-        if owner and (is_new or joining):
-            self.owned = {row: step for row, step in self.state().items() if self.is_owned(step)} | self.owned
+            self.reached.update(destinations, self.shards_of(owner, self.followed[owner]))
+            if is_new or len(self.reached) > had_reached:
+                self.owned = {row: step for row, step in self.state().items() if self.is_owned(step)} | self.owned

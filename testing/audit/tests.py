@@ -1,12 +1,13 @@
 """Tests of the audit's own code, on records that are made by hand. `./test` runs them after the short audit."""
 
+import itertools
 import os
 import unittest
 from types import SimpleNamespace
 from unittest import mock
 
 from check import planted_edges
-from definition import Aim, Frame, Logs
+from definition import Aim, Frame, Logs, unevenness
 from play import cluster
 
 EDGE = "127.0.0.1:9001"
@@ -34,7 +35,7 @@ class PlantedFaults(unittest.TestCase):
 
 
 class Definition(unittest.TestCase):
-    def test_only_a_followed_row_may_come_from_below_a_floor(self):
+    def test_a_shard_that_joins_is_read_from_the_instant_at_which_it_is_reached(self):
         """A column comes to name an absent row, which is then born into shard 1, and a row that is there already."""
         holder, absent, settled = (("player", key) for key in (1, 2, 3))
         lives, log, stamps = {holder: [], absent: [], settled: []}, {0: [[]], 1: [[]]}, {0: [0], 1: [0]}
@@ -56,10 +57,16 @@ class Definition(unittest.TestCase):
             named = known[holder].value["friends"] if holder in known else []
             return Aim("keys", ["player"], lambda step: step.row in named, lambda step: step.value, [holder, *named])
 
-        logs = Logs(stamps.get, lambda shard, at: log[shard][at], lambda *_: 0, lives.get, lambda _: 0, None)
-        owed, _ = Frame(logs, {holder: lives[holder][0]}, {0: 1}, {0: 3, 1: 4}, floors={1: 4}).owed(select)
-        self.assertFalse(owed[1, 3, absent].required)
-        self.assertNotIn((1, 4, settled), owed)
+        logs = Logs(stamps.get, lambda shard, at: log[shard][at], lives.get, lambda _: 0, None, shared_shard=2)
+        owed, _ = Frame(logs, {holder: lives[holder][0]}, {0: 1}, {0: 3, 1: 4}).owed(select)
+        verbs = {key: change.verb for key, change in owed.items()}
+        self.assertEqual(verbs, {(0, 3, absent): "insert", (1, 3, absent): "update", (1, 4, settled): "update"})
+
+    def test_a_frame_ends_at_one_timestamp_in_every_shard_but_the_shared_one(self):
+        logs = Logs({0: [0, 10, 20], 1: [0, 15, 20], 2: [0, 5, 30]}.get, None, None, None, None, shared_shard=2)
+        even = [(0, 0), (1, 0), (1, 1), (2, 2)]
+        for positions in itertools.product(range(3), repeat=3):
+            self.assertEqual(not any(unevenness(logs, dict(enumerate(positions)))), positions[:2] in even, positions)
 
 
 class Ports(unittest.TestCase):

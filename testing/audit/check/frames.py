@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from definition import Change, Frame, Select, differences
+from definition import Change, Frame, Select, differences, unevenness
 
 from .queries import Area
 from .record import Broken, positions, row_of
@@ -28,7 +28,7 @@ def follow(history, held, frame, asked, seen):
     state = history.true_state(frontier)
     queries = {} if frame["reset"] else dict(held.queries)
     results = {id: held.results[id] for id in queries}
-    ops, span = {}, Frame(history.logs, held.state, held.frontier, end, held.floors)
+    ops, span = {}, Frame(history.logs, held.state, held.frontier, end)
     for section in frame["sections"]:
         id = section["subscription"]
         if section["fresh"] != (id not in results) or id in ops or (section["fresh"] and id not in asked):
@@ -65,6 +65,8 @@ def check_progress(history, held, frame, end):
     if not frame["reset"] and not held.frontier.keys() <= end.keys():
         raise Broken("well formed", f"the end {end} lacks a shard of {held.frontier}")
     history.check_consistent(end)
+    for what in unevenness(history.logs, end):
+        raise Broken("one timestamp", what)
 
 
 def apply(result, ops):

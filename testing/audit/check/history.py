@@ -59,7 +59,6 @@ class Shard:
         self.held, self.leaving = {}, {}
         self.steps, self.releases, self.times_s, self.stamps = [[]], [[]], [0], [0]
         self.needs = [(0,) * count]
-        self.stated_needs = [{}]
         self.saved = [({}, {})]
 
     @property
@@ -111,10 +110,10 @@ class History:
         self.logs = Logs(
             stamps=lambda shard: self.shards[shard].stamps,
             steps=lambda shard, position: self.shards[shard].steps[position],
-            need=lambda shard, position, other: self.shards[shard].stated_needs[position].get(str(other), 0),
             life=self.lives.__getitem__,
             home=lambda row: home_zone(row[1], count),
             state=lambda frontier: self.rows_at(frontier)[0],
+            shared_shard=count,
         )
 
     def replay(self, transactions):
@@ -186,8 +185,6 @@ class History:
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
         self.shards[shard].stamps.append(transaction["stamp"])
-        stated = self.shards[shard].stated_needs
-        stated.append(stated[-1] | transaction["needs"] if "needs" in transaction else stated[-1])
         self.seen["transactions"] += 1
 
     def step(self, change, shard, position):

@@ -591,10 +591,10 @@ class History:
         self.logs = frames.Logs(
             stamps=self.stamps.__getitem__,
             steps=lambda shard, position: self.changes[shard][position],
-            need=lambda shard, position, other: self.needs[shard][position].get(other, 0),
             life=lambda id: self.lives.get(id, []),
             home=self.home,
             state=lambda frontier: flat(self.rows_at(frontier)[0]),
+            shared_shard=SHARED_SHARD,
         )
 
     def held_at(self, shard, position):
@@ -841,7 +841,9 @@ def judge_watcher(watcher, history):
         if results and not set(start) <= set(end):
             bad("S1 the end lacks a shard", start, end)
         state, sections = history.true_state(frontier), {s["subscription"]: s for s in m["sections"]}
-        span = frames.Frame(history.logs, flat(old_state or {}), start, {**start, **end}, floors)
+        span = frames.Frame(history.logs, flat(old_state or {}), start, {**start, **end})
+        for what in frames.unevenness(history.logs, end):
+            bad("R2 a frame ends at several timestamps", what, index)
         for id in m["ended"]:
             results.pop(id, None)
         for id in {*results, *sections}:

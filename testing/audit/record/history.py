@@ -149,10 +149,10 @@ class History:
         self.logs = Logs(
             stamps=lambda shard: self.shards[shard].stamps,
             steps=lambda shard, position: self.shards[shard].steps[position],
-            need=lambda shard, position, other: self.shards[shard].needs[position].get(other, 0),
             life=self.lives.__getitem__,
             home=lambda row: SHARED if row[0] in ("ware", "dial") else home_zone(row[1], SHARED),
             state=lambda frontier: {step.row: step for step in self.steps_at(frontier)},
+            shared_shard=SHARED,
         )
         self.effects = collections.defaultdict(list)  # By the tag of a call: its changes, and those of its exchange.
         for note in self.notes:

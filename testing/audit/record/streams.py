@@ -9,7 +9,7 @@ import queries
 from cluster import shunned
 from history import SHARED, present
 
-from definition import Change, Frame, differences
+from definition import Change, Frame, differences, unevenness
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
 Held = collections.namedtuple(
@@ -127,6 +127,8 @@ class Stream:
                 other: at for other, at in history.shards[shard].needs[position].items() if end.get(other, at) < at
             }:
                 self.fail("R2", f"{shard}:{position} needs {behind}, and the frame ends at {end}")
+        for what in unevenness(history.logs, end):
+            self.fail("R2", what)
         results = {id: result for id, result in held.results.items() if id not in self.failed}
         if self.opening.get("partial_resets") and not frame["reset"]:
             for id in (section["subscription"] for section in frame["sections"] if section["fresh"]):
@@ -145,7 +147,7 @@ class Stream:
             end = start | end
         state, sections = history.state(frontier), {section["subscription"]: section for section in frame["sections"]}
         rows = {step.row: step for table in (held.state or {}).values() for step in table.values()}
-        span = Frame(history.logs, rows, start, end, held.floors)
+        span = Frame(history.logs, rows, start, end)
         for id in sorted(results.keys() | sections.keys()):
             section = sections.get(id, {"fresh": False, "ops": []})
             if (

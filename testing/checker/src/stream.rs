@@ -124,8 +124,6 @@ pub struct Stream<'h> {
     pub cut: Option<Cut<'h>>,
     /// The highest position that it has been shown of each shard.
     pub seen: Frontier,
-    /// The floors that its hello claimed, raised by the frames since.
-    floors: Frontier,
     pub answered: Frontier,
     pub answered_at_hello: Frontier,
     pub presented: Presented,
@@ -143,6 +141,10 @@ pub struct Stream<'h> {
     pub fast_since: Option<Moment>,
     /// The times in which the gateway could send it no more.
     pub link_full: Vec<(Moment, Moment)>,
+    /// When it was told of a stall that has not ended.
+    pub stalled_since: Option<Moment>,
+    /// When the last stall that it was told of ended.
+    pub stalled_until: Option<Moment>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
@@ -175,6 +177,7 @@ impl<'h> Stream<'h> {
                         stream.was_redefined.extend(is_outdated.then_some(id));
                         stream.failed.push(id);
                     }
+                    ServerMessage::Stalled(shards) => stream.set_stalled(now, !shards.is_empty()),
                     other => stream.on_received(other),
                 },
                 Event::Skimmed(frame, changes) => stream.on_frame(now, &frame, Some(&changes), &mut look),
@@ -197,7 +200,6 @@ impl<'h> Stream<'h> {
             frontier: Frontier::default(),
             cut: None,
             seen: Frontier::default(),
-            floors: Frontier::default(),
             answered: Frontier::default(),
             answered_at_hello: Frontier::default(),
             presented: Presented::Nothing,
@@ -210,6 +212,8 @@ impl<'h> Stream<'h> {
             link_full: Vec::new(),
             away: false,
             fast_since: Some(Moment(0)),
+            stalled_since: None,
+            stalled_until: None,
             failed: Vec::new(),
             schema: None,
             was_redefined: Vec::new(),
@@ -252,7 +256,7 @@ impl<'h> Stream<'h> {
         let (cut, (watch, query_bindings)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
         for (lens, query_binding) in watch.lenses().iter().zip(query_bindings) {
-            debt.add(lens, query_binding, cut, &self.floors, end);
+            debt.add(lens, query_binding, cut, end);
         }
         Some(debt)
     }
@@ -279,7 +283,8 @@ impl<'h> Stream<'h> {
 
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
-        (self.was_redefined, self.floors) = (Vec::new(), hello.floors.clone());
+        self.was_redefined.clear();
+        self.set_stalled(now, false);
         self.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
@@ -328,6 +333,14 @@ impl<'h> Stream<'h> {
         };
         self.watches = watches.iter().map(|watch| (watch.subscription.id, aimed(watch))).collect();
         (self.frontier, self.cut, self.seen) = (frontier, cut, seen);
+    }
+
+    fn set_stalled(&mut self, now: Moment, is_stalled: bool) {
+        if is_stalled {
+            self.stalled_since.get_or_insert(now);
+        } else if self.stalled_since.take().is_some() {
+            self.stalled_until = Some(now);
+        }
     }
 
     fn on_received(&mut self, message: ServerMessage) {
@@ -391,10 +404,7 @@ impl<'h> Stream<'h> {
         let Step { end, parts, .. } = step;
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
-        for (shard, position) in end.iter() {
-            self.seen.raise(shard, position);
-            self.floors.raise(shard, position);
-        }
+        end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined.clear();
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();

@@ -17,16 +17,6 @@ pub enum Owed {
 
 pub type Changes = BTreeMap<(ShardId, Position, RowId), Owed>;
 
-/// When a shard that joins begins to count.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Joining {
-    AtOnce,
-    /// As late as it may.
-    Latest,
-    /// The same, except that a newly named row which does not exist waits for its home alone.
-    LatestWithoutLaterLife,
-}
-
 /// The transactions of the shards that a frame reads, in order, from the first that its start lacks.
 pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)> {
     let (start, end) = (&received.before.token.frontier, received.end());
@@ -40,36 +30,25 @@ pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)>
     transactions.split_off(begins.unwrap_or(transactions.len()))
 }
 
-/// The changes that a select is owed in a frame.
-/// It also returns the shards into which it followed a key or an owner's rows, where no floor keeps changes back.
-pub fn changes(
-    truth: &Truth,
-    select: &Select,
-    received: &Received,
-    joining: Joining,
-) -> (Changes, Vec<ShardId>) {
+/// The changes that a select is owed in a frame, and the shards that it reaches.
+pub fn changes(truth: &Truth, select: &Select, received: &Received) -> (Changes, BTreeSet<ShardId>) {
     let (start, end) = (&received.before.token.frontier, received.end());
-    let (cut, reached, known, owner, owned) = Default::default();
+    let (known, owner, owned) = Default::default();
     let mut view =
-        View { truth, select, received, joining, now: Time::default(), cut, reached, known, owner, owned };
-    view.cut = start.clone();
+        View { truth, select, cut: start.clone(), reached: start.shards().collect(), known, owner, owned };
     view.known = view.anchors(&truth.state(start)).into_iter().collect();
     view.look();
-    let (mut changes, mut entered) = (Changes::new(), Vec::new());
+    let mut changes = Changes::new();
     for (time @ (_, shard), position) in transactions(truth, received) {
         let joined = end.iter().filter(|(shard, _)| !start.contains(*shard));
         joined.for_each(|(other, last)| view.cut.set(other, truth.position_at(other, time).min(last)));
         view.cut.set(shard, position.previous());
-        view.now = time;
         let (state_before, before) = view.look();
         view.cut.set(shard, position);
         view.take(shard, &truth.entry(shard, position).changes);
         let (_, after) = view.look();
         for change in &truth.entry(shard, position).changes {
             let (id, is_keyed) = (change.row(), matches!(select.scope, Scope::Keys(_)));
-            let is_followed = !matches!(select.scope, Scope::Around(..) | Scope::Rect(..))
-                && (state_before.contains_key(&id) || view.owner == Some(id));
-            entered.extend((is_followed && matches!(change, Change::Arrive(_))).then_some(shard));
             let [old, new] = [&before, &after].map(|result| result.get(&id).cloned());
             let owed = match change {
                 Change::Emit(event) if view.hears(shard, event) => Owed::Event(truth.shown(id, &event.cells)),
@@ -89,18 +68,16 @@ pub fn changes(
             changes.insert((shard, position, id), owed);
         }
     }
-    (changes, entered)
+    (changes, view.reached)
 }
 
 /// One select on its way through a frame.
 struct View<'v> {
     truth: &'v Truth<'v>,
     select: &'v Select,
-    received: &'v Received,
-    joining: Joining,
-    now: Time,
     /// Over all the shards that the frame reads.
     cut: Frontier,
+    /// The shards of the frame's start, and those that it has reached since.
     reached: BTreeSet<ShardId>,
     /// The rows that it follows.
     known: BTreeSet<RowId>,
@@ -109,24 +86,6 @@ struct View<'v> {
 }
 
 impl View<'_> {
-    fn is_ready(&self, shard: ShardId) -> bool {
-        let before = &self.received.before;
-        let dependencies = before
-            .token
-            .frontier
-            .iter()
-            .filter_map(|(it, at)| self.truth.entry(it, at).dependencies.get(shard));
-        let lowest = dependencies.chain(before.seen.get(shard)).max().unwrap_or_default();
-        before.token.frontier.contains(shard)
-            || self.joining == Joining::AtOnce
-            || self.truth.time(shard, lowest) < self.now
-    }
-
-    fn counts(&self, shard: ShardId) -> bool {
-        self.received.before.token.frontier.contains(shard)
-            || self.reached.contains(&shard) && self.is_ready(shard)
-    }
-
     fn last_step(&self, id: RowId) -> Option<&Step> {
         self.truth.life(id).iter().rfind(|step| Some(step.position) <= self.cut.get(step.shard))
     }
@@ -160,21 +119,10 @@ impl View<'_> {
         rows
     }
 
-    /// A newly named row is followed once its shards are ready. If it is absent, so must be all those of its later life.
+    /// Follows the rows that its columns name now.
     fn follow(&mut self) {
-        let may_follow = |view: &Self, id: RowId| {
-            let needs_later_life = view.values([&id]).is_empty() && view.joining == Joining::Latest;
-            let life = view.truth.life(id);
-            let since = life
-                .iter()
-                .rposition(|it| it.cells.is_some() && view.truth.time(it.shard, it.position) < view.now);
-            let later = life[since.unwrap_or(0)..].iter().filter(|_| needs_later_life).map(|step| step.shard);
-            later.chain(view.whereabouts(id)).all(|shard| view.is_ready(shard))
-        };
         let named = |view: &Self| view.anchors(&view.values(&view.known));
-        while let Some(id) =
-            named(self).into_iter().find(|id| !self.known.contains(id) && may_follow(self, *id))
-        {
+        while let Some(id) = named(self).into_iter().find(|id| !self.known.contains(id)) {
             self.known.insert(id);
         }
         let named = named(self);
@@ -196,25 +144,17 @@ impl View<'_> {
                 self.reached.extend(GRID.shards().filter(is_near));
             }
             Scope::OwnedBy(table, keys) => {
-                let named =
+                let owner =
                     self.truth.named(keys, &binding_row).0.first().map(|key| self.truth.row(table, *key));
-                let owner = named.filter(|id| self.known.contains(id));
                 if std::mem::replace(&mut self.owner, owner) != owner {
                     self.owned.clear();
-                    // A gateway may or may not have to read the shard that deleted the owner.
-                    let life = owner.map_or(&[][..], |id| self.truth.life(id));
-                    let held = life
-                        .iter()
-                        .rfind(|it| it.cells.is_some() && self.truth.time(it.shard, it.position) < self.now);
-                    self.reached
-                        .extend(held.filter(|_| self.joining == Joining::AtOnce).map(|step| step.next));
                 }
                 self.reached.extend(owner.map(|id| self.whereabouts(id)).into_iter().flatten());
             }
             _ => {}
         }
         let mut counted = self.cut.clone();
-        counted.retain(|shard| self.counts(shard));
+        counted.retain(|shard| self.reached.contains(&shard));
         let mut state = self.truth.state(&counted);
         match self.select.scope {
             Scope::OwnedBy(..) => {
@@ -232,10 +172,6 @@ impl View<'_> {
     fn is_owned(&self, id: RowId, cells: &Cells) -> bool {
         self.owner.is_some_and(|owner| cells.place() == Place::With(owner))
             && self.truth.reads(self.select, id)
-    }
-
-    fn shows_owned_rows(&self, shard: ShardId) -> bool {
-        self.counts(shard) || self.owner.is_some_and(|owner| self.whereabouts(owner)[1] == shard)
     }
 
     /// Follows the owner's rows through a transaction.
@@ -260,7 +196,7 @@ impl View<'_> {
         for id in ids {
             if is_step(self, id)
                 && is_owned(self, id)
-                && self.whereabouts(id).iter().all(|it| self.shows_owned_rows(*it))
+                && self.whereabouts(id).iter().all(|it| self.reached.contains(it))
             {
                 self.owned.insert(id);
             }
@@ -268,10 +204,7 @@ impl View<'_> {
     }
 
     fn hears(&self, shard: ShardId, event: &Row) -> bool {
-        let is_read = match self.select.scope {
-            Scope::OwnedBy(..) => self.owner.is_some() && self.shows_owned_rows(shard),
-            _ => self.counts(shard),
-        };
-        is_read && self.truth.matches(self.select, &self.values(&self.known), event.id, &event.cells)
+        self.reached.contains(&shard)
+            && self.truth.matches(self.select, &self.values(&self.known), event.id, &event.cells)
     }
 }

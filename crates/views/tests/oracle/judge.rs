@@ -1,12 +1,11 @@
 //! Holds a run's frames against the definition.
 
-use crate::definition::{self, Changes, Joining, Owed};
+use crate::definition::{self, Changes, Owed};
 use crate::play::{Play, Received};
-use crate::queries::{Centre, Scope, Select};
+use crate::queries::Select;
 use crate::truth::{Rows, Truth};
 use crate::world::GRID;
-use zonedb_format::log::Change;
-use zonedb_model::{Frontier, Position};
+use zonedb_model::Frontier;
 use zonedb_protocol::{At, FRONTIER_TAG_BYTES, Op, Reset, SubscriptionId};
 
 /// How much a run has put to the test.
@@ -14,8 +13,6 @@ use zonedb_protocol::{At, FRONTIER_TAG_BYTES, Op, Reset, SubscriptionId};
 pub struct Counts {
     pub frames: usize,
     pub changes: usize,
-    /// The changes that depend on when a joining shard begins to count.
-    pub optional_changes: usize,
     pub entries_between_changes: usize,
     pub joining_shards: usize,
     pub whole_seals: usize,
@@ -45,9 +42,7 @@ pub fn judge(play: &Play, counts: &mut Counts, is_verbose: bool) -> Result<(), S
         counts.refused_claims += usize::from(is_refused);
         counts.accepted_claims += usize::from(before.has_lied && !is_refused);
         counts.whole_seals += usize::from(received.frame.seal.len() > FRONTIER_TAG_BYTES);
-        let live = before.token.subscriptions.iter().filter(|it| !received.frame.ended.contains(&it.id));
-        let live = Vec::from_iter(live.flat_map(|it| play.selects(it.id)));
-        ends_at_one_timestamp(&truth, received, &live).map_err(which)?;
+        ends_at_one_timestamp(&truth, &end, &play.world.heads()).map_err(which)?;
         let fresh = received.frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription);
         let ids = before.token.subscriptions.iter().map(|it| it.id).chain(fresh);
         for id in ids.filter(|id| !received.frame.ended.contains(id)) {
@@ -100,16 +95,12 @@ fn section(
 ) -> Result<(), String> {
     let section = received.frame.sections.iter().find(|it| it.subscription == id);
     let live = if section.is_some_and(|it| it.fresh) { &[] } else { selects };
-    let [(late, _), earlier @ ..] =
-        [Joining::Latest, Joining::AtOnce, Joining::LatestWithoutLaterLife].map(|joining| {
-            let (mut all, mut entered) = (Changes::new(), Vec::new());
-            for select in live {
-                let (changes, shards) = definition::changes(truth, select, received, joining);
-                all.extend(changes);
-                entered.extend(shards);
-            }
-            (all, entered)
-        });
+    let (mut owed, end) = (Changes::new(), received.end());
+    for select in live {
+        let (changes, reached) = definition::changes(truth, select, received);
+        require(reached.iter().all(|shard| end.contains(*shard)), || format!("it reached {reached:?}"))?;
+        owed.extend(changes);
+    }
     let mut rows = result(truth, live, &received.before.token.frontier);
     let (mut sent, mut last, mut has_entered) = (Changes::new(), None, false);
     for op in section.iter().flat_map(|it| it.ops.iter()).map(Result::unwrap) {
@@ -141,58 +132,26 @@ fn section(
         require(std::mem::replace(&mut last, time) <= time, || format!("{op:?} is out of order"))?;
         require(sent.insert((shard, position, id), change).is_none(), || format!("{op:?} came twice"))?;
     }
-    let early_keys = earlier.iter().flat_map(|(early, _)| early.keys());
-    for key @ (shard, position, _) in early_keys.chain(late.keys()).chain(sent.keys()) {
-        let [late, sent] = [&late, &sent].map(|changes| changes.get(key));
-        let is_optional = earlier.iter().any(|(early, entered)| {
-            let is_new = received.before.seen.get(*shard) < Some(*position) || entered.contains(shard);
-            early.get(key) != late && (late.is_some() || is_new)
-        });
-        require(is_optional || sent == late, || format!("{key:?} came as {sent:?}, and should be {late:?}"))?;
+    for key in owed.keys().chain(sent.keys()) {
+        let [owed, sent] = [&owed, &sent].map(|changes| changes.get(key));
+        require(sent == owed, || format!("{key:?} came as {sent:?}, and should be {owed:?}"))?;
     }
     counts.changes += sent.len();
-    counts.optional_changes +=
-        earlier[0].0.iter().filter(|(key, change)| late.get(key) != Some(change)).count();
     let wanted = result(truth, selects, &received.frame.frontier);
     require(rows == wanted, || format!("the result is {rows:?}, and should be {wanted:?}"))
 }
 
-/// No shard stops short of a change that the gateway had heard, if the frame has a later change from another shard.
-///
-/// Unless a column aims some query, a snapshot or a joining shard may force some shards beyond that timestamp.
-fn ends_at_one_timestamp(truth: &Truth, received: &Received, selects: &[&Select]) -> Result<(), String> {
-    let (start, end) = (&received.before.token.frontier, received.end());
-    let ops = received.frame.sections.iter().flat_map(|it| it.ops.iter()).map(Result::unwrap);
-    let stamps = ops.filter_map(|op| match op {
-        Op::Insert { at, .. } | Op::Update { at, .. } | Op::Remove { at, .. } | Op::Event { at, .. } => {
-            Some(truth.entry(at.shard, at.position).stamp)
-        }
-        Op::Enter { .. } | Op::Leave { .. } => None,
-    });
-    let Some(latest) = stamps.max() else { return Ok(()) };
-    let is_forced = received.frame.sections.iter().any(|it| it.fresh) || end.len() > start.len();
-    let state = truth.state(&end);
-    let columns_read = selects.iter().flat_map(|select| match &select.scope {
-        Scope::Keys(keys) | Scope::OwnedBy(_, keys) => truth.named(keys, &state).1,
-        _ => Vec::new(),
-    });
-    let columns_read = Vec::from_iter(columns_read);
-    // A gateway's feed may leave out the other rows.
-    let is_fed = |shard, id| {
-        let is_area = |it: &&&Select| matches!(it.scope, Scope::Rect(min, _) | Scope::Around(Centre::Point(min), _) if GRID.shard_at(min) == Some(shard));
-        columns_read.contains(&id) && state.contains_key(&id)
-            || selects.iter().filter(is_area).any(|it| truth.reads(it, id))
-    };
-    for (shard, reached) in end.iter().filter(|_| !is_forced || !columns_read.is_empty()) {
-        let heard = received.heard.get(shard).unwrap_or_default();
-        let lacked = (reached.0 + 1..=heard.0).map(|position| truth.entry(shard, Position(position)));
-        let mut changes = lacked.take_while(|it| it.stamp <= latest).flat_map(|it| &it.changes);
-        if let Some(change) = changes.find(|it| matches!(it, Change::Update { id, .. } if is_fed(shard, *id)))
-        {
-            return Err(format!(
-                "shard {shard} stops short of {change:?}, though the frame goes on to {latest:?}"
-            ));
-        }
-    }
-    Ok(())
+/// No zone of a frame's end lacks a transaction that is as early as one which it has. `heads` are those of the final logs.
+fn ends_at_one_timestamp(truth: &Truth, end: &Frontier, heads: &Frontier) -> Result<(), String> {
+    let zones = || end.iter().filter(|(shard, _)| *shard != GRID.shared_shard());
+    let latest =
+        zones().map(|(shard, position)| truth.entry(shard, position).stamp).max().unwrap_or_default();
+    zones().filter(|(shard, position)| Some(*position) < heads.get(*shard)).try_for_each(
+        |(shard, position)| {
+            let lacked = truth.entry(shard, position.next()).stamp;
+            require(latest < lacked, || {
+                format!("shard {shard} stops short of {lacked:?}, though the frame goes on to {latest:?}")
+            })
+        },
+    )
 }

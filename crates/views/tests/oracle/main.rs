@@ -109,10 +109,10 @@ fn try_seeds(lies: bool, is_crowded: bool) {
     });
     let outcomes: Vec<_> = outcomes.collect();
     let total = |count: fn(&Counts) -> usize| outcomes.iter().flatten().map(count).sum::<usize>();
-    let (changes, optional) = (total(|it| it.changes), total(|it| it.optional_changes));
+    let changes = total(|it| it.changes);
     let (entries, joins) = (total(|it| it.entries_between_changes), total(|it| it.joining_shards));
     println!(
-        "{} frames, {changes} changes ({optional} optional), {entries} entries between them, {joins} joins",
+        "{} frames, {changes} changes, {entries} entries between them, {joins} joins",
         total(|it| it.frames)
     );
     let (accepted, refused) = (total(|it| it.accepted_claims), total(|it| it.refused_claims));

@@ -35,8 +35,6 @@ pub struct Held {
 pub struct Received {
     pub before: Held,
     pub frame: Frame,
-    /// The gateway had heard at least this much before it began the frame.
-    pub heard: Frontier,
 }
 
 impl Received {
@@ -59,9 +57,6 @@ pub struct Play {
     connection: ConnectionId,
     feeds: Feeds,
     pub is_lagging: [bool; SHARDS],
-    heard: Frontier,
-    /// What it had heard by its last frame. On a small budget the next one may take longer than any settling.
-    heard_by_last_frame: Frontier,
 }
 
 fn no_token() -> Token {
@@ -141,8 +136,6 @@ impl Play {
             frames: Vec::new(),
             held: Held { token: no_token(), seen: Frontier::default(), has_lied: false },
             feeds: Feeds::default(),
-            heard: Frontier::default(),
-            heard_by_last_frame: Frontier::default(),
             world,
             queries,
             random,
@@ -188,10 +181,7 @@ impl Play {
 
     /// Lets the gateway hear all that the feeds which do not lag have to say.
     pub fn settle(&mut self) {
-        let heads = self.world.heads();
         self.pass(SETTLES_WITHIN);
-        let current = heads.iter().filter(|(shard, _)| !self.is_lagging[usize::from(shard.0)]);
-        current.for_each(|(shard, position)| self.heard.set(shard, position));
     }
 
     fn receive(&mut self, message: ServerMessage) {
@@ -219,8 +209,7 @@ impl Play {
             .iter()
             .chain(frame.left.iter())
             .for_each(|(shard, position)| seen.raise(shard, position));
-        let heard = std::mem::replace(&mut self.heard_by_last_frame, self.heard.clone());
-        self.frames.push(Received { before, frame, heard });
+        self.frames.push(Received { before, frame });
     }
 
     fn send(&mut self, message: ClientMessage) {
@@ -256,7 +245,7 @@ impl Play {
         self.stir(30);
         if self.random.random_bool(0.5) {
             self.rig = gateway(&self.world, &mut self.random);
-            (self.feeds, self.heard) = Default::default();
+            self.feeds = Feeds::default();
         }
         let earlier = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2));
         if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != self.held.token.frontier) {
@@ -284,7 +273,6 @@ impl Play {
         floors.retain(|shard| !token.frontier.contains(shard));
         let had = Vec::from_iter(token.subscriptions.iter().map(|it| it.id));
         let token = (!had.is_empty()).then_some(token);
-        self.heard_by_last_frame = self.heard.clone();
         (self.rig.token, self.rig.floors) = (token.clone(), floors.clone());
         (self.connection.0, self.rig.connection) = (self.connection.0 + 1, self.connection.0 + 1);
         self.rig.connect_as(self.connection, CALLER, CALLER, Some(1));

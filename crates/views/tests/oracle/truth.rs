@@ -18,7 +18,6 @@ pub struct Entry {
     pub rows: Rows,
     pub transits: Vec<Transit>,
     pub received: BTreeMap<ShardId, Seq>,
-    pub dependencies: Frontier,
 }
 
 /// What orders transactions: the logical timestamp, and then the shard.
@@ -46,9 +45,6 @@ impl<'w> Truth<'w> {
             for txn in batches.iter().flat_map(|batch| batch.txns()).map(Result::unwrap) {
                 let mut entry = Entry { stamp: txn.stamp, ..entries.last().unwrap().clone() };
                 entry.received.extend(txn.received.map(|it| (it.from, it.seq)));
-                txn.dependencies
-                    .iter()
-                    .for_each(|dependency| entry.dependencies.raise(dependency.shard, dependency.now));
                 txn.changes.iter().for_each(|change| entry.apply(change.clone()));
                 entries.push(Entry { changes: txn.changes.into_vec(), ..entry });
             }

@@ -71,12 +71,12 @@ impl Caches {
         }
         for part in &step.parts {
             let debt = part.debt.as_ref().filter(|_| !part.is_fresh());
-            let owed = debt.map(|debt| debt.required().count()..=debt.dues.len());
-            counts.changes += owed.as_ref().map_or(0, |owed| *owed.start() as u64);
+            let owed = debt.map(|debt| debt.dues.len());
+            counts.changes += owed.unwrap_or(0) as u64;
             let mut reading = Reading { step, part, debt, flaws: &mut flaws, renewed: Vec::new() };
             if let Some(sent) = part.skimmed_changes {
-                if let Some(owed) = owed.filter(|owed| !owed.contains(&(sent as usize))) {
-                    reading.flaw(None, None, Fault::Miscounted { sent, owed: *owed.start() });
+                if let Some(owed) = owed.filter(|owed| *owed != sent as usize) {
+                    reading.flaw(None, None, Fault::Miscounted { sent, owed });
                 }
             } else if let Some(mut cache) = self.take(step, part) {
                 reading.apply(&mut cache);
@@ -189,7 +189,7 @@ impl<'h> Reading<'_, '_, 'h> {
             }
             self.change(cache, at, id, verb, cells);
         }
-        for due in dues.iter().filter(|due| due.verb.is_some() && owed[&(due.at(), due.id())].is_some()) {
+        for due in dues.iter().filter(|due| owed[&(due.at(), due.id())].is_some()) {
             // That explains why the row was stale at its next change.
             self.flaws.retain(|flaw| flaw.row != Some(due.id()) || !matches!(flaw.kind, Fault::Stale(_)));
             let in_part = owed.iter().any(|((at, _), still_owed)| *at == due.at() && still_owed.is_none());
@@ -209,8 +209,8 @@ impl<'h> Reading<'_, '_, 'h> {
         cache: &Cache,
         scratch: &mut Vec<u8>,
     ) -> Option<Fault> {
-        let (owed_verb, new) = (due.verb.unwrap_or(verb), due.new_version().map(|version| &version.cells));
-        let columns = due.columns(owed_verb);
+        let (owed_verb, new) = (due.verb, due.new_version().map(|version| &version.cells));
+        let columns = due.columns();
         if verb != owed_verb
             || cells.is_some_and(|cells| new.is_none_or(|new| !is_part_of(new, columns, cells, scratch)))
         {

@@ -18,7 +18,7 @@
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `query_bindings` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `access` | what clients could do with their roles, and after a kick | A1 to A3, A5 |
-//! | `progress` | what was late or never came | L1 to L3 |
+//! | `progress` | what was late or never came | L1 to L3, ST1 |
 
 mod access;
 mod accounts;
@@ -148,6 +148,7 @@ impl History {
         });
         streams::s5_own_writes_are_passed(&stream, verdict);
         progress::l1_converges(&stream, verdict);
+        progress::st1_stalls_end(&stream, verdict);
     }
 }
 
@@ -165,12 +166,12 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     streams::s7_bad_tokens(step, &flaws, verdict);
     results::r1_true(step, &flaws, verdict);
     results::r2_one_frontier(step, verdict);
+    results::r2_one_timestamp(step, verdict);
     results::r3_never_twice(step, &flaws, verdict);
     results::r4_never_nowhere(step, &flaws, verdict);
     results::r5_forward(step, &flaws, verdict);
     query_bindings::r6_first_rows(step, &flaws, verdict);
     query_bindings::r7_access_follows_the_column(step, &flaws, verdict);
-    query_bindings::r7_one_timestamp(step, verdict);
     progress::frame_was_prompt(step, verdict);
     let counts = &mut verdict.counts;
     counts.frames += 1;

@@ -40,9 +40,8 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
     }
     for (watch, debt) in stream.debts(&end) {
         let id = watch.subscription.id.0;
-        if let Some(first) = debt.required().next() {
-            let what =
-                format!("subscription {id} went quiet, still owed {} changes", debt.required().count());
+        if let Some(first) = debt.dues.first() {
+            let what = format!("subscription {id} went quiet, still owed {} changes", debt.dues.len());
             stuck(Promise::L1.broken(what).row(first.id()).at(first.at()));
         }
         let aimed = watch.lenses().iter().zip(&stream.watches[&watch.subscription.id].1);
@@ -205,7 +204,7 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         Some(Moment(time.0.saturating_sub(setting.epoch.0)))
             .filter(|made| *made >= fast_since.max(stream.connected_at))
     };
-    let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| debt.required());
+    let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| &debt.dues);
     let shared = setting.grid.shared_shard();
     let dues = dues.filter(|due| (due.timeline.shard == shared) == of_shared);
     let Some(from) = dues.filter_map(made).min() else { return };
@@ -230,6 +229,23 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         && let Some(promise) = broken_by(setting, &wait)
     {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
+    } else if step.now > overdue && !of_shared && !knew_of_a_stall(stream, from) {
+        let what =
+            format!("a change took {:?} to come, and the client was not told of a stall", step.now - from);
+        verdict.add(step.breaks(Promise::ST1, what));
+    }
+}
+
+fn knew_of_a_stall(stream: &Stream, since: Moment) -> bool {
+    stream.stalled_since.is_some() || stream.stalled_until > Some(since)
+}
+
+/// ST1. A stall that began during the faults has been called off by the end.
+pub fn st1_stalls_end(stream: &Stream, verdict: &mut Verdict) {
+    let is_old = |since: &Moment| Some(*since) < stream.history.setting.due;
+    if let Some(since) = stream.stalled_since.filter(is_old).filter(|_| due_to(stream).is_some()) {
+        let what = format!("it was never told that the stall from {} ms had ended", since.0 / 1000);
+        verdict.add(Promise::ST1.broken(what).frontier(&stream.frontier));
     }
 }
 

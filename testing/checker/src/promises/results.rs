@@ -72,6 +72,20 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
     }
 }
 
+/// R2. A frame ends at one timestamp: by the final logs, each of its zones has every transaction up to then.
+pub fn r2_one_timestamp(step: &Step, verdict: &mut Verdict) {
+    let history = step.stream.history;
+    if let (Some(had), Some(lacked)) = history.edges_of(&step.end)
+        && history.stamp(lacked) <= history.stamp(had)
+    {
+        let what = format!(
+            "it shows {}@{} without {}@{}, which is no later",
+            had.shard, had.position, lacked.shard, lacked.position
+        );
+        verdict.add(step.breaks(Promise::R2, what));
+    }
+}
+
 /// C4. A query of the rows of an owner that has moved ahead of them reads every shard in which they still are.
 pub fn c4_whole_owners(step: &Step, verdict: &mut Verdict) {
     let Some(cut) = step.to.filter(|cut| cut.history.setting.carried_rows.is_some()) else { return };
@@ -128,6 +142,8 @@ fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
         Some(reached) => at.position <= reached,
         None => history.time(at).is_none_or(|time| time <= by),
     };
+    // A row that is deleted after the frame's timestamp still exists in it.
+    let horizon = history.edges_of(&step.end).1.map(|lacked| history.stamp(lacked));
     let (mut snapshotted, mut births, mut deaths) = (0, 0, 0);
     for Held { timeline, version } in history.life(id) {
         match version.made_by().map(|edit| timeline.edit(edit)) {
@@ -138,7 +154,9 @@ fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
             }
             Some(_) => {}
         }
-        if version.ended_by().is_some_and(|edit| timeline.edit(edit).after().is_none()) {
+        if version.ended_by().is_some_and(|edit| timeline.edit(edit).after().is_none())
+            && horizon.is_none_or(|horizon| timeline.stamp(version.until) < horizon)
+        {
             deaths +=
                 u32::from(happened(timeline.at(version.until), setting.wall(step.now) + setting.clock_error));
         }

@@ -21,6 +21,7 @@ pub(crate) use timeline::{Conclusion, Hook, Kind, Run, Timeline, Version, digest
 use crate::{Setting, ShardLog};
 use dependencies::Dependencies;
 use rayon::prelude::*;
+use smallvec::SmallVec;
 use zonedb_model::{CallId, Frontier, Key, RowId, SessionId, ShardId, Stamp, Timestamp};
 use zonedb_protocol::At;
 
@@ -84,6 +85,18 @@ impl History {
     /// Every shard at its last transaction that is stamped no later than this.
     pub(crate) fn frontier_by_stamp(&self, stamp: Stamp) -> Frontier {
         self.timelines().map(|timeline| (timeline.shard, timeline.position_by_stamp(stamp))).collect()
+    }
+
+    /// The last transaction that a frontier has of its zones, and the first that it lacks, by their timestamps.
+    pub(crate) fn edges_of(&self, frontier: &Frontier) -> (Option<At>, Option<At>) {
+        let zones = frontier.iter().filter(|(shard, _)| *shard != self.setting.grid.shared_shard());
+        let had: SmallVec<[_; 4]> = zones.map(|(shard, position)| At { shard, position }).collect();
+        let lacked = had.iter().map(|at| At { position: at.position.next(), ..*at });
+        let is_recorded = |at: &At| self.time(*at).is_some();
+        (
+            had.iter().copied().filter(is_recorded).max_by_key(|at| self.stamp(*at)),
+            lacked.filter(is_recorded).min_by_key(|at| self.stamp(*at)),
+        )
     }
 
     pub(crate) fn stamp(&self, at: At) -> Stamp {

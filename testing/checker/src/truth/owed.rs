@@ -1,6 +1,6 @@
 //! The changes that a frame must hold, by "What a frame holds" in `testing/checker/frames.md`.
 
-use super::walk::{Joining, Walk};
+use super::walk::Walk;
 use super::{Cut, Held, Lens, QueryBinding, Timeline, Version};
 use std::collections::BTreeSet;
 use zonedb_model::{ColumnSet, FastMap, Frontier, RowId, ShardId};
@@ -20,8 +20,7 @@ pub struct Due<'a> {
     pub timeline: &'a Timeline,
     /// Its index among the shard's edits.
     pub edit: u32,
-    /// `None` if that depends on when a joining shard begins to count. The change may then come as any verb, or not at all.
-    pub verb: Option<Verb>,
+    pub verb: Verb,
     /// The columns that the query shows of its row.
     pub shown: ColumnSet,
 }
@@ -43,9 +42,9 @@ impl<'a> Due<'a> {
         self.timeline.edit(self.edit).after().map(|index| self.timeline.version(index))
     }
 
-    /// The columns that it carries if it is sent as this verb.
-    pub fn columns(&self, verb: Verb) -> ColumnSet {
-        match verb {
+    /// The columns that it carries.
+    pub fn columns(&self) -> ColumnSet {
+        match self.verb {
             Verb::Insert | Verb::Event => self.shown,
             Verb::Update => self.timeline.edit(self.edit).altered & self.shown,
             Verb::Remove => ColumnSet::NONE,
@@ -67,53 +66,20 @@ pub struct Debt<'a> {
     pub has_dropped_a_name: bool,
     /// The rows that a select has named by key throughout the frame.
     pub always_named: BTreeSet<RowId>,
-    /// Each key, owner and owned row, with the shards into which a select followed it.
-    pub(super) entered: Vec<(ShardId, RowId)>,
 }
 
 impl<'a> Debt<'a> {
-    /// Adds what one select is owed. `query_binding` is its aim at `from`, and `floors` is how far its client has seen each shard.
-    pub fn add(
-        &mut self,
-        lens: &Lens,
-        query_binding: &QueryBinding,
-        from: &Cut<'a>,
-        floors: &Frontier,
-        end: &Frontier,
-    ) {
+    /// Adds what one select is owed. `query_binding` is its aim at `from`.
+    pub fn add(&mut self, lens: &Lens, query_binding: &QueryBinding, from: &Cut<'a>, end: &Frontier) {
         if lens.is_blind() {
             return;
         }
-        let walk = |joining| Walk::new(lens, query_binding, from, floors, end, joining).finish();
-        let (mut late, is_certain) = walk(Joining::Latest);
-        let earlier = [Joining::AtOnce, Joining::LatestWithoutLaterLife];
-        for (early, _) in earlier.into_iter().filter(|_| !is_certain).map(walk) {
-            let mut others: FastMap<_, _> =
-                early.dues.iter().map(|due| ((due.at(), due.edit), *due)).collect();
-            for due in &mut late.dues {
-                let other = others.remove(&(due.at(), due.edit));
-                due.verb = due.verb.filter(|verb| other.is_some_and(|other| other.verb == Some(*verb)));
-            }
-            // No floor keeps back the changes of a row that is already followed.
-            let is_unseen = |due: &Due| {
-                floors.get(due.at().shard) < Some(due.at().position)
-                    || early.entered.contains(&(due.at().shard, due.id()))
-            };
-            late.dues.extend(others.into_values().filter(is_unseen).map(|due| Due { verb: None, ..due }));
-            late.was_rebound = true;
-            late.has_dropped_a_name |= early.has_dropped_a_name;
-            late.always_named.retain(|id| early.always_named.contains(id));
-        }
-        self.dues.append(&mut late.dues);
-        self.followed.append(&mut late.followed);
-        self.unread.append(&mut late.unread);
-        self.always_named.append(&mut late.always_named);
-        self.was_rebound |= late.was_rebound;
-        self.has_dropped_a_name |= late.has_dropped_a_name;
-    }
-
-    /// The changes that a frame may not leave out.
-    pub fn required(&self) -> impl Iterator<Item = &Due<'a>> {
-        self.dues.iter().filter(|due| due.verb.is_some())
+        let mut more = Walk::new(lens, query_binding, from, end).finish();
+        self.dues.append(&mut more.dues);
+        self.followed.append(&mut more.followed);
+        self.unread.append(&mut more.unread);
+        self.always_named.append(&mut more.always_named);
+        self.was_rebound |= more.was_rebound;
+        self.has_dropped_a_name |= more.has_dropped_a_name;
     }
 }

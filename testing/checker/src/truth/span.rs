@@ -131,17 +131,4 @@ impl<'a> Span<'a, '_> {
         }
         stage
     }
-
-    /// The last transaction of a shard outside the first frontier that the client has seen, or that this frontier needs.
-    pub fn last_before_joining(&self, shard: ShardId, floors: &Frontier) -> Time {
-        let Some(timeline) = self.history().timeline(shard).filter(|_| !self.from.frontier.contains(shard))
-        else {
-            return Time::default();
-        };
-        let dependencies =
-            self.from.shards().iter().map(|(other, position)| other.stated_dependency(shard, *position));
-        timeline.time_of(
-            dependencies.fold(floors.get(shard).unwrap_or_default(), Position::max).min(timeline.last()),
-        )
-    }
 }

@@ -11,68 +11,40 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use zonedb_model::{FastMap, Frontier, Place, Point, Rect, RowId, ShardId};
 
-/// When a shard outside the first frontier begins to count, once a select has reached it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Joining {
-    AtOnce,
-    /// Only after all that the client has seen of it, and all that the first frontier needs of it.
-    Latest,
-    /// The same, except that a newly named row which does not exist waits for its home alone.
-    LatestWithoutLaterLife,
-}
-
-/// A row that the select names, is centred on or reads a column of.
-#[derive(Clone, Copy)]
-struct Followed<'a> {
-    stage: Stage<'a>,
-    /// A row that a column has come to name is unknown to the select until its shards count.
-    is_known: bool,
-}
-
 pub struct Walk<'a, 'b> {
     lens: &'b Lens,
     span: Span<'a, 'b>,
-    floors: &'b Frontier,
-    joining: Joining,
-    /// Whether `joining` has made no difference so far.
-    is_certain: bool,
     now: Time,
     /// The transactions yet to be visited, each with the index of one of its edits.
     agenda: BinaryHeap<Reverse<(Time, u32)>>,
     query_binding: QueryBinding,
     /// For an area: a rectangle that has it throughout the frame.
     sweep: Option<Rect>,
-    /// The shards outside the first frontier that it has reached, and whether each counts yet.
-    reached: BTreeMap<ShardId, bool>,
-    followed: BTreeMap<RowId, Followed<'a>>,
+    /// The shards outside the first frontier that it has reached.
+    reached: BTreeSet<ShardId>,
+    /// Whether it has reached a shard since it last looked for its owner's rows.
+    has_reached_more: bool,
+    /// The rows that it names, is centred on or reads a column of.
+    followed: BTreeMap<RowId, Stage<'a>>,
     owner: Option<RowId>,
     owned: FastMap<RowId, Held<'a>>,
     debt: Debt<'a>,
 }
 
 impl<'a, 'b> Walk<'a, 'b> {
-    pub fn new(
-        lens: &'b Lens,
-        query_binding: &QueryBinding,
-        from: &'b Cut<'a>,
-        floors: &'b Frontier,
-        end: &'b Frontier,
-        joining: Joining,
-    ) -> Self {
-        let (now, agenda, reached, followed, owned, debt) = Default::default();
-        let (span, query_binding, is_certain, sweep, owner) =
-            (Span { from, end }, query_binding.clone(), true, None, None);
+    pub fn new(lens: &'b Lens, query_binding: &QueryBinding, from: &'b Cut<'a>, end: &'b Frontier) -> Self {
+        let (now, agenda, sweep, reached, has_reached_more, followed, owner, owned, debt) =
+            Default::default();
+        let (span, query_binding) = (Span { from, end }, query_binding.clone());
         Self {
             lens,
             span,
-            floors,
-            joining,
-            is_certain,
             now,
             agenda,
             query_binding,
             sweep,
             reached,
+            has_reached_more,
             followed,
             owner,
             owned,
@@ -80,10 +52,10 @@ impl<'a, 'b> Walk<'a, 'b> {
         }
     }
 
-    /// Returns what the select is owed, and whether that is the same whenever the joining shards begin to count.
-    pub fn finish(mut self) -> (Debt<'a>, bool) {
+    /// Returns what the select is owed.
+    pub fn finish(mut self) -> Debt<'a> {
         for id in Vec::from_iter(self.lens.anchors(&self.query_binding)) {
-            self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
+            self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held));
         }
         if let Shape::Rows(ids) = self.lens.shape(&self.query_binding) {
             self.debt.always_named.extend(ids.iter().copied());
@@ -96,9 +68,9 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.visit(time, index);
             }
         }
-        let known = self.followed.values().filter(|it| it.is_known).filter_map(|it| it.stage.held());
-        self.debt.followed = known.chain(self.owned.into_values()).collect();
-        (self.debt, self.is_certain)
+        let followed = self.followed.values().filter_map(|stage| stage.held());
+        self.debt.followed = followed.chain(self.owned.into_values()).collect();
+        self.debt
     }
 
     fn sweep(&self) -> Option<Rect> {
@@ -112,7 +84,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             _ => return None,
         };
         let next = |stage: &Stage<'a>| self.span.next(centre, *stage).map(Stage::after);
-        let path = std::iter::successors(Some(self.followed[&centre].stage), next);
+        let path = std::iter::successors(Some(self.followed[&centre]), next);
         let squares = path.filter_map(|stage| Some(Rect::around(stage.held()?.version.point()?, radius_mm)));
         squares.reduce(|one, other| Rect {
             min: Point { x: one.min.x.min(other.min.x), y: one.min.y.min(other.min.y) },
@@ -153,9 +125,6 @@ impl<'a, 'b> Walk<'a, 'b> {
         let timeline = self.span.history().timeline(time.shard).expect("its edit is on the agenda");
         let indexes = timeline.edits_beside(index);
         self.now = time;
-        if self.reached.values().any(|counts| !counts) || self.followed.values().any(|it| !it.is_known) {
-            self.bind_again();
-        }
         let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
 
         self.now.is_after = true;
@@ -191,10 +160,10 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.owned.get(&edit.id).is_some_and(|it| self.leads_to(Stage::Held(*it), at))
             }
             (Shape::Rows(_), _) if !self.lens.is_shared => {
-                self.followed.get(&edit.id).is_some_and(|it| it.is_known && self.leads_to(it.stage, at))
+                self.followed.get(&edit.id).is_some_and(|stage| self.leads_to(*stage, at))
             }
-            (_, Kind::Arrive(source)) => self.counts(source) && self.counts(timeline.shard),
-            _ => self.counts(timeline.shard),
+            (_, Kind::Arrive(source)) => self.reads(source) && self.reads(timeline.shard),
+            _ => self.reads(timeline.shard),
         };
         let side = usize::from(edit.is_arrival());
         let old = [edit.before(), edit.after()][side].map(|version| timeline.version(version));
@@ -210,10 +179,10 @@ impl<'a, 'b> Walk<'a, 'b> {
         let (edit, Some(new)) = (timeline.edit(index), Stage::after(at).held()) else { return false };
         let is_new = |held: &Held| std::ptr::eq(held.version, new.version);
         let is_in_state = match self.lens.shape(&self.query_binding) {
-            Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.shows_owned_rows(timeline.shard),
+            Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.reads(timeline.shard),
             Shape::OwnedBy(_) => self.owned.get(&edit.id).is_some_and(is_new),
             Shape::Rows(_) if !self.lens.is_shared => self.row(edit.id).as_ref().is_some_and(is_new),
-            _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.counts(shard)),
+            _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.reads(shard)),
         };
         is_in_state && self.lens.matches(&self.query_binding, new.version, edit.points()[1])
     }
@@ -230,7 +199,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             (true, true) if !(edit.altered & shown).is_empty() => Verb::Update,
             _ => return,
         };
-        self.debt.dues.push(Due { timeline, edit: index, verb: Some(verb), shown });
+        self.debt.dues.push(Due { timeline, edit: index, verb, shown });
     }
 
     fn leads_to(&self, stage: Stage<'a>, (timeline, index): EditAt) -> bool {
@@ -242,13 +211,6 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// If an owned row keeps its owner, the shard of its next edit is added to `leads`.
     fn advance(&mut self, at @ (timeline, index): EditAt<'a>, leads: &mut Vec<ShardId>) -> bool {
         let (id, stage) = (timeline.edit(index).id, Stage::after(at));
-        let is_shown = match self.lens.shape(&self.query_binding) {
-            Shape::Rows(ids) => ids.contains(&id),
-            _ => self.owner == Some(id) || self.owned.contains_key(&id),
-        };
-        if timeline.edit(index).is_arrival() && is_shown {
-            self.debt.entered.push((timeline.shard, id));
-        }
         let mut moves_binding = false;
         if self.owned.get(&id).is_some_and(|held| self.leads_to(Stage::Held(*held), at)) {
             self.owned.remove(&id);
@@ -257,11 +219,11 @@ impl<'a, 'b> Walk<'a, 'b> {
                 leads.push(self.span.shards_of(id, stage)[1]);
             }
         }
-        if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
+        if self.followed.get(&id).is_some_and(|last| self.leads_to(*last, at)) {
             let is_only_shown = matches!(self.lens.shape(&self.query_binding), Shape::Rows(_))
                 && self.lens.columns_read(&self.query_binding).all(|(row, _)| row != id);
-            moves_binding |= !(followed.is_known && is_only_shown);
-            self.follow(id, stage, followed.is_known);
+            moves_binding |= !is_only_shown;
+            self.follow(id, stage);
         }
         moves_binding
     }
@@ -271,20 +233,9 @@ impl<'a, 'b> Walk<'a, 'b> {
         if let Some(held) = Stage::after(at).held().filter(|held| self.is_owned(held))
             && at.0.edit(at.1).kind != Kind::Emit
             && !self.owned.contains_key(&held.version.id)
-            && self
-                .span
-                .shards_of(held.version.id, Stage::Held(held))
-                .iter()
-                .all(|it| self.shows_owned_rows(*it))
+            && self.span.shards_of(held.version.id, Stage::Held(held)).iter().all(|it| self.reads(*it))
         {
             self.own(held);
-            let shard = at.0.shard;
-            if let Some(owner) = self.owner
-                && self.debt.entered.contains(&(shard, owner))
-                && self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
-            {
-                self.debt.entered.push((shard, held.version.id));
-            }
         }
     }
 
@@ -293,50 +244,36 @@ impl<'a, 'b> Walk<'a, 'b> {
             && self.lens.columns(version.id.table()).is_some()
     }
 
-    /// The shard in which the owner's next edit will be shows its rows and events even before it counts.
-    fn shows_owned_rows(&self, shard: ShardId) -> bool {
-        self.owner.is_some_and(|owner| {
-            self.counts(shard) || self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
-        })
-    }
-
     fn own(&mut self, held: Held<'a>) {
         self.owned.insert(held.version.id, held);
-        self.go_on(held.version.id, Stage::Held(held), true);
+        self.go_on(held.version.id, Stage::Held(held));
     }
 
-    fn follow(&mut self, id: RowId, stage: Stage<'a>, is_known: bool) {
-        self.followed.insert(id, Followed { stage, is_known });
-        self.go_on(id, stage, is_known);
+    fn follow(&mut self, id: RowId, stage: Stage<'a>) {
+        self.followed.insert(id, stage);
+        self.go_on(id, stage);
     }
 
-    fn go_on(&mut self, id: RowId, stage: Stage<'a>, must_be_read: bool) {
-        let shards = self.span.shards_of(id, stage);
-        let unread = shards.into_iter().find(|shard| must_be_read && !self.span.end.contains(*shard));
+    fn go_on(&mut self, id: RowId, stage: Stage<'a>) {
+        let unread = self.span.shards_of(id, stage).into_iter().find(|shard| !self.span.end.contains(*shard));
         self.debt.unread.extend(unread.map(|shard| (Some(id), shard)));
         self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
     }
 
     fn row(&self, id: RowId) -> Option<Held<'a>> {
-        self.followed.get(&id).filter(|it| it.is_known)?.stage.held()
+        self.followed.get(&id)?.held()
     }
 
-    fn counts(&self, shard: ShardId) -> bool {
-        self.span.from.frontier.contains(shard) || self.reached.get(&shard) == Some(&true)
+    fn reads(&self, shard: ShardId) -> bool {
+        self.span.from.frontier.contains(shard) || self.reached.contains(&shard)
     }
 
-    fn may_count(&mut self, shard: ShardId) -> bool {
-        let is_late = self.joining != Joining::AtOnce
-            && self.span.last_before_joining(shard, self.floors) >= Time { is_after: false, ..self.now };
-        self.is_certain &= !is_late;
-        !is_late
-    }
-
-    /// Returns whether the shard is new to the select.
+    /// Reads a shard from this instant on. Returns whether it is new to the select.
     fn reach(&mut self, shard: ShardId) -> bool {
-        let is_new = !self.span.from.frontier.contains(shard) && !self.reached.contains_key(&shard);
+        let is_new = !self.span.from.frontier.contains(shard) && self.reached.insert(shard);
         if is_new {
-            self.reached.insert(shard, false);
+            self.has_reached_more = true;
+            self.debt.unread.extend((!self.span.end.contains(shard)).then_some((None, shard)));
             self.plan_visits(shard);
         }
         is_new
@@ -357,8 +294,8 @@ impl<'a, 'b> Walk<'a, 'b> {
         }
     }
 
-    /// Aims the select by the rows that it knows, and looks for those that it comes to name. Returns whether it now
-    /// knows more of them.
+    /// Aims the select by the rows that it follows, and looks for those that it comes to name. Returns whether there
+    /// were any.
     fn name_rows(&mut self) -> bool {
         self.query_binding = self.lens.scope(|id| self.row(id));
         let named = if let Shape::Rows(ids) = self.lens.shape(&self.query_binding) { &ids[..] } else { &[] };
@@ -366,85 +303,42 @@ impl<'a, 'b> Walk<'a, 'b> {
         let named = BTreeSet::from_iter(named);
         self.debt.has_dropped_a_name |=
             self.debt.always_named.extract_if(.., |id| !named.contains(id)).count() > 0;
-        let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
-        let mut knows_more = false;
-        for id in Vec::from_iter(self.lens.anchors(&self.query_binding).filter(is_unknown)) {
-            let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
-            let mut shards = Vec::from(self.span.shards_of(id, stage));
-            if let Stage::Absent(deletion) = stage
-                && self.joining != Joining::LatestWithoutLaterLife
-            {
-                // A gateway finds out that a row was absent by tracing it back from where it is later.
-                let later =
-                    self.span.history().life(id).into_iter().filter(|it| it.stamp() >= self.now.stamp);
-                shards.extend(later.map(|it| it.timeline.shard).chain(deletion.map(|at| at.shard)));
-            }
-            let is_known = shards.into_iter().all(|shard| self.may_count(shard));
-            self.follow(id, stage, is_known);
-            knows_more |= is_known;
-        }
-        knows_more
+        let anchors = self.lens.anchors(&self.query_binding);
+        let new = Vec::from_iter(anchors.filter(|id| !self.followed.contains_key(id)));
+        new.iter().for_each(|id| self.follow(*id, self.span.locate(*id, self.now)));
+        !new.is_empty()
     }
 
-    /// Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there.
+    /// Reaches the owner's shards, and takes in the owner's rows from the shards that are new to the select.
     fn take_owner(&mut self) {
-        let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.query_binding) {
+        let owner = if let Shape::OwnedBy(owner) = self.lens.shape(&self.query_binding) {
             Some(*owner)
         } else {
             None
         };
-        let owner = named.filter(|owner| self.followed[owner].is_known);
-        let mut has_more = owner != self.owner;
-        if has_more {
+        let is_new = owner != self.owner;
+        if is_new {
             self.debt.has_dropped_a_name |= std::mem::replace(&mut self.owner, owner).is_some();
             self.owned.clear();
-            let shards = Vec::from_iter(self.span.from.frontier.shards().chain(self.reached.keys().copied()));
-            shards.into_iter().for_each(|shard| self.plan_visits(shard));
+            Vec::from_iter(self.shards()).into_iter().for_each(|shard| self.plan_visits(shard));
         }
-        if let Some(owner) = owner {
-            let stage = self.followed[&owner].stage;
-            let doubtful = self.shard_left_by(stage).filter(|it| has_more && !self.counts(*it));
-            self.is_certain &= doubtful.is_none();
-            for shard in doubtful
-                .filter(|_| self.joining == Joining::AtOnce)
-                .into_iter()
-                .chain(self.span.shards_of(owner, stage))
-            {
-                self.reach(shard);
-            }
+        let Some(owner) = owner else { return };
+        for shard in self.span.shards_of(owner, self.followed[&owner]) {
+            self.reach(shard);
         }
-        for shard in Vec::from_iter(self.reached.iter().filter(|(_, counts)| !**counts).map(|it| *it.0)) {
-            if self.may_count(shard) {
-                self.reached.insert(shard, true);
-                self.debt.unread.extend((!self.span.end.contains(shard)).then_some((None, shard)));
-                has_more = true;
-            }
-        }
-        if let Some(owner) = owner.filter(|_| has_more) {
+        if std::mem::take(&mut self.has_reached_more) || is_new {
             let is_new = |held: &Held| self.is_owned(held) && !self.owned.contains_key(&held.version.id);
             Vec::from_iter(self.cut().owned_by(owner).filter(is_new)).into_iter().for_each(|it| self.own(it));
         }
     }
 
-    /// The shard that a newly named owner has just left, if a gateway may have to read it and the logs do not tell: the
-    /// one that deleted it, or the one in which a large owner may have left rows.
-    fn shard_left_by(&self, stage: Stage) -> Option<ShardId> {
-        let shard = match stage {
-            Stage::Absent(deletion) => deletion?.shard,
-            Stage::Held(Held { timeline, version }) => {
-                self.span.history().setting.carried_rows?;
-                let Kind::Arrive(source) = timeline.edit(version.made_by()?).kind else { return None };
-                source
-            }
-        };
-        self.span.end.contains(shard).then_some(shard)
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.span.from.frontier.shards().chain(self.reached.iter().copied())
     }
 
-    /// The true state of the shards that count.
+    /// The true state of the shards that the select reads.
     fn cut(&self) -> Cut<'a> {
-        let shards = self.span.from.frontier.shards().chain(self.reached.keys().copied());
-        let positions =
-            shards.filter(|it| self.counts(*it)).filter_map(|it| Some((it, self.span.at(it, self.now)?.1)));
+        let positions = self.shards().filter_map(|it| Some((it, self.span.at(it, self.now)?.1)));
         self.span.history().cut(&positions.collect()).expect("the record covers the frame")
     }
 
