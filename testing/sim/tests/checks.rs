@@ -547,8 +547,8 @@ fn a_friend_is_dropped(steps_again: u64) -> (Scene, RowId, [At; 2]) {
 }
 
 #[test]
-fn r7_is_broken_by_a_frame_that_stops_short_of_a_column_and_goes_on_for_long_in_what_it_named() {
-    for (steps_again, is_broken) in [(900, false), (30_000, true)] {
+fn r2_is_broken_by_a_frame_that_stops_short_of_a_column_and_goes_on_in_what_it_named() {
+    for (steps_again, is_broken) in [(99, false), (100, true), (900, true), (30_000, true)] {
         let (mut scene, id, places) = a_friend_is_dropped(steps_again);
         let (values, expulsion) = ([1510, 1520].map(moved_to), scene.0.logs[0].batches.pop().unwrap());
         scene.frame(
@@ -557,7 +557,7 @@ fn r7_is_broken_by_a_frame_that_stops_short_of_a_column_and_goes_on_for_long_in_
             &[0, 1].map(|it| Op::Update { at: places[it], id, cells: values[it].view() }),
         );
         scene.0.logs[0].batches.push(expulsion);
-        assert_eq!(scene.breaks(Promise::R7), is_broken);
+        assert_eq!(scene.breaks(Promise::R2), is_broken);
     }
 }
 
@@ -592,11 +592,46 @@ fn a_zone_joins(floor: u64, first_sent: usize) -> Scene {
 
 /// Bug queries-2471.
 #[test]
-fn a_zone_that_joins_brings_every_change_above_its_floor_and_none_below() {
+fn a_zone_that_joins_brings_every_change_since_it_was_reached_whatever_its_floor() {
     for (floor, first_sent) in (1..=3).flat_map(|floor| (0..=2).map(move |first| (floor, first))) {
-        let (scene, first_owed) = (a_zone_joins(floor, first_sent), floor as usize - 1);
-        assert_eq!(scene.breaks(Promise::S2), first_sent > first_owed, "{floor} {first_sent}");
-        assert_eq!(scene.breaks(Promise::R1), first_sent < first_owed, "{floor} {first_sent}");
+        let scene = a_zone_joins(floor, first_sent);
+        assert_eq!(scene.breaks(Promise::S2), first_sent > 0, "{floor} {first_sent}");
+        assert!(!scene.breaks(Promise::R1), "{floor} {first_sent}");
+    }
+}
+
+#[test]
+fn r2_is_broken_by_a_snapshot_that_lacks_a_row_which_is_deleted_only_after_its_timestamp() {
+    for (deleted, is_broken) in [(4, false), (6, true)] {
+        let (mut scene, me) = (Scene::new(GAME), player(ME, ZONES[0]));
+        let home = usize::from(GRID.home(ME).0);
+        let away = ZONES[if home == 1 { 2 } else { 1 }];
+        let transit = Transit { row: player(ME, away), to: away, seq: Seq(1) };
+        scene.commit(ms(2), ZONES[0], Change::Depart { transit, old: Some(me.cells) });
+        scene.commit(ms(3), away, Change::Arrive(player(ME, away)));
+        scene.commit(ms(deleted), away, Change::Delete(player(ME, away)));
+        scene.connect(ms(500), None);
+        scene.send(ms(500), ClientMessage::Subscribe(subscription("me")));
+        scene.frame_over(&[home], ms(510), true, &[]);
+        scene.commit(ms(5), ZONES[home], Change::Insert(player(Key(2), ZONES[home])));
+        assert_eq!(scene.breaks(Promise::R2), is_broken);
+    }
+}
+
+#[test]
+fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_that_the_stall_is_called_off() {
+    let (stall, all_clear) = (&ZONES[..1], &[][..]);
+    for (told, is_broken) in [(&[stall, all_clear][..], false), (&[stall], true), (&[], true)] {
+        let mut scene = Scene::new(GAME);
+        scene.subscribe("me");
+        scene.stop(ZONES[0]);
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+        for (now, shards) in [2000, 9000].into_iter().zip(told) {
+            scene.receive(ms(now), ServerMessage::Stalled(shards.to_vec()));
+        }
+        scene.frame_over(&[0], ms(9000), false, &[]);
+        scene.0.setting.due = Some(ms(20_000));
+        assert_eq!(scene.breaks(Promise::ST1), is_broken, "{told:?}");
     }
 }
 

@@ -51,11 +51,15 @@ pub struct Play {
     pub wanted: Vec<SubscriptionId>,
     pub frames: Vec<Received>,
     pub held: Held,
+    /// The shards of each `Stalled` that has come.
+    pub stalls: Vec<Vec<ShardId>>,
     pub transcript: Transcript,
     random: SmallRng,
     rig: Rig,
     connection: ConnectionId,
     feeds: Feeds,
+    /// Frames that have none of the client's shards are for a stranger.
+    has_stranger: bool,
     pub is_lagging: [bool; SHARDS],
 }
 
@@ -134,8 +138,10 @@ impl Play {
             subscriptions: Vec::new(),
             wanted: Vec::new(),
             frames: Vec::new(),
+            stalls: Vec::new(),
             held: Held { token: no_token(), seen: Frontier::default(), has_lied: false },
             feeds: Feeds::default(),
+            has_stranger: false,
             world,
             queries,
             random,
@@ -185,10 +191,20 @@ impl Play {
     }
 
     fn receive(&mut self, message: ServerMessage) {
+        let is_ours = match &message {
+            ServerMessage::Frame(frame) => {
+                frame.frontier.shards().any(|it| self.held.token.frontier.contains(it))
+            }
+            other => !matches!(other, ServerMessage::Welcome(_)),
+        };
+        if self.has_stranger && !is_ours {
+            return;
+        }
         self.transcript.received(self.rig.now, &message);
         let frame = match message {
             ServerMessage::Frame(frame) => frame,
-            ServerMessage::Welcome(_) | ServerMessage::Heartbeat | ServerMessage::Stalled(_) => return,
+            ServerMessage::Welcome(_) | ServerMessage::Heartbeat => return,
+            ServerMessage::Stalled(shards) => return self.stalls.push(shards),
             other => panic!("the client was told {other:?}"),
         };
         let before = self.held.clone();
@@ -237,15 +253,12 @@ impl Play {
     /// The client is away for a while. It may come back to a gateway that has no mirrors, with an older token, and with
     /// the floor of a shard that it has never read so far. One that `lies` also alters a position of its frontier.
     fn resume(&mut self, lies: bool) {
-        self.rig.gateway.on_disconnect(self.rig.now, self.connection);
-        // The rig would hand on what the gateway had yet to tell the old connection.
-        self.rig.pass(Duration::from_millis(1), |_| Err(request::Decline::NotArrived));
+        self.leave();
         self.stir(100);
         let heads = self.world.heads();
         self.stir(30);
         if self.random.random_bool(0.5) {
-            self.rig = gateway(&self.world, &mut self.random);
-            self.feeds = Feeds::default();
+            (self.rig, self.feeds) = (gateway(&self.world, &mut self.random), Feeds::default());
         }
         let earlier = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2));
         if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != self.held.token.frontier) {
@@ -263,6 +276,31 @@ impl Play {
             self.held.seen.raise(shard, heads.get(shard).unwrap());
         }
         self.connect();
+    }
+
+    pub fn leave(&mut self) {
+        self.rig.gateway.on_disconnect(self.rig.now, self.connection);
+        // The rig would hand on what the gateway had yet to tell the old connection.
+        self.rig.pass(Duration::from_millis(1), |_| Err(request::Decline::NotArrived));
+    }
+
+    /// Another player watches a query for a while. It must touch none of the client's shards.
+    pub fn let_a_stranger_watch(&mut self, stranger: Key, query: &str) {
+        let connection = self.rig.connect_as(ConnectionId(stranger.0), stranger.0, stranger.0, Some(1));
+        let subscription =
+            Subscription { id: SubscriptionId(1), query: query.into(), args: Cells::default() };
+        self.rig.gateway.on_client(self.rig.now, connection, ClientMessage::Subscribe(subscription));
+        self.has_stranger = true;
+        self.settle();
+        self.rig.gateway.on_disconnect(self.rig.now, connection);
+        self.pass(1);
+        self.has_stranger = false;
+    }
+
+    /// Replaces the gateway with one that has the usual budgets, on which a short absence takes one frame.
+    pub fn use_a_plain_gateway(&mut self) {
+        self.rig = Rig::among(vec![None; GRID.zone_count()], self.world.schema.clone(), |_| {});
+        (self.rig.now, self.feeds) = (self.world.now, Feeds::default());
     }
 
     pub fn connect(&mut self) {

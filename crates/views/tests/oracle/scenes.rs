@@ -7,6 +7,7 @@ use crate::world::GRID;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use zonedb_model::{Key, Point, ShardId, Value};
+use zonedb_protocol::Op;
 
 const CALLS_OF_A_GUILD: &str = "
 export const march = call(guild, { zone: t.u8() }, (ctx, { zone }) => {
@@ -18,39 +19,190 @@ export const march = call(guild, { zone: t.u8() }, (ctx, { zone }) => {
 export const donate = call(player, {}, (ctx) => {
   ctx.insert(line, { at: { owner: 1 }, secret: 0 });
 });
+export const disband = call(guild, {}, (ctx) => {
+  ctx.emit(decree, { at: { owner: ctx.key }, secret: 0 });
+  ctx.delete(guild, ctx.key);
+});
+export const enlist = call(player, { guild: t.key().optional() }, (ctx, { guild }) => {
+  if (ctx.get(player, ctx.key)) ctx.update(player, ctx.key, { guild });
+  else ctx.insert(player, { id: ctx.key, at: { x: 5, y: 0 }, secret: 0, guild, friends: [] });
+});
+export const ownGuild = query({}, (q) => q.from(line, decree).ownedBy(guild, q.caller));
 ";
+
+const GUILD: Key = Key(1);
+/// The member's zone, which the client always watches.
+const ELSEWHERE: ShardId = ShardId(0);
+const HOME: ShardId = ShardId(1);
+const FIRST: ShardId = ShardId(2);
+const SECOND: ShardId = ShardId(3);
+
+fn key_at_home_in(zone: ShardId) -> Key {
+    (100..).map(Key).find(|key| GRID.home(*key) == zone).unwrap()
+}
+
+fn the_guild() -> Keys {
+    Keys(vec![GUILD.0], &[])
+}
+
+fn the_members_guild() -> Keys {
+    Keys(vec![key_at_home_in(ELSEWHERE).0], &[("player", "guild")])
+}
+
+impl Play {
+    /// The guild is in the zone `FIRST`. The client watches the lines and decrees of `guild`, and the players as far as `east_mm`.
+    fn scene(guild: Keys, east_mm: i32) -> Self {
+        assert_eq!(GRID.home(GUILD), HOME);
+        let select = |tables, scope| Select { tables, scope, secret_below: None, order: None, count: 0 };
+        let query = vec![
+            select(vec!["player"], Scope::Rect(Point { x: 0, y: 0 }, Point { x: east_mm, y: 1000 })),
+            select(vec!["line", "decree"], Scope::OwnedBy("guild", guild)),
+        ];
+        let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![query], CALLS_OF_A_GUILD);
+        play.use_a_plain_gateway();
+        play.march(HOME, FIRST);
+        play.world.settle();
+        play.connect();
+        play.subscribe();
+        play.settle();
+        play
+    }
+
+    /// The call is stamped later than every transaction so far, however the writers' clocks differ.
+    fn call<const N: usize>(&mut self, zone: ShardId, name: &str, table: &str, key: Key, args: [Value; N]) {
+        self.settle();
+        self.world.call(zone, name, table, key, args);
+    }
+
+    fn march(&mut self, from: ShardId, to: ShardId) {
+        self.call(from, "march", "guild", GUILD, [Value::Int(to.0.into())]);
+        self.world.deliver(from, to);
+    }
+
+    fn donate(&mut self, zone: ShardId) {
+        self.call(zone, "donate", "player", key_at_home_in(zone), []);
+    }
+
+    fn enlist(&mut self, guild: Option<Key>) {
+        let guild = guild.map_or(Value::Null, |key| Value::Int(key.0 as i64));
+        self.call(ELSEWHERE, "enlist", "player", key_at_home_in(ELSEWHERE), [guild]);
+    }
+
+    /// The client comes back with a floor at a zone's head, as if it had seen that zone since its token.
+    fn return_with_floor_of(&mut self, zone: ShardId) {
+        self.held.seen.raise(zone, self.world.heads().get(zone).unwrap());
+        self.connect();
+    }
+
+    /// Lets the client catch up, and returns the zones of the guild's inserts and events that it was sent, in order.
+    fn finish(&mut self) -> Vec<ShardId> {
+        self.is_lagging.fill(false);
+        (0..8).for_each(|_| self.settle());
+        self.world.settle();
+        (0..8).for_each(|_| self.settle());
+        let player = self.world.schema.table_named("player").unwrap().id;
+        let sections = self.frames.iter().flat_map(|it| &it.frame.sections);
+        let zone = |op| match op {
+            Op::Insert { at, id, .. } | Op::Event { at, id, .. } if id.table() != player => Some(at.shard),
+            _ => None,
+        };
+        sections.flat_map(|it| it.ops.iter()).map(Result::unwrap).filter_map(zone).collect()
+    }
+
+    #[track_caller]
+    fn assert_it_hears_from(&mut self, zones: &[ShardId]) {
+        let heard = self.finish();
+        judge(self, &mut Counts::default(), true).unwrap();
+        assert_eq!(crate::first_violation(self).map(|it| it.what), None);
+        assert_eq!(heard, zones);
+    }
+}
 
 #[test]
 fn an_owners_event_is_not_sent_again_when_a_late_gift_leads_back_to_its_zone() {
-    let (key, [elsewhere, home, first, second]) = (Key(1), [0, 1, 2, 3].map(ShardId));
-    assert_eq!(GRID.home(key), home);
-    let select = |tables, scope| Select { tables, scope, secret_below: None, order: None, count: 0 };
-    let query = vec![
-        select(vec!["player"], Scope::Rect(Point { x: 0, y: 0 }, Point { x: 600_000, y: 1000 })),
-        select(vec!["line", "decree"], Scope::OwnedBy("guild", Keys(vec![key.0], &[]))),
-    ];
-    let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![query], CALLS_OF_A_GUILD);
-    play.world.call(home, "march", "guild", key, [Value::Int(first.0.into())]);
-    play.world.settle();
-    play.connect();
-    play.subscribe();
-    play.settle();
-
+    let mut play = Play::scene(the_guild(), 600_000);
     // The home passes a gift on to the first zone. The gateway hears of that only after the guild has left there.
-    play.is_lagging[usize::from(home.0)] = true;
-    let donor = (100..).map(Key).find(|key| GRID.home(*key) == elsewhere).unwrap();
-    play.world.call(elsewhere, "donate", "player", donor, []);
-    play.world.deliver(elsewhere, home);
-    play.world.tend(home);
+    play.is_lagging[usize::from(HOME.0)] = true;
+    play.donate(ELSEWHERE);
+    play.world.deliver(ELSEWHERE, HOME);
+    play.world.tend(HOME);
+    play.march(FIRST, SECOND);
     play.settle();
-    play.world.call(first, "march", "guild", key, [Value::Int(second.0.into())]);
-    play.world.deliver(first, second);
-    play.settle();
-    assert!(!play.held.token.frontier.contains(first));
-    play.is_lagging[usize::from(home.0)] = false;
-    play.world.settle();
-    (0..8).for_each(|_| play.settle());
+    assert!(!play.held.token.frontier.contains(SECOND), "the stream went on without the home");
+    play.assert_it_hears_from(&[ELSEWHERE, FIRST]);
+}
 
-    judge(&play, &mut Counts::default(), false).unwrap();
-    assert_eq!(crate::first_violation(&play).map(|it| it.what), None);
+#[test]
+fn an_owners_events_come_from_below_a_floor_as_it_departs_and_as_it_is_deleted() {
+    let mut play = Play::scene(the_guild(), 1000);
+    play.leave();
+    play.march(FIRST, SECOND);
+    play.march(SECOND, FIRST);
+    play.march(FIRST, SECOND);
+    play.call(SECOND, "disband", "guild", GUILD, []);
+    play.return_with_floor_of(SECOND);
+    play.assert_it_hears_from(&[FIRST, SECOND, FIRST, SECOND]);
+}
+
+#[test]
+fn a_newly_named_owners_rows_and_events_come_from_below_a_floor() {
+    let mut play = Play::scene(the_members_guild(), 1000);
+    play.leave();
+    play.enlist(Some(GUILD));
+    play.donate(FIRST);
+    play.march(FIRST, FIRST);
+    play.return_with_floor_of(FIRST);
+    play.assert_it_hears_from(&[FIRST, FIRST]);
+}
+
+#[test]
+fn naming_an_absent_owner_reaches_its_home_and_not_the_zone_that_deleted_it() {
+    let mut play = Play::scene(the_members_guild(), 1000);
+    play.leave();
+    play.call(FIRST, "disband", "guild", GUILD, []);
+    play.enlist(Some(GUILD));
+    play.settle();
+    play.world.settle();
+    play.march(HOME, HOME);
+    play.donate(FIRST);
+    play.world.settle();
+    // Without this the first frame would end where the member's zone fell quiet.
+    play.enlist(None);
+    play.connect();
+    play.assert_it_hears_from(&[HOME, HOME]);
+}
+
+/// Bug streams-2.
+#[test]
+fn a_gift_to_a_deleted_owner_is_an_insert_though_the_homes_mirror_begins_after_it() {
+    let mut play = Play::scene(the_guild(), 10_000);
+    play.is_lagging[usize::from(FIRST.0)] = true;
+    play.call(FIRST, "disband", "guild", GUILD, []);
+    play.donate(HOME);
+    // The member's zone comes to need a later position of the home, and has a change for the client.
+    play.call(HOME, "march", "guild", key_at_home_in(HOME), [Value::Int(ELSEWHERE.0.into())]);
+    play.world.deliver(HOME, ELSEWHERE);
+    play.enlist(None);
+    play.settle();
+    let stranger = (1000..).map(Key).find(|key| GRID.home(*key) == HOME).unwrap();
+    play.let_a_stranger_watch(stranger, "ownGuild");
+    play.settle();
+    play.assert_it_hears_from(&[FIRST, HOME]);
+}
+
+/// Bugs record-1 and record-7.
+#[test]
+fn a_stream_stalls_while_either_zone_lags_and_its_guilds_events_go_by_the_column_as_it_was_then() {
+    for late in [ELSEWHERE, FIRST] {
+        let mut play = Play::scene(the_members_guild(), 10_000);
+        play.enlist(Some(GUILD));
+        play.settle();
+        play.is_lagging[usize::from(late.0)] = true;
+        play.march(FIRST, FIRST);
+        play.enlist(None);
+        (0..6).for_each(|_| play.march(FIRST, FIRST));
+        assert_eq!(play.stalls, [[late]]);
+        play.assert_it_hears_from(&[FIRST]);
+        assert_eq!(play.stalls, [vec![late], vec![]]);
+    }
 }

@@ -3,7 +3,7 @@
 use super::walk::Walk;
 use super::{Cut, Held, Lens, QueryBinding, Timeline, Version};
 use std::collections::BTreeSet;
-use zonedb_model::{ColumnSet, FastMap, Frontier, RowId, ShardId};
+use zonedb_model::{ColumnSet, Frontier, RowId, ShardId};
 use zonedb_protocol::At;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
