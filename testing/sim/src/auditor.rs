@@ -68,6 +68,17 @@ impl Auditor {
         self.logs[usize::from(shard.0)].batches.last().map_or(Position(0), Batch::last)
     }
 
+    /// Whether all that a shard's log has after a position is upkeep that changes nothing, and was committed after `since`.
+    pub fn is_idle_after(&self, shard: ShardId, position: Position, since: Moment) -> bool {
+        let log = &self.logs[usize::from(shard.0)];
+        let newest_first = log.batches.iter().zip(&log.commit_times).rev();
+        newest_first.take_while(|(batch, _)| batch.last() > position).all(|(batch, (_, committed))| {
+            *committed > since
+                && batch.txns().flatten().all(|txn| txn.changes.is_empty() && txn.received.is_none())
+                && batch.stories().flatten().all(|story| matches!(story.cause, Cause::Upkeep))
+        }) && position <= self.tip(shard)
+    }
+
     /// Whether this replica has given a feed snapshot, and has everything that any has.
     pub fn has_whole_feed_snapshot(&self, node: usize, shard: ShardId) -> bool {
         self.feeds.get(&(node, shard)).is_some_and(|feed| feed.snapshotted_up_to == Some(self.tip(shard)))

@@ -11,6 +11,7 @@ use crate::network::{node_id, node_index};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
+use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_format::map::{Group, Map};
 use zonedb_format::operator::Order;
 use zonedb_format::request::{Ask, Load};
@@ -185,13 +186,18 @@ impl Sim {
 
     fn client_unrest(&self, client: &Client) -> Option<&'static str> {
         let core = &client.core;
+        // Upkeep need never end, and a stream passes it about a second late. It must pass all up to the first rest.
+        let overdue = Moment(self.now.0.saturating_sub(RETENTION_SLACK.as_micros() as u64));
+        let due = self.first_rest.map_or(overdue, |first| first.max(overdue));
         let reasons = [
             (!core.is_connected(), "is not connected"),
             (!client.has_probed, "has had no call acknowledged"),
             (!core.is_ready() || core.is_resuming(), "is waiting for a snapshot or a resume"),
             (!core.stalled_on().is_empty(), "is told that it is stalled"),
             (
-                core.frontier().iter().any(|(shard, position)| position != self.auditor.tip(shard)),
+                core.frontier()
+                    .iter()
+                    .any(|(shard, position)| !self.auditor.is_idle_after(shard, position, due)),
                 "is behind",
             ),
         ];
