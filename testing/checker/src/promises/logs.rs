@@ -1,7 +1,7 @@
 //! A shard's log, held against itself, its replicas' feed snapshots and the game's rules.
 
 use crate::driftmere::{Driftmere, Effect, REJECTIONS};
-use crate::truth::{History, Kind, Timeline, digest};
+use crate::truth::{Dependency, History, Kind, Reason, Timeline, digest};
 use crate::{FeedSnapshot, Promise, Verdict, Violation};
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, Change, Fate, RowMessage, Story, Transit, Txn};
@@ -287,5 +287,18 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
             Err((id, "a row was put in a shard other than that of its position"))
         }
         _ => Ok(()),
+    }
+}
+
+/// R3 and R4. A log states what its arrivals and releases need. A restore makes its cut by that, and not by timestamps.
+pub fn r3_r4_needs_are_stated(history: &History, timeline: &Timeline, verdict: &mut Verdict) {
+    for Dependency { since, of, reason } in history.unstated_dependencies(timeline) {
+        let (promise, row) = match *reason {
+            Reason::Arrival(row) => (Promise::R3, row),
+            Reason::Release(row) => (Promise::R4, row),
+            _ => continue,
+        };
+        let what = format!("the log does not say that this needs {}@{}", of.shard, of.position);
+        verdict.add(promise.broken(what).row(row).at(*since));
     }
 }

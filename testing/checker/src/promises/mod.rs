@@ -3,7 +3,7 @@
 //!
 //! | File | Evidence | Promises |
 //! |---|---|---|
-//! | `logs` | a shard's transactions and feed snapshots | C2, C3, C4, C6 |
+//! | `logs` | a shard's transactions and feed snapshots | C2, C3, C4, C6, R3, R4 |
 //! | `post` | what shards sent each other | C7, L1 |
 //! | `timers` | the timers that were set, and those that fired | C9 |
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
@@ -82,6 +82,7 @@ impl History {
         let game = (setting.rules == Rules::Driftmere).then(|| Driftmere::new(&setting.schema, setting.grid));
         logs::c2_one_history_in_logs(timeline, &mut verdict);
         logs::c3_durable_in_feed_snapshots(timeline, &mut verdict);
+        logs::r3_r4_needs_are_stated(self, timeline, &mut verdict);
         post::open_ledger(self, timeline, game.as_ref(), &mut verdict);
         let mut timer_events = Vec::new();
         let mut tick_runs = ticks::Runs::default();

@@ -1,7 +1,7 @@
 //! What each shard needs of the others, worked out from the moves and row messages themselves.
 //!
-//! The dependencies that transactions state are what gateways wait by. If they were too low, a checker that
-//! believed them would agree with the gateway, so they are not read here. Only those of a starting
+//! The dependencies that transactions state are what servers go by. If they were too low, a checker that
+//! believed them would agree with the servers, so they are not read here. Only those of a starting
 //! feed snapshot are, since its past is not in the record.
 
 use super::{Held, History, Kind, Timeline};
@@ -135,6 +135,15 @@ fn of_versions(history: &History, timeline: &Timeline, all: &mut Vec<Dependency>
 }
 
 impl History {
+    /// The dependencies that a shard's log does not state.
+    pub(crate) fn unstated_dependencies<'a>(
+        &'a self,
+        timeline: &'a Timeline,
+    ) -> impl Iterator<Item = &'a Dependency> {
+        let all = self.dependencies[usize::from(timeline.shard.0)].values().flatten();
+        all.filter(|it| timeline.stated_dependency(it.of.shard, it.since.position) < it.of.position)
+    }
+
     /// The dependencies that a frontier does not meet.
     pub(crate) fn unmet_dependencies<'a>(
         &'a self,

@@ -154,6 +154,8 @@ pub struct Timeline {
     pub unpaired_row_transfers: Vec<Position>,
     /// For each that took a message which had waited for rows: the dependencies that the log had stated by then.
     pub dependencies_after_rows: FastMap<Position, zonedb_model::Frontier>,
+    /// For each other shard: the positions at which the log raised its need of that shard, and to what.
+    stated_dependencies: FastMap<ShardId, Vec<(Position, Position)>>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,
@@ -240,6 +242,16 @@ impl Timeline {
         let is_beside = |edit: &&Edit| edit.position == later[0].position;
         index - earlier.iter().rev().take_while(is_beside).count() as u32
             ..index + later.iter().take_while(is_beside).count() as u32
+    }
+
+    /// What the log says that it needs of another shard.
+    pub fn stated_dependency(&self, of: ShardId, position: Position) -> Position {
+        let all = self.stated_dependencies.get(&of).map_or(&[][..], Vec::as_slice);
+        let raised = all[..all.partition_point(|(since, _)| *since <= position)].last();
+        raised
+            .map(|(_, dependency)| *dependency)
+            .or(self.log.start.outline.dependencies.get(of))
+            .unwrap_or_default()
     }
 
     pub fn versions_of(&self, id: RowId) -> impl Iterator<Item = &Version> {

@@ -103,6 +103,11 @@ impl Replay {
         timeline.note_exchanges(position, &txn, &story);
         for dependency in &txn.dependencies {
             self.dependencies.raise(dependency.shard, dependency.now);
+            timeline
+                .stated_dependencies
+                .entry(dependency.shard)
+                .or_default()
+                .push((position, dependency.now));
         }
         if let Cause::Message { row_message, .. } = &story.cause
             && row_message.leg.waiting().is_some_and(|waiting| !waiting.rows_to.is_empty())
