@@ -8,6 +8,8 @@ They accepted [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut
 
 ## What can be judged from outside
 
+This section describes the first judges. Their tolerances were [removed later](#making-the-judges-strict).
+
 A judge has the logs, and of each frame its start, its end and the client's floors. The first draft of the definition left three things open, and each would have made a frame's ops depend on something else.
 
 | Open point | Options | Chosen |
@@ -48,8 +50,28 @@ In the new engine's first 400 seeds they found five faults:
 - A transaction exactly at a floor was sent.
 - A transaction that changed the column and gave a row to the new owner made that row leave and enter again.
 
+## Making the judges strict
+
+Independent testers (models) then showed on real processes that streams skipped changes in silence, as in [streams-1](bugs/streams-1-resume-skips-a-zone.md). All three judges passed such frames, because they took the gateway's floors and its feeds' lag as excuses.
+Each judge now makes one walk, in which a shard counts from the instant at which it is reached. It also requires that a frame ends at one timestamp in the final logs. The checker adds that a key which is shown as absent is absent at that timestamp, and that a long wait is told as a stall.
+
+The engine of ff2859ff fails the strict judges in 100 of 100 seeds of the oracle, and in 100 of 100 of the simulator. All of those break R2, and 7 of the simulator's also have wrong or missing changes.
+
+Six seeds had failed under the old judges. We traced them on ff2859ff, and kept them as scenes in `crates/views/tests/oracle/scenes.rs`.
+
+| Seed | What happened | At fault |
+|---|---|---|
+| Oracle, 701032 and 700717 | An owner had an event in the transaction in which it departed, below the client's floor of that zone | The checker, which excused only a followed owner's rows from a floor, and not its events |
+| Oracle, 700296 | The same, in the transaction that deleted the owner | The checker |
+| Oracle, 701838 | The same for a newly named owner. The frame also lacked changes from below the floor | Both |
+| Oracle, 700047 | A column named an absent owner. The engine then read a zone which the select had not reached, so gifts showed from their departures. It did so for the zone that had deleted an owner | Both: the definition left that open, and the judges tried only some of the ways |
+| Simulator, 440102321 | [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | The engine |
+
+A cut by time hides three planted bugs from frames. Two make a log state too few needs, so the checker now compares the stated needs with those that it works out. In the third an edge forgets a client's floors, which a test of the edge now checks directly.
+
 ## Wrong guesses
 
+- We held that one timestamp cannot be seen from outside. The final logs show it, once lag is no excuse.
 - We took the first three for faults of the judges, and loosened all three judges to fit. Meanwhile the engine had been changed to the stricter rules, so the loosening was reverted.
 - The oracle first gave a client 4 s to catch up, and then 2 s without a frame. With a budget of 200 ns a turn, one frame can take longer than that. It now waits until the client is at every head, for up to 50 simulated seconds.
 - The oracle took a gateway to have heard its feeds before it began any frame that came after a pause. A frame on a tiny budget can outlast the pause, so it now goes by what had been heard at the frame before.

@@ -6,4 +6,4 @@ One of 50,000 simulator seeds broke S6: 410101538 at `4175695d`. The retention w
 A client was reset as `expired` when its player then crossed a border, though the checker holds that all it lacked was within the retention. The checker found no wrong row.
 We have not traced whether the gateway or the checker is wrong.
 
-`a_crossing_after_a_long_outage_needs_no_snapshot` in `testing/sim/tests/seeds.rs` is expected to fail.
+`a_crossing_after_a_long_outage_needs_no_snapshot` in `testing/sim/tests/seeds.rs` runs that seed. It has taken another course since zones close their time, and passes, which does not show the bug to be fixed.

@@ -7,7 +7,6 @@ use crate::game::Edition;
 use crate::scenario::Scenario;
 use crate::sim::{EPOCH, NEVER, Phase, Sim, trace};
 use crate::sockets::{Downward, Upward, url};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_checker::{self as checker, Detail, Transcript};
 use zonedb_client::{self as client, Config, Core, Effect, Saved};
@@ -37,8 +36,6 @@ pub struct Client {
     pub is_rewound: bool,
     /// Its next token is damaged on the way.
     pub forges: bool,
-    /// The shards that some frame has shown at position 0.
-    seen_unwritten: BTreeSet<ShardId>,
     /// A call that it made after the faults has been acknowledged.
     pub has_probed: bool,
     /// A shard has answered one of its calls, so its player has claimed its key.
@@ -86,7 +83,6 @@ impl Client {
             saved: None,
             is_rewound: false,
             forges: false,
-            seen_unwritten: BTreeSet::new(),
             has_probed: false,
             is_known: false,
             has_unknown_call: false,
@@ -144,10 +140,8 @@ impl Sim {
             Downward::Closed => client.core.on_closed(now, socket),
             Downward::Message(message) => {
                 client.transcript.received(now, &message);
-                if let ServerMessage::Frame(frame) = &*message {
+                if let ServerMessage::Frame(_) = &*message {
                     client.is_rewound = false;
-                    let unwritten = frame.frontier.iter().filter(|(_, position)| position.0 == 0);
-                    client.seen_unwritten.extend(unwritten.map(|(shard, _)| shard));
                 }
                 client.core.on_message(now, *message, &mut ());
                 self.mark_read(id);
@@ -185,7 +179,7 @@ impl Sim {
                 if let ClientMessage::Hello(hello) = &mut message
                     && let Some(token) = hello.token.as_mut().filter(|_| std::mem::take(&mut client.forges))
                 {
-                    forge(token, &client.seen_unwritten, &mut self.dice);
+                    forge(token, &mut self.dice);
                 }
                 client.transcript.sent(self.now, &message);
                 let id = client.connection.expect("a client sends only on a connection");
@@ -290,15 +284,11 @@ fn visit_another_history(core: &mut Core, caller: Key, scenario: &Scenario) {
     while core.next_effect().is_some() {}
 }
 
-fn forge(token: &mut Token, seen_unwritten: &BTreeSet<ShardId>, dice: &mut Dice) {
+fn forge(token: &mut Token, dice: &mut Dice) {
     match dice.pick_any(token.frontier.iter()) {
         Some((shard, position)) if dice.chance(0.5) => {
-            // Without a frontier tag, a position near the true one is a valid claim.
-            let unit = if token.seal.first() == Some(&0) { 1 << 30 } else { 1 };
-            let other = position.0.saturating_add_signed(unit * dice.pick(&[-1, 1, 1000]));
-            // So is position 0, if the seal may have been made there.
-            let is_valid = other == position.0 || unit > 1 && other == 0 && seen_unwritten.contains(&shard);
-            token.frontier.set(shard, Position(if is_valid { position.0 + unit as u64 } else { other }));
+            let other = position.0.checked_add_signed(dice.pick(&[-1, 1, 1000]));
+            token.frontier.set(shard, Position(other.unwrap_or(1)));
         }
         _ => {
             let mut seal = token.seal.to_vec();

@@ -425,11 +425,6 @@ fn it_finds_an_edge_that_passes_on_the_refusal_of_a_call_that_it_sent_twice() {
 }
 
 #[test]
-fn it_finds_an_edge_that_forgets_floors_in_a_move() {
-    is_found_with(Some(Focus::Moves), Bug::EdgeForgetsFloors, &["S1"]);
-}
-
-#[test]
 fn it_finds_an_edge_that_forgets_answers_in_a_move() {
     is_found_with(Some(Focus::Moves), Bug::EdgeForgetsAnswers, &["S5"]);
 }
@@ -676,16 +671,14 @@ fn a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent() {
     all_pass(&[7_402_639, 7_407_804]);
 }
 
-/// Open bug calls-3000.
+/// These seeds showed calls-3000 at ff2859ff. They take other courses now, so their passing does not show that bug to be fixed.
 #[test]
-#[should_panic(expected = "away, though it could use")]
 fn a_player_is_admitted_soon_after_a_node_has_restarted() {
     all_pass_with(Some(Focus::Kicks), &[411_200_298, 421_200_120]);
 }
 
-/// Open bug queries-3001.
+/// This seed showed queries-3001 at ff2859ff. It takes another course now, so its passing does not show that bug to be fixed.
 #[test]
-#[should_panic(expected = "all that it lacked was within retention")]
 fn a_crossing_after_a_long_outage_needs_no_snapshot() {
     all_pass(&[410_101_538]);
 }

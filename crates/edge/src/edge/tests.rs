@@ -8,7 +8,9 @@ mod worlds;
 use super::*;
 use crate::{EdgeLinks, Input};
 use std::net::Ipv4Addr;
-use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, SessionId, TableId, Timestamp, Value};
+use zonedb_model::{
+    Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, ShardId, TableId, Timestamp, Value,
+};
 use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Token, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
@@ -23,6 +25,8 @@ struct Rig {
     hellos: Vec<(usize, ConnectionId, bool)>,
     /// The game that each of those said the client knows.
     claims: Vec<Option<Known>>,
+    /// The floors that the last of those had.
+    floors: Frontier,
     /// The clients whose frames a gateway was told may go on.
     drained: Vec<ConnectionId>,
     /// Each connection that the edge has released, and whether its client had left.
@@ -71,6 +75,7 @@ impl Rig {
             links,
             hellos: Vec::new(),
             claims: Vec::new(),
+            floors: Frontier::default(),
             drained: Vec::new(),
             released: Vec::new(),
             subscribed: Vec::new(),
@@ -165,6 +170,7 @@ impl Rig {
                         Input::Hello(id, _, _, hello) => {
                             self.hellos.push((gateway, id, hello.redirected));
                             self.claims.push(hello.known);
+                            self.floors = hello.floors;
                         }
                         Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
@@ -738,6 +744,29 @@ fn the_new_guests_of_one_address_all_go_to_one_gateway_whatever_sessions_they_ch
     rig.run(Duration::from_millis(10));
     assert_eq!(rig.hellos.len(), 39);
     assert!(rig.hellos[1..].iter().all(|(gateway, ..)| *gateway == rig.hellos[1].0));
+}
+
+#[test]
+fn a_move_carries_the_floors_of_the_shards_that_have_left_the_frontier() {
+    let at = |shard, position| Frontier::from_iter([(ShardId(shard), Position(position))]);
+    let mut rig = Rig::new(2);
+    rig.welcome();
+    let id = SubscriptionId(1);
+    let subscription = Subscription { id, query: "view".into(), args: Cells::default() };
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription));
+    rig.run(Duration::from_millis(5));
+    let sections = vec![zonedb_protocol::Section { subscription: id, fresh: true, ops: Default::default() }];
+    let frame = Frame {
+        frontier: at(0, 5),
+        left: at(1, 9),
+        sections,
+        seal: "a whole seal".into(),
+        ..Frame::default()
+    };
+    rig.links[rig.hellos[0].0].tell(rig.hellos[0].1, ServerMessage::Frame(frame));
+    rig.run(Duration::from_millis(5));
+    rig.hand_over(Err(unavailable("it is stopping")));
+    assert_eq!((rig.hellos.len(), rig.floors.get(ShardId(1))), (2, Some(Position(9))));
 }
 
 #[test]

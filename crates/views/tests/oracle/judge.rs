@@ -16,9 +16,8 @@ pub struct Counts {
     pub entries_between_changes: usize,
     pub joining_shards: usize,
     pub whole_seals: usize,
-    /// What became of the frontiers that the client made up.
+    /// The frontiers that the client made up.
     pub refused_claims: usize,
-    pub accepted_claims: usize,
 }
 
 fn require(holds: bool, what: impl FnOnce() -> String) -> Result<(), String> {
@@ -35,12 +34,11 @@ pub fn judge(play: &Play, counts: &mut Counts, is_verbose: bool) -> Result<(), S
                 before.token.frontier, before.seen
             )
         };
-        let is_refused = before.has_lied && received.frame.reset == Some(Reset::BadToken);
-        require(received.frame.reset.is_none() || is_refused, || {
-            which(format!("{:?}", received.frame.reset))
+        let reset = received.frame.reset;
+        require(reset == before.has_lied().then_some(Reset::BadToken), || {
+            which(format!("its reset is {reset:?}"))
         })?;
-        counts.refused_claims += usize::from(is_refused);
-        counts.accepted_claims += usize::from(before.has_lied && !is_refused);
+        counts.refused_claims += usize::from(before.has_lied());
         counts.whole_seals += usize::from(received.frame.seal.len() > FRONTIER_TAG_BYTES);
         ends_at_one_timestamp(&truth, &end, &play.world.heads()).map_err(which)?;
         let fresh = received.frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription);

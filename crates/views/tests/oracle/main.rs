@@ -49,7 +49,7 @@ fn frames_hold_it_in_a_crowd_that_takes_short_steps() {
 
 /// The checker is left out, since it knows no frontiers but those of frames.
 #[test]
-fn a_made_up_frontier_gets_a_reset_or_just_what_the_queries_show_from_there() {
+fn a_made_up_frontier_gets_a_reset() {
     try_seeds(true, false);
 }
 
@@ -115,10 +115,10 @@ fn try_seeds(lies: bool, is_crowded: bool) {
         "{} frames, {changes} changes, {entries} entries between them, {joins} joins",
         total(|it| it.frames)
     );
-    let (accepted, refused) = (total(|it| it.accepted_claims), total(|it| it.refused_claims));
+    let refused = total(|it| it.refused_claims);
     let seals = total(|it| it.whole_seals);
-    println!("{seals} whole seals, {accepted} made-up frontiers accepted, {refused} refused");
+    println!("{seals} whole seals, {refused} made-up frontiers refused");
     assert_eq!(outcomes.iter().filter(|it| it.is_none()).count(), 0, "some seeds failed");
     assert!(entries > 0 && joins > 0, "the runs tried too little");
-    assert!(seals < total(|it| it.frames) && (!lies || accepted > 0 && refused > 0));
+    assert!(seals < total(|it| it.frames) && (!lies || refused > 0));
 }

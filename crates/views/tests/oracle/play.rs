@@ -28,8 +28,14 @@ pub struct Held {
     pub token: Token,
     /// The highest position that it has been shown of each shard, or claims to have been.
     pub seen: Frontier,
-    /// It has altered the token's frontier.
-    pub has_lied: bool,
+    /// The token's frontier as it was given.
+    given: Frontier,
+}
+
+impl Held {
+    pub fn has_lied(&self) -> bool {
+        self.token.frontier != self.given
+    }
 }
 
 pub struct Received {
@@ -139,7 +145,7 @@ impl Play {
             wanted: Vec::new(),
             frames: Vec::new(),
             stalls: Vec::new(),
-            held: Held { token: no_token(), seen: Frontier::default(), has_lied: false },
+            held: Held { token: no_token(), seen: Frontier::default(), given: Frontier::default() },
             feeds: Feeds::default(),
             has_stranger: false,
             world,
@@ -208,8 +214,8 @@ impl Play {
             other => panic!("the client was told {other:?}"),
         };
         let before = self.held.clone();
-        let Held { token, seen, has_lied } = &mut self.held;
-        if std::mem::take(has_lied) && frame.reset.is_some() {
+        let Held { token, seen, given } = &mut self.held;
+        if before.has_lied() && frame.reset.is_some() {
             seen.retain(|shard| !token.frontier.contains(shard));
         }
         let started = frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription.0 as usize);
@@ -220,6 +226,7 @@ impl Play {
         let mut seal = token.seal.to_vec();
         frame.update_seal(&mut seal);
         (token.frontier, token.seal) = (frame.frontier.clone(), seal.into());
+        given.clone_from(&frame.frontier);
         frame
             .frontier
             .iter()
@@ -269,7 +276,6 @@ impl Play {
             let claimed = claimed.min(self.world.heads().get(shard).unwrap());
             self.held.token.frontier.set(shard, claimed);
             self.held.seen.set(shard, claimed);
-            self.held.has_lied |= claimed != position;
         }
         let shard = ShardId(self.random.random_range(0..GRID.columns));
         if !self.held.token.frontier.contains(shard) && self.random.random_bool(0.5) {
@@ -305,7 +311,7 @@ impl Play {
 
     pub fn connect(&mut self) {
         if self.held.token.subscriptions.is_empty() {
-            self.held.token = no_token();
+            (self.held.token, self.held.given) = (no_token(), Frontier::default());
         }
         let Held { token, seen: mut floors, .. } = self.held.clone();
         floors.retain(|shard| !token.frontier.contains(shard));
