@@ -619,9 +619,11 @@ fn r2_is_broken_by_a_snapshot_that_lacks_a_row_which_is_deleted_only_after_its_t
 }
 
 #[test]
-fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_that_the_stall_is_called_off() {
+fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_l1_that_the_stall_is_called_off() {
     let (stall, all_clear) = (&ZONES[..1], &[][..]);
-    for (told, is_broken) in [(&[stall, all_clear][..], false), (&[stall], true), (&[], true)] {
+    for (told, broken) in
+        [(&[stall, all_clear][..], None), (&[stall], Some(Promise::L1)), (&[], Some(Promise::ST1))]
+    {
         let mut scene = Scene::new(GAME);
         scene.subscribe("me");
         scene.stop(ZONES[0]);
@@ -631,7 +633,7 @@ fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_that_the_stall_is_called
         }
         scene.frame_over(&[0], ms(9000), false, &[]);
         scene.0.setting.due = Some(ms(20_000));
-        assert_eq!(scene.breaks(Promise::ST1), is_broken, "{told:?}");
+        assert_eq!([Promise::L1, Promise::ST1].into_iter().find(|it| scene.breaks(*it)), broken, "{told:?}");
     }
 }
 

@@ -166,8 +166,16 @@ fn naming_an_absent_owner_reaches_its_home_and_not_the_zone_that_deleted_it() {
     play.march(HOME, HOME);
     play.donate(FIRST);
     play.world.settle();
-    // Without this the first frame would end where the member's zone fell quiet.
-    play.enlist(None);
+    let away = play.held.clone();
+    play.connect();
+    play.finish();
+    // A frame that ends while the owner is absent keeps the zone that says so. The next one then has the gift's departure.
+    let is_read = play.frames.iter().any(|it| it.before.token.frontier.contains(FIRST));
+    play.assert_it_hears_from(&[HOME, if is_read { FIRST } else { HOME }]);
+
+    // With the mirrors at hand and the zones closed, the same absence takes one frame.
+    play.leave();
+    (play.held, play.frames) = (away, Vec::new());
     play.connect();
     play.assert_it_hears_from(&[HOME, HOME]);
 }

@@ -84,6 +84,7 @@ async fn no_old_token_shows_a_former_member_anything_more() {
         let friends = member.subscribe(request("friends", [])).await;
         holds(&member, friends, 0).await;
         holds(&member, board, 0).await;
+        member.act(|core, _| core.unsubscribe(friends));
         member.go_offline();
     }
     assert!(was_sent(&member, "welcome") && was_sent(&member, "in time") && !was_sent(&member, "secret"));

@@ -149,7 +149,7 @@ impl History {
         });
         streams::s5_own_writes_are_passed(&stream, verdict);
         progress::l1_converges(&stream, verdict);
-        progress::st1_stalls_end(&stream, verdict);
+        progress::l1_stalls_end(&stream, verdict);
     }
 }
 

@@ -240,12 +240,12 @@ fn knew_of_a_stall(stream: &Stream, since: Moment) -> bool {
     stream.stalled_since.is_some() || stream.stalled_until > Some(since)
 }
 
-/// ST1. A stall that began during the faults has been called off by the end.
-pub fn st1_stalls_end(stream: &Stream, verdict: &mut Verdict) {
+/// L1. A stall that began during the faults has been called off by the end.
+pub fn l1_stalls_end(stream: &Stream, verdict: &mut Verdict) {
     let is_old = |since: &Moment| Some(*since) < stream.history.setting.due;
     if let Some(since) = stream.stalled_since.filter(is_old).filter(|_| due_to(stream).is_some()) {
         let what = format!("it was never told that the stall from {} ms had ended", since.0 / 1000);
-        verdict.add(Promise::ST1.broken(what).frontier(&stream.frontier));
+        verdict.add(Promise::L1.broken(what).frontier(&stream.frontier));
     }
 }
 
