@@ -9,6 +9,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use std::marker::PhantomData;
+use zonedb_model::schema::Field;
 use zonedb_protocol::ErrorCode;
 
 pub use serde;
@@ -67,16 +68,25 @@ pub fn variant_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
     String::deserialize(name).map_err(de::Error::custom)
 }
 
+/// The paths to the text and the bytes in a kind of row when its bindings were generated, each with whether it led to bytes.
+pub type Strings = &'static [(&'static str, bool)];
+
 /// One table of a subscription's result.
 pub struct Table<'a, R> {
     subscription: &'a Subscription,
     name: &'static str,
+    strings: Strings,
     rows: PhantomData<R>,
 }
 
 impl<'a, R: DeserializeOwned> Table<'a, R> {
     pub fn new(subscription: &'a Subscription, name: &'static str) -> Self {
-        Self { subscription, name, rows: PhantomData }
+        Self { subscription, name, strings: &[], rows: PhantomData }
+    }
+
+    /// Has each reading pass [`check_strings`].
+    pub fn with_strings(self, strings: Strings) -> Self {
+        Self { strings, ..self }
     }
 
     /// Its rows as of the last frame, in the query's order, or by key if the query has none.
@@ -90,7 +100,20 @@ impl<'a, R: DeserializeOwned> Table<'a, R> {
     }
 
     fn read(&self, key: Option<Key>) -> Result<Vec<Row>, Outdated> {
-        self.subscription.rows_if_shown(self.name, key).ok_or_else(|| not_shown(self.name))
+        let rows = self.subscription.rows_if_shown(self.name, key).ok_or_else(|| not_shown(self.name))?;
+        rows.first().map_or(Ok(()), |row| check_strings(row, self.strings)).map(|()| rows)
+    }
+}
+
+/// Fails if a publish has turned text into bytes, or bytes into text. Parsing would not, since both are strings in JSON.
+pub fn check_strings(row: &Row, strings: Strings) -> Result<(), Outdated> {
+    let mut present = row.columns().iter().flat_map(Field::strings);
+    match present.find(|(path, is_bytes)| strings.iter().any(|it| *it == (path, !is_bytes))) {
+        None => Ok(()),
+        Some((path, is_bytes)) => {
+            let problem = format!("`{path}` is now {}", if is_bytes { "bytes" } else { "text" });
+            Err(Outdated { table: row.table().into(), problem })
+        }
     }
 }
 

@@ -139,6 +139,32 @@ impl Signatures {
         ))
     }
 
+    /// Records which parameters of a game's calls and queries are text and which are bytes, or refuses one that has ever
+    /// been the other.
+    pub(crate) fn fix_strings(&mut self, schema: &Schema) -> Result<(), String> {
+        let calls = schema.calls.iter().map(|it| ("call", &it.name, &it.params));
+        for (role, name, params) in
+            calls.chain(schema.queries.iter().map(|it| ("query", &it.name, &it.params)))
+        {
+            for (path, is_bytes) in params.iter().flat_map(Field::strings) {
+                let [kind, other] = if is_bytes { ["bytes", "text"] } else { ["text", "bytes"] };
+                // No struct has such a name, and earlier releases can decode the entry.
+                let known = &mut self.entry(Role::Fields, &format!("strings of {role} {name}")).params;
+                if known.contains(&format!("{other} {path}")) {
+                    return Err(format!(
+                        "`{name}`: `{path}` was published as {other}, and is now {kind}. JSON writes both as strings, so \
+                         an older client's argument would be misread: give it a new name"
+                    ));
+                }
+                let noted = format!("{kind} {path}");
+                if !known.contains(&noted) {
+                    known.push(noted);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Notes that a table takes a name which the previous game lacked. Any call that has been addressed to that name has
     /// its records in a table that was dropped.
     pub(crate) fn take_table_name(&mut self, name: &str) {

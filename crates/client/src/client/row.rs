@@ -4,7 +4,7 @@ use crate::{Core, Observer};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, CellsRef, ColumnSet, Key, RowId, Value};
 use zonedb_protocol::{Subscription, SubscriptionId, json};
 
@@ -51,6 +51,11 @@ impl Row {
     /// Whether the query that brought this row shows a table of that name.
     pub(crate) fn query_shows(&self, table: &str) -> bool {
         self.query.is_some_and(|index| shows(&self.schema, &self.schema.queries[index], table))
+    }
+
+    /// The columns of its table.
+    pub(crate) fn columns(&self) -> &[Field] {
+        self.schema.table(self.id.table()).map_or(&[], |table| &table.columns)
     }
 
     pub fn id(&self) -> RowId {

@@ -36,6 +36,29 @@ pub struct Variant {
     pub fields: Vec<Field>,
 }
 
+impl Field {
+    /// The paths to the text and the bytes in this field's values, each with whether it leads to bytes. JSON writes both
+    /// as strings, so whoever goes by names alone cannot tell when a publish has exchanged them.
+    pub fn strings(&self) -> Vec<(String, bool)> {
+        let within = |prefix: &str, fields: &[Field]| {
+            let inner = fields.iter().flat_map(Self::strings);
+            Vec::from_iter(inner.map(|(path, is_bytes)| (format!("{prefix}.{path}"), is_bytes)))
+        };
+        match self.kind.item() {
+            kind @ (Type::Text | Type::Bytes) => vec![(self.name.clone(), *kind == Type::Bytes)],
+            Type::Struct(declared) => within(&self.name, &declared.fields),
+            Type::Enum(choices) => {
+                let inner = choices
+                    .variants
+                    .iter()
+                    .flat_map(|it| within(&format!("{}.{}", self.name, it.name), &it.fields));
+                inner.chain([(self.name.clone(), false)]).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl Enum {
     /// The member that holds the variant's name, when a value of an enum that is not plain is written as an object.
     pub const TAG: &str = "kind";

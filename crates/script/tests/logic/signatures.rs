@@ -116,3 +116,28 @@ fn a_request_keeps_its_kind_and_a_handler_its_parts() {
         assert_eq!(zonedb_script::broken_handlers(&new, &old), []);
     }
 }
+
+/// Bug apps-6.
+#[test]
+fn a_parameter_never_changes_between_text_and_bytes() {
+    let publish = |params: &str, previous| {
+        let source = format!(
+            "import {{ call, t, table }} from 'zonedb'; export const player = table({{ id: t.key() }});
+             export const f = call(player, {{ {params} }}, () => {{}});"
+        );
+        zonedb_script::compile(&zonedb_script::Sources::single(&source), Option::as_ref(&previous))
+    };
+    for shape in ["a: KIND", "a: t.list(KIND)", "a: t.struct({ b: KIND })", "a: t.enum({ b: { c: KIND } })"] {
+        let [text, bytes] = ["t.string()", "t.bytes()"].map(|kind| shape.replace("KIND", kind));
+        for (old, new) in [(&text, &bytes), (&bytes, &text)] {
+            let first = publish(old, None).unwrap();
+            let without = publish("", Some(first.clone())).unwrap();
+            for previous in [first, without] {
+                publish(old, Some(previous.clone())).unwrap();
+                publish(&format!("other{new}"), Some(previous.clone())).unwrap();
+                let error = publish(new, Some(previous)).unwrap_err().to_string();
+                assert!(error.contains("would be misread"), "{error}");
+            }
+        }
+    }
+}

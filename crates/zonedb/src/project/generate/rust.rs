@@ -148,13 +148,22 @@ impl Module<'_> {
                 true => (row.clone(), "typed::parse(change.row())"),
                 false => (format!("typed::RowChange<{row}>"), "typed::RowChange::of(change)"),
             };
+            let strings =
+                Vec::from_iter(table.columns.iter().filter(|it| is_shown(it)).flat_map(Field::strings));
+            let (parse, checked) = match strings.is_empty() {
+                true => (parse.into(), String::new()),
+                false => (
+                    format!("typed::check_strings(change.row(), &{strings:?}).and_then(|()| {parse})"),
+                    format!(".with_strings(&{strings:?})"),
+                ),
+            };
             tables.push(name);
             variants += &format!("    {variant}({content}),\n");
             arms += &format!("            {name:?} => on_change({parse}.map({change}::{variant})),\n");
             if !table.is_event() {
                 let getter = members.claim(snake(name));
                 getters += &format!(
-                    "\n    pub fn {getter}(&self) -> typed::Table<'_, {row}> {{\n        typed::Table::new(&self.0, {name:?})\n    }}\n"
+                    "\n    pub fn {getter}(&self) -> typed::Table<'_, {row}> {{\n        typed::Table::new(&self.0, {name:?}){checked}\n    }}\n"
                 );
             }
         }

@@ -190,6 +190,24 @@ async fn old_bindings_are_outdated_by_the_renaming_of_a_table_or_of_an_optional_
     assert!(error.problem.contains("luck"), "{error}");
 }
 
+/// Bug apps-6.
+#[tokio::test]
+async fn old_bindings_are_outdated_by_a_column_of_bytes_that_has_become_text() {
+    let later = GAME.replace("crate: t.bytes()", "crate: t.string()");
+    let cluster = crate::types::start(&later).await;
+    let game = Game(cluster.client(Key(1)).await);
+    eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+    game.0
+        .call("make", json!({ "type": false, "crate": "Anna", "order": { "kind": "idle" } }))
+        .await
+        .unwrap();
+    let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
+    let mine = game.mine_with(move |change| _ = sender.send(change)).await.unwrap();
+    let error = mine.thing().rows().unwrap_err();
+    assert_eq!(error.problem, "`crate` is now text");
+    assert_eq!(patiently("a change", changes.recv()).await, Some(Err(error)));
+}
+
 fn with_walkers_renamed() -> String {
     let end = "default(\"mine\"),\n})";
     GAME.replace("walker", "hiker").replace(end, &format!(r#"{end}.was("walker")"#))
