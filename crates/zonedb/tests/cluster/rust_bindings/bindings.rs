@@ -50,7 +50,7 @@ impl Game {
         mut on_change: impl FnMut(Result<MineChange, typed::Outdated>) + Send + 'static,
     ) -> Result<MineQuery, Error> {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
-            "thing" => on_change(typed::RowChange::of(change).map(MineChange::Thing)),
+            "thing" => on_change(typed::check_strings(change.row(), &[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)]).and_then(|()| typed::RowChange::of(change)).map(MineChange::Thing)),
             _ => typed::check_tables(change.row(), &["thing"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("mine", typed::arguments(())?, listen).await.map(MineQuery)
@@ -67,7 +67,7 @@ impl Game {
         mut on_change: impl FnMut(Result<ShopChange, typed::Outdated>) + Send + 'static,
     ) -> Result<ShopQuery, Error> {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
-            "ware" => on_change(typed::RowChange::of(change).map(ShopChange::Ware)),
+            "ware" => on_change(typed::check_strings(change.row(), &[("contents.grade", false)]).and_then(|()| typed::RowChange::of(change)).map(ShopChange::Ware)),
             _ => typed::check_tables(change.row(), &["ware"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("shop", typed::arguments(())?, listen).await.map(ShopQuery)
@@ -226,7 +226,7 @@ pub struct MineQuery(pub Subscription);
 
 impl MineQuery {
     pub fn thing(&self) -> typed::Table<'_, ThingRow> {
-        typed::Table::new(&self.0, "thing")
+        typed::Table::new(&self.0, "thing").with_strings(&[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)])
     }
 }
 
@@ -240,7 +240,7 @@ pub struct ShopQuery(pub Subscription);
 
 impl ShopQuery {
     pub fn ware(&self) -> typed::Table<'_, WareRow> {
-        typed::Table::new(&self.0, "ware")
+        typed::Table::new(&self.0, "ware").with_strings(&[("contents.grade", false)])
     }
 }
 
