@@ -13,7 +13,7 @@ Each `require` became an import at the top of its file.
 ## Fix
 
 Each CommonJS file becomes a module that exports a function, which runs the file once. Cycles now work as in Node, and a file that throws runs again at its next `require`.
-A file that is first required in a run cannot be cached beyond it, since no other server would have run it. It is loaded and sealed for that run, so one that keeps state rejects the run.
+A file that a run may be the first to require is loaded just after the seal ([logics-4](logics-4-late-require-escapes-the-checks.md)).
 An ES module cannot be run on demand, so a `require` of one is refused at the publish.
 
 ## Test
@@ -22,5 +22,4 @@ An ES module cannot be run on demand, so a `require` of one is refused at the pu
 
 ## Cost
 
-A file that only runs require is run in each of them. A game with CommonJS files makes one more call after each run. A published game keeps its old order until it is published again.
-A node of release 0.3 rejects a run that is the first to require a file.
+A published game keeps its old order until it is published again.

@@ -111,10 +111,6 @@ let __zonedb_keep;
   const kept = [];
   let moduleClass;
 
-  // The CommonJS files that this run was the first to require, and the objects that were frozen for them.
-  const lateFiles = new Map();
-  let lateObjects;
-
   // Each constant regular expression that records where it last matched, with where that was after loading.
   const cursors = [];
 
@@ -187,7 +183,6 @@ let __zonedb_keep;
       const value = pending.pop();
       if (!isObject(value) || frozen.has(value)) continue;
       frozen.add(value);
-      lateObjects?.push(value);
       pending.push(getPrototypeOf(value));
       for (const item of freezeOne(name, value)) pending.push(item);
       for (const key of ownKeys(value)) {
@@ -234,36 +229,27 @@ let __zonedb_keep;
     (target, args) => __zonedb_keep && kept.push(["a bound function", () => [target, args]]),
   );
 
-  // Each CommonJS file asks for a function that loads and seals it for one run. See `sources/commonjs.rs`.
-  let hasCommonJs = false;
-  globalThis.__zonedb_late = (name) => {
-    hasCommonJs = true;
-    return (once) => {
-      const state = lateFiles.getOrInsert(once, {});
-      if (state.module) return once(state);
-      kept.push([name, () => state.module]);
-      if (__zonedb_keep) return once(state);
-      __zonedb_keep = keep;
-      try {
-        return once(state);
-      } finally {
-        __zonedb_keep = undefined;
-        freezeKept();
-      }
-    };
+  // A run cannot load a file for good, so those that a run may require are loaded once all else is frozen. They then
+  // cannot change anything, so it does not matter whether or when they are required. See `sources/commonjs.rs`.
+  const [deferred, lateStates] = [[], new Map()];
+  globalThis.__zonedb_late = {
+    expect: (name, load) => void (__zonedb_keep && deferred.push([name, load])),
+    stateOf: (file) => (__zonedb_keep ? lateStates.getOrInsert(file, {}) : lateStates.get(file)),
   };
 
-  function forgetLateFiles(sealed) {
-    __zonedb_keep = undefined;
-    lateFiles.clear();
-    while (lateObjects.length) frozen.delete(lateObjects.pop());
-    [kept.length, cursors.length, buffers.length] = [0, sealed.cursors, sealed.buffers];
+  function loadDeferredFiles() {
+    for (const [name, load] of deferred) {
+      __zonedb_keep = keep;
+      load();
+      __zonedb_keep = undefined;
+      freezeKept();
+      for (const state of lateStates.values()) freezeAll(name, state);
+    }
   }
 
   // Returns the function to call after each run, if one is needed. That throws if it cannot undo what the run did.
   return function seal(library, exports) {
     __zonedb_keep = undefined;
-    delete globalThis.__zonedb_late;
     const iterators = [
       [].values(),
       ""[Symbol.iterator](),
@@ -279,18 +265,15 @@ let __zonedb_keep;
     freezeKept();
     for (const name of Object.keys(exports)) freezeAll(`\`${name}\``, exports[name]);
     freezeAll("a global variable or a built-in", builtIns);
+    loadDeferredFiles();
 
-    if (!cursors.length && !buffers.length && !hasCommonJs) return undefined;
-    const sealed = { cursors: cursors.length, buffers: buffers.length };
-    lateObjects = [];
+    if (!cursors.length && !buffers.length) return undefined;
     function restore(indexes, contents) {
       for (let at = 0; at < indexes.length; at++) indexes[at][0].lastIndex = indexes[at][1];
       for (let at = 0; at < contents.length; at++) apply(copyBytes, contents[at][0], [contents[at][1]]);
     }
-    const rewind = () => {
-      if (lateFiles.size) forgetLateFiles(sealed);
-      restore(cursors, buffers);
-    };
+    const rewind = () => restore(cursors, buffers);
+    rewind();
     // Rewinds in the midst of a run, and returns the function that gives that run its own state back.
     rewind.suspend = () => {
       const indexes = cursors.map(([pattern]) => [pattern, pattern.lastIndex]);

@@ -6,7 +6,7 @@ use oxc::ast::AstKind;
 use oxc::ast::ast::{Expression, ImportDeclarationSpecifier, Program, Statement};
 use oxc::parser::Parser;
 use oxc::semantic::SemanticBuilder;
-use oxc::span::{GetSpan, Span};
+use oxc::span::{GetSpan, SourceType, Span};
 use oxc::syntax::module_record::{ExportImportName, ImportImportName};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,14 +26,25 @@ pub(super) fn of(name: &str, text: &str) -> (Format, BTreeSet<String>) {
     let allocator = Allocator::default();
     let parsed = Parser::new(&allocator, text, strip::source_type(name)).parse();
     if !parsed.module_record.has_module_syntax && (name.ends_with(".js") || name.ends_with(".cjs")) {
-        return (Format::CommonJs, required_by(&parsed.program));
+        return (
+            Format::CommonJs,
+            required_by(&parsed.program).into_iter().map(|(import, _)| import).collect(),
+        );
     }
     let requests = parsed.module_record.requested_modules.iter();
     let for_values = requests.filter(|(_, uses)| uses.iter().any(|it| !it.is_type));
     (Format::EsModule, for_values.map(|(import, _)| import.to_string()).collect())
 }
 
-fn required_by(program: &Program) -> BTreeSet<String> {
+/// What a CommonJS file may require after it has run.
+pub(super) fn required_in_functions(text: &str) -> BTreeSet<String> {
+    let allocator = Allocator::default();
+    let program = Parser::new(&allocator, text, SourceType::mjs()).parse().program;
+    required_by(&program).into_iter().filter_map(|(import, is_nested)| is_nested.then_some(import)).collect()
+}
+
+/// Each `require` of a constant, and whether it is inside a function or a class.
+fn required_by(program: &Program) -> Vec<(String, bool)> {
     let semantic = SemanticBuilder::new().with_build_nodes(true).build(program).semantic;
     let required = |kind: AstKind| {
         let call = kind.as_call_expression().filter(|call| call.callee.is_specific_id("require"))?;
@@ -43,7 +54,9 @@ fn required_by(program: &Program) -> BTreeSet<String> {
             _ => None,
         }
     };
-    semantic.nodes().iter().filter_map(|node| required(node.kind())).collect()
+    let nodes = semantic.nodes();
+    let is_nested = |id| nodes.ancestor_kinds(id).any(|it| it.is_function_like() || it.as_class().is_some());
+    nodes.iter().filter_map(|node| Some((required(node.kind())?, is_nested(node.id())))).collect()
 }
 
 /// Something that an ES module takes from another module.

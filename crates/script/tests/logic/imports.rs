@@ -186,13 +186,13 @@ fn a_commonjs_file_runs_once_when_it_is_first_required() {
 }
 
 #[test]
-fn a_file_that_is_first_required_in_a_run_runs_once_in_it_and_keeps_no_state() {
+fn a_file_that_is_first_required_in_a_run_runs_once_and_keeps_no_state() {
     let go = |late: &str, expression: &str| {
         let files = [
             ("node_modules/old/index.js", "exports.late = () => require('./late');"),
             ("node_modules/old/late.js", late),
         ];
-        let mut world = World::of(&compile("import { late } from 'old';", expression, &files).unwrap());
+        let mut world = World::of(&compile("import { late } from 'old';", expression, &files)?);
         let first = world.call("go", []);
         assert_eq!(world.call("go", []), first);
         first
@@ -202,7 +202,8 @@ fn a_file_that_is_first_required_in_a_run_runs_once_in_it_and_keeps_no_state() {
         Ok(Value::Bool(true))
     );
     assert_eq!(go("exports.bytes = new Uint8Array(40_000);", "++late().bytes[0]"), Ok(Value::Int(1)));
-    assert_says(go("let n = 0; exports.next = () => ++n;", "late().next()"), &["`n` would keep its value"]);
+    assert_says(go("let n = 0; exports.next = () => ++n;", "late.length"), &["`n` would keep its value"]);
+    assert_says(go("require('./').plugin = 1;", "late.length"), &["late.js:1", "frozen"]);
     assert_says(go("exports.n = 0;", "++late().n"), &["frozen"]);
 }
 
