@@ -75,6 +75,8 @@ Three hundred seeds were too few. About one in 150 lost a committed entry, for o
 A false `adopt`, and a rollback in place of which no reachable peer has heard, leave no evidence. [The guarantees](../docs/guarantees.md#disks) state both. We considered refusing `adopt` whenever a peer has heard any later version.
 In a cluster of more than three nodes a replacement works for the shards that can start, so that would refuse the very folder that the others wait for.
 
+[No disk vouches for itself](no-disk-vouches.md) has since made one such rollback harmless beside any number of doubted disks.
+
 ## Review
 
 A second tester ran random rounds on real processes, with three to six nodes and three or five replicas, under calls that crossed borders. In each round one node lagged while up to three others came back

@@ -1,8 +1,10 @@
 # Witnessed stops
 
+This was in release 0.3, and [has been deleted](no-disk-vouches.md#witnessed-stops-are-gone).
+
 **Problem.** [Every start is suspect](restart-rule.md), so a replica waits for every other voter. With one rack of three away, an orderly restart of any other node stopped all its zones until an operator came.
 
-**The rule** and its argument are at the top of `crates/consensus/src/stops.rs`. It is for each group, since a majority in one group says nothing of another.
+**The rule** and its argument were at the top of `crates/consensus/src/stops.rs`. It is for each group, since a majority in one group says nothing of another.
 
 ## What the model found
 

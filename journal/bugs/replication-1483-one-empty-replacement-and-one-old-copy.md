@@ -4,7 +4,7 @@
 
 ## How it ended
 
-A copy is now noticed by its inode, and a rollback in place by the versions that peers have heard. The tests are `a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_adopted`, in `crates/node/tests/node/doubts.rs`, and those in `crates/zonedb/tests/cluster/adopting.rs`. A rollback that leaves no evidence is in [the fault model](../../docs/guarantees.md#disks). [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
+A copy is now noticed by its inode, and a rollback in place by the versions that peers have heard. The tests are `a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_adopted`, in `crates/node/tests/node/doubts.rs`, and those in `crates/zonedb/tests/cluster/adopting.rs`. Beside an empty disk, a rollback that leaves no evidence now makes the shard wait, since [no disk vouches for itself](../no-disk-vouches.md). `a_disk_that_has_gone_back_unnoticed_waits_beside_an_empty_one`, in `crates/node/tests/node/old_disks.rs`, shows that. The cost is an operator's word after every restart beside a lost disk. [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 
 ## How it showed
 

@@ -2,6 +2,11 @@
 
 **Status:** open
 
+## Where it stands
+
+Witnessed stops are gone, but the wait remains, and now follows any restart beside a lost disk. `zonedb stop-waiting` ends it, and the status says so.
+[Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) leave the same disks, and going on loses a call in one of them. The cause and the fix below describe release 0.3.
+
 ## How it showed
 
 Three real nodes were stopped with `SIGTERM`, 4.5 s apart. The last one's folder was emptied or replaced by its copy, and all three were started.
@@ -20,7 +25,7 @@ If the witness's old process was merely frozen, and the second node's disk goes 
 
 ## Test
 
-`a_shard_outlives_one_disk_after_a_slow_shutdown` in `crates/node/tests/node/stops.rs` is expected to fail.
+`a_shard_outlives_one_disk_after_a_slow_shutdown` in `crates/node/tests/node/old_disks.rs` is expected to fail.
 
 Seed 412700255 of `--focus upgrade` on commit 4175695d ends in this wait. That commit's simulated operator reads only the waiting node's own stalls, and only the other nodes report one. `zonedb status` reads every replica's, and so does the simulated operator now, once the faults have ended. With that change alone, the seed passes on that commit.
 

@@ -7,7 +7,6 @@ use crate::log_view::LogView;
 use crate::restart::Standing;
 use crate::role::{Election, Role, VoteRequest};
 use crate::stepping::new_raft;
-use crate::stops::Stopping;
 use raft::{INVALID_ID, Raft};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,7 +31,8 @@ pub struct Consensus {
     pub(crate) standing: Standing,
     /// It is stored with the term and the vote.
     pub(crate) provenance: Provenance,
-    pub(crate) stopping: Option<Stopping>,
+    /// An operator has said that the disk which it started on was the latest, and nothing has gainsaid that.
+    pub(crate) is_adopted: bool,
     pub(crate) durability: Durability,
     /// Where the replicas that it has heard from are, since its membership may not name them yet.
     contacts: VecDeque<GroupMember>,
@@ -51,6 +51,7 @@ impl Consensus {
         if log.end().index == 0 {
             provenance = Provenance { doubt: Some(Doubt::Empty), ..Provenance::default() };
         }
+        (provenance.witnesses, provenance.witnessed) = Default::default();
         let mut raft = new_raft(id, log, vote.0, vote.1);
         raft.raft_log.commit_to(commit);
         let consensus = Self {
@@ -62,7 +63,7 @@ impl Consensus {
             has_had_leader: false,
             standing: Standing::suspect(host),
             provenance,
-            stopping: None,
+            is_adopted: false,
             durability: Durability::new(vote, commit),
             contacts: VecDeque::new(),
             heard_commit: 0,
@@ -138,6 +139,7 @@ impl Consensus {
         LogView {
             is_doubted: self.provenance.doubt.is_some(),
             has_started: self.has_started(),
+            is_sound: self.is_sound(),
             group: self.group,
             replica: self.id,
             term: self.term(),
@@ -159,8 +161,8 @@ impl Consensus {
             self.contacts.truncate(CONTACTS_MAX);
         }
         match message {
-            ReplicaMessage::Inquiry { nonce, life, doubt } => self.on_inquiry(host, from, nonce, life, doubt),
-            ReplicaMessage::Witnessed { life, token } => self.on_witnessed(host, from, life, token),
+            ReplicaMessage::Inquiry { nonce, doubt, .. } => self.on_inquiry(host, from, nonce, doubt),
+            ReplicaMessage::Stopped { .. } | ReplicaMessage::Witnessed { .. } => {}
             ReplicaMessage::TailWanted { after } => self.on_tail_wanted(host, from, after),
             _ if host.health() == Health::Gone => {}
             ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {
@@ -184,7 +186,6 @@ impl Consensus {
             ReplicaMessage::Ballot { term, trial, granted, .. } => {
                 self.on_ballot(host, from, term, trial, granted)
             }
-            ReplicaMessage::Stopped { life } => self.on_stopped(host, from, life),
             ReplicaMessage::TakeOver { term } => self.on_take_over(host, term),
             ReplicaMessage::Tail { after, records, end } => self.on_tail(host, from, after, records, end),
             ReplicaMessage::Offer { .. }

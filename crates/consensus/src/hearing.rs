@@ -4,17 +4,25 @@
 
 use std::collections::BTreeMap;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::replication::{RecoveryResponse, StopEvidence};
+use zonedb_format::replication::RecoveryResponse;
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Hearing {
-    /// Each witness, whether it was sound, and what it said of the listener's last stop.
-    heard: BTreeMap<GroupMember, (bool, StopEvidence)>,
+    heard: BTreeMap<GroupMember, Credit>,
     /// The highest of all that was heard.
     sum: RecoveryResponse,
     is_second_round: bool,
+}
+
+/// What a witness's answer is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Credit {
+    Doubted,
+    /// Nothing speaks against its disk, and nothing has yet shown it to be current.
+    Unproven,
+    Sound,
 }
 
 /// What the listener knows besides, from its map and its operator.
@@ -30,17 +38,21 @@ pub struct Outlook<'a> {
     pub is_retired: &'a dyn Fn(GroupMember) -> bool,
     /// An operator has said not to wait for it.
     pub is_waived: &'a dyn Fn(GroupMember) -> bool,
-    /// The witnesses that the listener's disk names for its orderly stop, with their tokens.
-    pub stop: &'a [(GroupMember, u64)],
-    /// Its node is down.
-    pub is_away: &'a dyn Fn(GroupMember) -> bool,
+    /// The listener is known to lack nothing that it committed with this voter, whose disk is doubted. That is an operator's
+    /// word, unless the group is being founded.
+    pub is_written_off: &'a dyn Fn(GroupMember) -> bool,
     /// It is on the listener's machine.
     pub is_beside: &'a dyn Fn(GroupMember) -> bool,
 }
 
 impl Hearing {
     pub fn add(&mut self, witness: GroupMember, recovery_response: RecoveryResponse) {
-        self.heard.insert(witness, (recovery_response.is_sound, recovery_response.stop));
+        let credit = match recovery_response.is_sound {
+            true => Credit::Sound,
+            false if recovery_response.is_doubted() => Credit::Doubted,
+            false => Credit::Unproven,
+        };
+        self.heard.insert(witness, credit);
         let sum = &mut self.sum;
         sum.term = sum.term.max(recovery_response.term);
         let RecoveryResponse { end, settled, mut proposed, .. } = recovery_response;
@@ -92,7 +104,11 @@ impl Hearing {
     }
 
     pub fn is_sound(&self, witness: GroupMember) -> bool {
-        self.heard.get(&witness).is_some_and(|(is_sound, _)| *is_sound)
+        self.heard.get(&witness) == Some(&Credit::Sound)
+    }
+
+    pub fn is_doubted(&self, witness: GroupMember) -> bool {
+        self.heard.get(&witness) == Some(&Credit::Doubted)
     }
 
     pub fn sum(&self) -> &RecoveryResponse {
@@ -111,10 +127,11 @@ impl Hearing {
 
     /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
-        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, stop, is_away, is_beside } =
+        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, is_written_off, is_beside } =
             *outlook;
-        let is_doubted =
-            is_doubted && !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
+        let heeds_doubts = !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
+        let needs_proof = !is_doubted && heeds_doubts && !Bug::VouchForOwnDisk.is_planted();
+        let is_doubted = is_doubted && heeds_doubts;
         let may_be_last = |members: &&Members| !members.voters.iter().copied().any(is_retired);
         if is_doubted
             && self
@@ -124,14 +141,16 @@ impl Hearing {
         {
             return false;
         }
-        if !is_doubted && self.are_all_lost(stop) {
+        let may_have_forgotten = |it: GroupMember| needs_proof && self.is_doubted(it) && !is_written_off(it);
+        let rests_on_me = |members: &Members| {
+            members.voters.iter().copied().any(may_have_forgotten)
+                && members.could_go_on_with(|it| it == me || may_have_forgotten(it))
+        };
+        if self.memberships().filter(may_be_last).any(rests_on_me) {
             return false;
         }
-        let is_proven = self.proves(me, stop);
         // A waived voter may be running, and count what a doubted one has forgotten that it said.
-        let is_waived = |group_member: GroupMember| {
-            (is_waived(group_member) || is_proven && is_away(group_member)) && !is_doubted
-        };
+        let is_waived = |group_member: GroupMember| is_waived(group_member) && !is_doubted;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |group_member: GroupMember| {
             self.has_heard(group_member) || is_waived(group_member) || is_retired(group_member)
@@ -154,29 +173,15 @@ impl Hearing {
         } else {
             // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
             // may have forgotten when it did.
-            let is_reliable = |group_member: GroupMember| excused(group_member) && !is_beside(group_member);
+            let is_reliable = |it: GroupMember| excused(it) && !is_beside(it) && !may_have_forgotten(it);
             self.voters().all(excused) || self.memberships().all(|it| it.has_majority(is_reliable))
         }
     }
 
-    /// Whether the listener has taken no part since `stop`, so that its disk is its latest. `stops.rs` has the argument.
-    pub fn proves(&self, me: GroupMember, stop: &[(GroupMember, u64)]) -> bool {
-        let counts = |member| member == me || stop.iter().any(|(witness, _)| *witness == member);
-        !stop.is_empty()
-            && stop
-                .iter()
-                .all(|&(witness, token)| self.evidence_of(witness) == Some(StopEvidence::Confirmed(token)))
-            && self.memberships().all(|members| members.has_majority(counts))
-    }
-
-    /// Whether every witness of `stop` has answered from another disk. Their old processes might still confirm it.
-    pub fn are_all_lost(&self, stop: &[(GroupMember, u64)]) -> bool {
-        !stop.is_empty()
-            && stop.iter().all(|(witness, _)| self.evidence_of(*witness) == Some(StopEvidence::None))
-    }
-
-    fn evidence_of(&self, witness: GroupMember) -> Option<StopEvidence> {
-        Some(self.heard.get(&witness)?.1)
+    /// Whether an operator's word stands in for the answer of a doubted voter. The listener is then sound below its floor,
+    /// which it must be: only the doubted voter's log may reach that floor, and that one waits for sound witnesses.
+    pub fn rests_on_a_word(&self, outlook: &Outlook) -> bool {
+        !outlook.is_doubted && self.voters().any(|it| self.is_doubted(it) && (outlook.is_written_off)(it))
     }
 
     pub fn memberships(&self) -> impl Iterator<Item = &Members> {
@@ -196,8 +201,7 @@ impl Outlook<'_> {
             mapped: &[],
             is_retired: no,
             is_waived: no,
-            stop: &[],
-            is_away: no,
+            is_written_off: no,
             is_beside: no,
         }
     }
@@ -218,12 +222,7 @@ mod tests {
             let (voters, learners) =
                 (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
             let settled = Members { index, voters, learners, ..Members::default() };
-            RecoveryResponse {
-                term: 1,
-                end: EntryId { term: 1, index },
-                settled,
-                ..RecoveryResponse::default()
-            }
+            RecoveryResponse { term: 1, end: EntryId { term: 1, index }, settled, ..undoubted() }
         };
         let mut hearing = Hearing::default();
         hearing.add(group_member(2), RecoveryResponse::default());
@@ -276,7 +275,7 @@ mod tests {
             end: EntryId { term: 1, index },
             settled: settled.clone(),
             proposed: proposed.iter().copied().cloned().collect(),
-            ..RecoveryResponse::default()
+            ..undoubted()
         };
         let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
         let new = members(17, [2, 3, 4], &[1]);
@@ -302,7 +301,25 @@ mod tests {
         let (voters, learners) =
             (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
         let settled = Members { index, voters, learners, ..Members::default() };
-        RecoveryResponse { term: 1, end: EntryId { term: 1, index }, settled, ..RecoveryResponse::default() }
+        RecoveryResponse { term: 1, end: EntryId { term: 1, index }, settled, ..undoubted() }
+    }
+
+    fn undoubted() -> RecoveryResponse {
+        RecoveryResponse {
+            disk: zonedb_format::replication::DiskState::Undoubted,
+            ..RecoveryResponse::default()
+        }
+    }
+
+    /// Replica 1 may have committed with 2 alone, and gone back since.
+    #[test]
+    fn an_emptied_voters_answer_does_not_end_the_wait_of_a_restarted_one() {
+        let mut hearing = Hearing::default();
+        [1, 3].into_iter().for_each(|id| hearing.add(group_member(id), knowing(10, [1, 2, 3], &[])));
+        hearing.add(group_member(2), RecoveryResponse::default());
+        assert!(!is_enough_for(&hearing, 1, &[]));
+        let is_written_off = &|it| it == group_member(2);
+        assert!(hearing.is_enough(&Outlook { is_written_off, ..Outlook::unmapped(group_member(1)) }));
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {

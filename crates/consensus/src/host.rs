@@ -76,8 +76,6 @@ pub trait View {
     fn is_beside(&self, node: NodeId) -> bool;
 
     fn is_up(&self, node: NodeId) -> bool;
-    /// Whether a node is down, and has been unheard for too long to be only the first of a cluster that is being stopped.
-    fn is_long_away(&self, node: NodeId) -> bool;
     /// Whether the groups that a node leads should elect other leaders.
     fn is_silent(&self, node: NodeId) -> bool;
     /// Whether this node agrees with another that has found `node` silent.

@@ -5,7 +5,7 @@
 //! of [`Output`]s, which the host carries out in order once the input has returned.
 //!
 //! To follow an entry, read `leading.rs`, `stepping.rs`, `durability.rs` and `following.rs`. To follow a failure, read
-//! `elections.rs`, `restart.rs`, `hearing.rs` and `stops.rs`.
+//! `elections.rs`, `restart.rs` and `hearing.rs`.
 
 mod consensus;
 mod durability;
@@ -21,7 +21,6 @@ pub mod members;
 mod restart;
 mod role;
 mod stepping;
-mod stops;
 mod tails;
 
 pub use consensus::{Consensus, RETRY_AFTER};

@@ -14,6 +14,8 @@ pub struct LogView<'a> {
     pub is_doubted: bool,
     /// It has ended its first inquiry.
     pub has_started: bool,
+    /// It has every commit that its node ever acknowledged.
+    pub is_sound: bool,
     /// The last index that this replica knows to have committed.
     pub committed: u64,
     pub(crate) log: &'a Log,

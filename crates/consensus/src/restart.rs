@@ -20,28 +20,31 @@
 //! earlier process with the asker's node id (`incarnations.rs`).
 //!
 //! A replica is *doubted* if it starts empty, or on a disk that may not be its node's latest (`trust.rs`). It stays so,
-//! through restarts, until its log reaches its floor. A replica that is not doubted, and has ended its own
-//! inquiry, is *sound*. A doubted replica waits for as long as the voters that are not sound make a majority, since they
+//! through restarts, until its log reaches its floor. Any replica is *sound* only once its log has reached its floor.
+//! A doubted replica waits for as long as the voters that are not sound make a majority, since they
 //! could have committed something by themselves. In a swap that goes for the old voters and for the new, each alone, since
 //! either could have ended it. No operator can end that wait, and only a founder is spared it.
 //!
-//! Whether it has heard enough is decided in `hearing.rs`. `stops.rs` says when it may do without a voter that is away.
+//! No disk vouches for itself. A replica that is not doubted may have gone back unnoticed, and a doubted voter's answer cannot
+//! show that. So it waits while it and the doubted voters make a majority. An operator ends that wait by adopting its disk,
+//! or by *writing off* theirs, which is the word that no other disk has gone back.
+//!
+//! Whether it has heard enough is decided in `hearing.rs`.
 
 use crate::consensus::{Consensus, RETRY_AFTER};
 use crate::founding::{FOUNDED_AT, Founding, founders, mapped_voters, may_be_new};
 use crate::hearing::{Hearing, Outlook};
 use crate::host::{Host, Output, View};
-use crate::stops::Tokens;
 use raft::eraftpb::Entry;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::operator::StallCause;
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
-use zonedb_format::replication::{DiskVersion, RecoveryResponse, ReplicaMessage, StopEvidence};
+use zonedb_format::replication::{DiskState, DiskVersion, RecoveryResponse, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -56,7 +59,10 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    pub tokens: Tokens,
+    /// The nodes whose disks an operator has written off, until each answers undoubted. That says nothing of a later start.
+    written_off: BTreeSet<NodeId>,
+    /// See [`Hearing::rests_on_a_word`].
+    is_vouched_for: bool,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -79,7 +85,8 @@ impl Standing {
             floor: None,
             inquiry: Some(inquiry),
             concluded: host.now(),
-            tokens: Tokens::default(),
+            written_off: BTreeSet::new(),
+            is_vouched_for: false,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -135,25 +142,30 @@ impl Consensus {
     fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        let is_sound = self.standing.is_trusted() && self.provenance.doubt.is_none();
+        let disk = self.provenance.doubt.map_or(DiskState::Undoubted, |_| DiskState::DoubtedUnlessSound);
         RecoveryResponse {
             term: self.raft.term,
             end: log.end(),
             settled,
             proposed,
-            is_sound,
-            stop: StopEvidence::None,
+            is_sound: self.is_sound(),
+            disk,
         }
     }
 
+    pub(crate) fn is_sound(&self) -> bool {
+        self.provenance.doubt.is_none()
+            && (self.standing.admits(self.log().end()) || self.standing.is_vouched_for)
+    }
+
     /// Its node's disk may lack what the node had by the version `lost`, or at any time if that is `None`. Returns whether the
-    /// replica must therefore start afresh, which it need not if it has caught up since.
+    /// replica must therefore start afresh, which it need not if a doubt has ended since.
     pub fn doubt(&mut self, host: &mut impl Host, doubt: Doubt, lost: Option<DiskVersion>) -> bool {
-        let is_refilled = host.is_caught_up() || lost.is_some_and(|lost| lost < self.provenance.refilled_as);
+        let is_refilled = lost.is_some_and(|lost| lost < self.provenance.refilled_as);
         let is_news = !is_refilled && self.provenance.doubt.is_none_or(|known| known == Doubt::Moved);
         if is_news {
-            // The disk on which it was a witness may be another, whose process still runs.
-            self.provenance.witnessed.clear();
+            // Its floor was taken on the word of this disk, so reaching that must not end the doubt.
+            (self.is_adopted, self.standing.floor) = (false, None);
             self.provenance.doubt = Some(doubt);
             self.save(host);
         }
@@ -162,10 +174,15 @@ impl Consensus {
 
     /// An operator has said that its node's disk is the latest.
     pub fn adopt(&mut self, host: &mut impl Host) {
-        let was_moved = self.provenance.doubt.take_if(|doubt| *doubt == Doubt::Moved).is_some();
-        if !std::mem::take(&mut self.provenance.witnesses).is_empty() || was_moved {
+        self.is_adopted = true;
+        if self.provenance.doubt.take_if(|doubt| *doubt == Doubt::Moved).is_some() {
             self.save(host);
         }
+    }
+
+    /// An operator has said that no disk has gone back but those of these nodes.
+    pub fn write_off(&mut self, nodes: &[NodeId]) {
+        self.standing.written_off.extend(nodes);
     }
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
@@ -205,7 +222,6 @@ impl Consensus {
         self.stand_down(host);
         self.durability.discard_held();
         self.standing = Standing::suspect(host);
-        self.stopping = None;
     }
 
     pub(crate) fn on_inquiry(
@@ -213,17 +229,10 @@ impl Consensus {
         host: &mut impl Host,
         from: GroupMember,
         nonce: u64,
-        life: u64,
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        // An answer promises to ignore the witness's old process. A disk that went back to the stop would forget that.
-        let is_replaced = doubt.is_some_and(|doubt| doubt != Doubt::WitnessesLost);
-        if is_replaced && self.provenance.witnesses.iter().any(|(witness, _)| *witness == from) {
-            return;
-        }
-        let response =
-            RecoveryResponse { stop: self.evidence_for(from.replica, life), ..self.recovery_response() };
+        let response = self.recovery_response();
         self.tell(
             host,
             from,
@@ -244,6 +253,9 @@ impl Consensus {
         recovery_response: RecoveryResponse,
     ) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
+        if nonce == inquiry.nonce && !recovery_response.is_doubted() {
+            self.standing.written_off.remove(&from.node);
+        }
         let must_ask_again = inquiry.hear(from, nonce, recovery_response);
         self.try_to_conclude(host);
         if must_ask_again {
@@ -287,12 +299,16 @@ impl Consensus {
         }
         let (nonce, doubt, hearing) = (inquiry.nonce, self.provenance.doubt, &inquiry.hearing);
         let is_done = |group_member: GroupMember| {
-            if doubt.is_some() { hearing.is_sound(group_member) } else { hearing.has_heard(group_member) }
+            if doubt.is_some() {
+                hearing.is_sound(group_member)
+            } else {
+                hearing.has_heard(group_member) && !hearing.is_doubted(group_member)
+            }
         };
         witnesses.retain(|group_member| {
             group_member.replica != self.id && (asks_again || !is_done(*group_member))
         });
-        let (life, doubt) = (self.standing.life, self.reported_doubt());
+        let life = self.standing.life;
         for witness in witnesses {
             host.watch(witness.node);
             if host.is_up(witness.node) || host.has_stopped(witness.node) {
@@ -316,8 +332,9 @@ impl Consensus {
             mapped: &inquiry.mapped,
             is_retired: &|group_member| host.is_retired(group_member.replica),
             is_waived: &|group_member| host.is_waived(group_member.node),
-            stop: &self.provenance.witnesses,
-            is_away: &|group_member| !host.is_up(group_member.node),
+            is_written_off: &|it| {
+                is_founding || self.is_adopted || self.standing.written_off.contains(&it.node)
+            },
             is_beside: &|group_member| host.is_beside(group_member.node),
         };
         // A peer in another group may be the only one to know that this disk has gone back.
@@ -327,11 +344,10 @@ impl Consensus {
                 inquiry.nonce = inquiry.nonce.wrapping_add(1);
                 return self.inquire(host);
             }
+            self.standing.is_vouched_for = !is_founding && inquiry.hearing.rests_on_a_word(&outlook);
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
-            if hearing.proves(me, &self.provenance.witnesses)
-                && !hearing.voters().all(|it| hearing.has_heard(it))
-            {
-                rare!("node: a witnessed stop spared a start its wait");
+            if self.standing.is_vouched_for {
+                rare!("node: an operator's word ended a wait for a doubted voter");
             }
             let sum = hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
@@ -354,9 +370,6 @@ impl Consensus {
         }
         // Even the vote on its disk is not given again: a process that replaced this disk may have voted otherwise.
         self.raft.vote = NOBODY;
-        if !std::mem::take(&mut self.provenance.witnesses).is_empty() {
-            self.save(host);
-        }
         let was_empty = self.log().end().index == 0;
         // Entry 1 is the same wherever it is made, so each founder makes its own.
         if let Some(founders) = founders.filter(|_| was_empty) {
@@ -367,17 +380,6 @@ impl Consensus {
         (self.standing.floor, self.standing.concluded) = (Some(sum.end), host.now());
         self.review_doubt(host);
         host.emit(Output::Rouse);
-    }
-
-    /// What an operator must know of why this replica waits.
-    fn reported_doubt(&self) -> Option<Doubt> {
-        let are_lost = |inquiry: &Inquiry| inquiry.hearing.are_all_lost(&self.provenance.witnesses);
-        self.provenance.doubt.or(self
-            .standing
-            .inquiry
-            .as_ref()
-            .is_some_and(are_lost)
-            .then_some(Doubt::WitnessesLost))
     }
 
     /// Why the group cannot start, if that is for want of sound replicas.
@@ -394,30 +396,57 @@ impl Consensus {
             return Some(StallCause::DataLost);
         }
         let heard = self.standing.inquiry.iter().flat_map(|it| it.hearing.memberships());
-        let swaps = heard.chain([self.log().members()]).filter_map(|it| Some((it, it.swap?)));
-        let sides = swaps.flat_map(|(it, swap)| [swap.old, swap.new].map(|gone| it.without(gone).voters));
+        let sides = heard.chain([self.log().members()]).flat_map(|members| match members.swap {
+            Some(swap) => vec![members.without(swap.old).voters, members.without(swap.new).voters],
+            None => vec![members.voters.clone()],
+        });
         let may_be_last =
             |it: &Vec<GroupMember>| !it.iter().any(|group_member| host.is_retired(group_member.replica));
-        let mut electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
-        electorates.find_map(|voters| self.doubted_majority(host, &voters))
+        let electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
+        electorates.filter_map(|voters| self.doubted_majority(host, &voters)).reduce(join)
     }
 
     fn doubted_majority(&self, host: &impl View, voters: &[GroupMember]) -> Option<StallCause> {
-        let (mut doubted, mut absent) = (Vec::new(), Vec::new());
-        for group_member in voters {
+        let (mut doubted, mut absent, mut unproven) = (Vec::new(), Vec::new(), Vec::new());
+        for voter in voters {
             let asked =
-                self.standing.askers.get(group_member).filter(|(_, at)| host.now() - *at < 3 * INQUIRE_AGAIN);
-            let own = self.reported_doubt().filter(|_| group_member.replica == self.id);
-            match asked.and_then(|(doubt, _)| *doubt).or(own) {
-                Some(doubt) => doubted.push((group_member.node, doubt)),
-                None => absent.extend(Some(group_member.node).filter(|it| !host.is_up(*it))),
+                self.standing.askers.get(voter).filter(|(_, at)| host.now() - *at < 3 * INQUIRE_AGAIN);
+            let own = (voter.replica == self.id && !self.is_sound()).then_some(self.provenance.doubt);
+            match asked.map(|(doubt, _)| *doubt).or(own) {
+                Some(Some(doubt)) => doubted.push((voter.node, doubt)),
+                _ if !host.is_up(voter.node) => absent.push(voter.node),
+                None if self.standing.inquiry.as_ref().is_some_and(|it| it.hearing.is_doubted(*voter)) => {
+                    doubted.push((voter.node, Doubt::Empty))
+                }
+                Some(None) => unproven.push((voter.node, Doubt::Unproven)),
+                None => {}
             }
         }
+        let is_majority = |doubted: &[_]| (doubted.len() + absent.len()) * 2 > voters.len();
+        if !doubted.is_empty() && !is_majority(&doubted) {
+            doubted.extend(unproven);
+        }
         doubted.sort_unstable();
-        let needs_operator = doubted.iter().any(|(_, doubt)| *doubt == Doubt::WitnessesLost);
-        (needs_operator || !doubted.is_empty() && (doubted.len() + absent.len()) * 2 > voters.len())
-            .then_some(StallCause::Doubted { doubted, absent })
+        (!doubted.is_empty() && is_majority(&doubted)).then_some(StallCause::Doubted { doubted, absent })
     }
+}
+
+/// A wait that no word can end comes first. Otherwise the operator must learn of every disk to write off.
+fn join(first: StallCause, second: StallCause) -> StallCause {
+    let [may_end_first, may_end_second] = [&first, &second].map(|it| it.nodes_to_write_off().is_some());
+    match (first, second) {
+        (first, _) if !may_end_first => first,
+        (StallCause::Doubted { doubted, absent }, StallCause::Doubted { doubted: more, absent: away })
+            if may_end_second =>
+        {
+            StallCause::Doubted { doubted: union(doubted, more), absent: union(absent, away) }
+        }
+        (_, second) => second,
+    }
+}
+
+fn union<T: Ord>(one: Vec<T>, other: Vec<T>) -> Vec<T> {
+    BTreeSet::from_iter(one.into_iter().chain(other)).into_iter().collect()
 }
 
 #[cfg(test)]
@@ -437,6 +466,7 @@ mod tests {
             term: end.0,
             end: EntryId { term: end.0, index: end.1 },
             settled,
+            disk: DiskState::Undoubted,
             ..RecoveryResponse::default()
         }
     }

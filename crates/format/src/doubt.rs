@@ -10,10 +10,10 @@ pub enum Doubt {
     Empty,
     /// Its folder is a copy, is at a new address, or has been followed by another. This one yields to `zonedb adopt`.
     Moved,
-    /// A peer has heard that the process which last wrote its folder had synced more.
+    /// A peer has heard of a later state of this very folder.
     RolledBack,
-    /// No witness of its last stop still has the folder on which it was one. This is only reported, and never stored.
-    WitnessesLost,
+    /// It has restarted, and only a doubted replica could have shown that it lacks nothing. This is reported, and never stored.
+    Unproven,
 }
 
 /// The rest of a sentence whose subject is a node's folder.
@@ -23,7 +23,7 @@ impl fmt::Display for Doubt {
             Self::Empty => "was empty or damaged",
             Self::Moved => "has been moved or copied, and may not be its latest",
             Self::RolledBack => "is older than one that it has had",
-Self::WitnessesLost => "was stopped before witnesses whose folders have all been replaced, and needs `zonedb adopt` once their old processes have surely ended",
+            Self::Unproven => "has not been shown to be its latest since the node restarted",
         })
     }
 }

@@ -228,6 +228,14 @@ pub enum StallCause {
 }
 
 impl StallCause {
+    /// The nodes to name in `zonedb stop-waiting`, if restarted replicas wait for doubted ones and that would end the wait.
+    pub fn nodes_to_write_off(&self) -> Option<Vec<NodeId>> {
+        let Self::Doubted { doubted, absent } = self else { return None };
+        let (unproven, lost): (Vec<_>, Vec<_>) = doubted.iter().partition(|(_, it)| *it == Doubt::Unproven);
+        let lost = lost.into_iter().map(|(node, _): &(NodeId, Doubt)| node);
+        (!unproven.is_empty()).then(|| lost.chain(absent).copied().collect())
+    }
+
     /// A short name, for the label of a metric.
     pub fn name(&self) -> &'static str {
         match self {
@@ -262,6 +270,17 @@ impl fmt::Display for Stall {
                 let doubts = doubted.iter().map(|(node, doubt)| format!("node {node}'s folder {doubt}"));
                 let reasons = Vec::from_iter(doubts.chain(absent.iter().map(|node| format!("node {node} is away"))));
                 let first = if absent.is_empty() { "" } else { "Bring back a node that is away, with its folder. " };
+                if let Some(nodes) = self.cause.nodes_to_write_off() {
+                    return write!(
+                        f,
+                        "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If no restarted \
+                         node's disk has been put back to an earlier state, run `zonedb stop-waiting {}`. Otherwise run \
+                         `zonedb adopt FOLDER --address ADDRESS` on the latest folders of these nodes and start them on \
+                         those, or use `zonedb restore`",
+                        reasons.join("; "),
+                        Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(" ")
+                    );
+                }
                 return write!(
                     f,
                     "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If you have the latest \

@@ -90,9 +90,8 @@ pub struct Provenance {
     pub doubt: Option<Doubt>,
     /// The first version of the process in which a doubt last ended. The log lacks nothing that earlier processes had.
     pub refilled_as: DiskVersion,
-    /// The witnesses of its orderly stop with their tokens, until it takes part again.
+    /// Only release 0.3 fills these two, at an orderly stop. They are ignored.
     pub witnesses: Vec<(GroupMember, u64)>,
-    /// The replicas that it has been a witness for since it was last doubted.
     pub witnessed: Vec<ReplicaId>,
 }
 

@@ -133,6 +133,16 @@ impl DiskVersion {
     pub fn first_of(process: Incarnation) -> Self {
         Self { moves: process.moves, start: process.start, count: 0 }
     }
+
+    /// The count's highest byte. A process keeps that of the one before it, if it goes on from that one's disk with no doubt.
+    /// Release 0.3 leaves it at 0, which says nothing.
+    pub fn lineage(self) -> u8 {
+        self.count.to_be_bytes()[0]
+    }
+
+    pub fn in_lineage(self, lineage: u8) -> Self {
+        Self { count: u32::from_be_bytes([lineage, 0, 0, 0]), ..self }
+    }
 }
 
 /// What two nodes tell each other of their disks, so that each can notice that its own has gone back.
@@ -381,11 +391,10 @@ pub enum ReplicaMessage {
         asked: Moment,
     },
 
-    /// The sender takes no more part in this `life`, and asks the receiver to witness that.
+    /// Only release 0.3 sends these two, at an orderly stop. They are ignored.
     Stopped {
         life: u64,
     },
-    /// The receiver may name the sender as a witness, by this random `token`.
     Witnessed {
         life: u64,
         token: u64,
@@ -400,21 +409,25 @@ pub struct RecoveryResponse {
     pub end: EntryId,
     pub settled: Members,
     pub proposed: Vec<Members>,
-    /// It has ended its own inquiry and is not doubted, so it has all that its node ever acknowledged in this group.
+    /// It is not doubted and has reached its floor, so it has every commit that its node ever acknowledged in this group.
     pub is_sound: bool,
-    pub stop: StopEvidence,
+    pub disk: DiskState,
 }
 
-/// What a replica says to a starting one about that one's last orderly stop.
+/// Whether a replica has cause to doubt its disk. Release 0.3 sends the default also when it has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum StopEvidence {
-    /// It has witnessed none, or its disk has been doubted since.
+pub enum DiskState {
     #[default]
-    None,
-    /// It witnessed one on this disk, and will not confirm it again.
-    Revoked,
-    /// It gave this token for the stop, and has heard of no other start since. It will confirm that to no other start.
-    Confirmed(u64),
+    DoubtedUnlessSound,
+    Undoubted,
+    /// Only release 0.3 sends this, and the number is ignored.
+    UndoubtedWitness(u64),
+}
+
+impl RecoveryResponse {
+    pub fn is_doubted(&self) -> bool {
+        !self.is_sound && self.disk == DiskState::DoubtedUnlessSound
+    }
 }
 
 /// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.

@@ -8,8 +8,8 @@ use zonedb_model::{NodeId, Timestamp};
 /// A node stores this once a second. A disk of format 4 or earlier has none.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TrustRecord {
-    /// The last version that every replica has checked with its voters, and then the last of each later process. A peer
-    /// that was away throughout those processes can thus still show that one in between is missing.
+    /// The last version of each of the latest processes, back at least to one that every replica has checked with its
+    /// voters. A peer that was away throughout those processes can thus still show that one in between is missing.
     pub versions: Vec<DiskVersion>,
     /// The disk is a copy or has moved, and its replicas have yet to store that.
     pub has_moved: bool,

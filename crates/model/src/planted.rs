@@ -16,8 +16,8 @@ pub enum Bug {
     TrustRestartedDisk,
     /// A group starts once its voters have heard each other, however many of them are doubted or waived.
     StartOnDoubtedMajority,
-    /// A witness confirms an orderly stop to every later start, and no version shows that a disk has gone back to that stop.
-    ConfirmStopTwice,
+    /// A restarted replica takes the answer of an emptied voter for proof that its own disk is current.
+    VouchForOwnDisk,
     /// A node counts the votes and acknowledgements of every process with a voter's id.
     HeedSupersededProcess,
     ForgetCallsInMove,
@@ -160,7 +160,7 @@ impl Bug {
         Self::ReleaseNeedsNothing,
         Self::TrustRestartedDisk,
         Self::StartOnDoubtedMajority,
-        Self::ConfirmStopTwice,
+        Self::VouchForOwnDisk,
         Self::HeedSupersededProcess,
         Self::ForgetCallsInMove,
         Self::ResumeOffByOne,

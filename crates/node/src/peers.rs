@@ -31,8 +31,6 @@ const SILENT_AFTER: Duration = Duration::from_millis(200);
 /// Two nodes' last packets from a peer can be a heartbeat apart. So once one finds it silent, this is enough for the other.
 const CONFIRMED_AFTER: Duration = Duration::from_millis(125);
 const DOWN_AFTER: Duration = Duration::from_millis(500);
-/// The nodes of a cluster that is stopped as a whole go within this of each other.
-const LONG_AWAY: Duration = Duration::from_secs(3);
 /// A silence that ends sooner than this was a false alarm.
 const FALSE_ALARM_MAX: Duration = Duration::from_secs(2);
 /// The grace period is as long as the longest false alarm, up to this. It ends when there has been none for so long.
@@ -201,11 +199,6 @@ impl Peers {
     /// A node that is not watched counts as up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| !link.down)
-    }
-
-    /// Whether `node` is down, and nothing has come from it for long or since this process began.
-    pub fn is_long_away(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.down && self.waking - link.heard >= LONG_AWAY)
     }
 
     /// Whether something has come from `node` within `span`, and it is not down.

@@ -4,21 +4,26 @@
 //! the last. Once a replica has taken part, the disk's version rises once a second. Peers store the greatest that they
 //! hear, and say it back in every header. A version that this disk never had belongs to a later state of the node.
 //!
-//! `zonedb adopt` is the operator's word against all of that, except a later count of a process that ran on this disk,
-//! or any version since the adopted disk began to run.
+//! `zonedb adopt` is the operator's word against all of that, except a later version in this disk's own lineage, or any
+//! version since the adopted disk began to run. A disk that is doubted or adopted begins a new lineage, since the one that it
+//! stands in for may still have the last copy of a call.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::writes::Writes;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_consensus::LogView;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replication::{DiskVersion, Versions};
 use zonedb_format::trust::TrustRecord;
-use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, NodeId, codec};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
+/// A peer that has been away for this many of the node's starts can no longer show that its disk went back before them.
+const VERSIONS_KEPT: usize = 8;
+/// Lineages run from 1 to this and begin again, which leaves a count room for decades.
+const LINEAGE_MAX: u8 = 127;
 
 #[derive(Default)]
 pub struct Trust {
@@ -28,6 +33,8 @@ pub struct Trust {
     /// have to outdo a process that ran before the adoption.
     is_first_after_adoption: bool,
     store_at: Moment,
+    /// It has heard a version that it has yet to store.
+    has_news: bool,
     /// The last write of this record, and a version that is durable.
     stored: (WriteId, DiskVersion),
 }
@@ -37,11 +44,21 @@ pub struct Trust {
 pub struct Check {
     /// Those that may be up, and have not said what they have heard.
     pub unanswered: BTreeSet<NodeId>,
+    asked: BTreeSet<NodeId>,
+    /// Some replica has been doubted since this process began.
+    has_doubted: bool,
     /// The gravest doubt so far, and the latest version that has caused one.
     found: Option<Doubt>,
     lost: DiskVersion,
     /// The write in which the replicas store what was found.
     write: WriteId,
+}
+
+impl Check {
+    /// Awaits those of these nodes that it has not asked before.
+    pub(crate) fn ask(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.unanswered.extend(nodes.filter(|node| self.asked.insert(*node)));
+    }
 }
 
 /// The record with which a stopped node's disk is taken for its latest, at its next start at `address`.
@@ -131,6 +148,23 @@ impl Trust {
         self.record.waived.extend(nodes);
     }
 
+    /// The node has run since it was named. Another's word of that counts too, since this disk may have gone back to before.
+    pub(crate) fn end_waiver(&mut self, node: NodeId) {
+        self.record.waived.remove(&node);
+    }
+
+    /// Returns the greatest version that it has now heard of that node's disk.
+    fn hear(&mut self, node: NodeId, version: DiskVersion) -> DiskVersion {
+        let heard = self.record.heard.entry(node).or_default();
+        self.has_news |= version > *heard;
+        *heard = version.max(*heard);
+        *heard
+    }
+
+    pub(crate) fn inherit(&mut self, earlier: &Self) {
+        earlier.record.heard.iter().for_each(|(node, version)| _ = self.hear(*node, *version));
+    }
+
     /// Takes the versions in a peer's header. Returns those to send back, and a new doubt for the replicas to store now,
     /// with the version that this disk lacks.
     pub(crate) fn exchange(
@@ -139,12 +173,9 @@ impl Trust {
         theirs: Versions,
         writes: &mut Writes,
     ) -> (Versions, Option<(Doubt, DiskVersion)>) {
-        self.record.waived.remove(&from);
-        let heard = self.record.heard.entry(from).or_default();
-        *heard = theirs.own.max(*heard);
-        let mut answer = Versions { own: DiskVersion::default(), heard: Some(*heard) };
+        self.end_waiver(from);
+        let mut answer = Versions { own: DiskVersion::default(), heard: Some(self.hear(from, theirs.own)) };
         let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
-        self.check.unanswered.remove(&from);
         let doubt = self
             .judge(heard_of_mine)
             .filter(|doubt| Some(*doubt) > self.check.found || heard_of_mine > self.check.lost);
@@ -164,8 +195,8 @@ impl Trust {
 
     pub(crate) fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
-            _ if Bug::ConfirmStopTwice.is_planted() => None,
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
+            None if self.is_ancestor_of(heard) => Some(Doubt::RolledBack),
             None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
             None if self.is_adopted() && heard.moves != self.record.adopted_as.moves => None,
@@ -176,45 +207,79 @@ impl Trust {
         }
     }
 
+    /// Whether a process that this disk does not know of went on from one that it does.
+    fn is_ancestor_of(&self, heard: DiskVersion) -> bool {
+        let before = self.record.versions.iter().rfind(|own| **own < heard);
+        heard.lineage() != 0
+            && before.is_some_and(|own| (own.moves, own.lineage()) == (heard.moves, heard.lineage()))
+    }
+
+    /// The lineage of this process's versions.
+    fn choose_lineage(&self) -> u8 {
+        let own = self.version().lineage();
+        let is_new = own == 0 || self.check.has_doubted || self.check.found.is_some() || self.is_adopted();
+        if is_new { own.max(self.check.lost.lineage()) % LINEAGE_MAX + 1 } else { own }
+    }
+
     fn synced_version(&self, writes: &Writes) -> DiskVersion {
         let (write, durable) = self.stored;
         if writes.is_synced(write) { self.version() } else { durable }
     }
 
-    /// At every tick, while the node holds its id. `started` says whether each replica has ended its first inquiry.
-    pub(crate) fn tick(
+    /// At every tick, while the node holds its id. `logs` are those of its replicas.
+    pub(crate) fn tick<'a>(
         &mut self,
         now: Moment,
         me: Incarnation,
-        started: impl Iterator<Item = bool>,
+        logs: impl Iterator<Item = LogView<'a>>,
         writes: &mut Writes,
     ) {
         let first = DiskVersion::first_of(me);
         let is_counting = self.version() >= first;
-        let is_due = now >= self.store_at && !writes.is_cramped;
-        if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.record.versions.len() == 1 {
+        // A nearly full disk falls behind, so it is the witness that matters. It stores the versions of others, but does not
+        // raise its own. So no log grows while all are nearly full.
+        let is_due = now >= self.store_at && (!writes.is_cramped || self.has_news);
+        if is_counting && !is_due {
             return;
         }
-        let (any, all) = started.fold((false, true), |(any, all), it| (any || it, all && it));
-        // Earlier versions are dropped as soon as they may be. Until then a peer's old news would make the disk doubted.
-        if !is_due && !(any && (all || !is_counting)) {
+        let (mut any, mut all) = (false, true);
+        for log in logs {
+            (any, all) = (any || log.has_started, all && log.has_started);
+            self.check.has_doubted |= log.is_doubted;
+        }
+        let begins = any && !is_counting;
+        if !self.is_stored(writes) || !is_due && !begins {
             return;
         }
-        let durable = self.synced_version(writes);
-        if any && !is_counting {
+        let durable = self.version();
+        if begins {
+            let lineage = self.choose_lineage();
             // The default version stands for a disk that has never taken part.
             self.record.versions.extend(self.record.versions.is_empty().then(DiskVersion::default));
-            self.record.versions.push(first);
+            self.record.versions.push(first.in_lineage(lineage));
             if self.record.adopted_at.take().is_some() {
                 self.record.adopted_as = first;
             }
         }
-        self.record.versions.last_mut().into_iter().for_each(|version| version.count += u32::from(any));
+        let versions = &mut self.record.versions;
+        versions.last_mut().into_iter().for_each(|it| it.count += u32::from(any && !writes.is_cramped));
         if any && all {
-            self.record.versions.drain(..self.record.versions.len() - 1);
+            versions.drain(..versions.len().saturating_sub(VERSIONS_KEPT));
         }
-        (self.store_at, self.stored) = (now + STORE_EVERY, (writes.next_id(), durable));
+        (self.store_at, self.stored, self.has_news) = (now + STORE_EVERY, (writes.next_id(), durable), false);
         self.store(writes);
+    }
+
+    /// At an orderly stop.
+    pub(crate) fn store_news(&mut self, writes: &mut Writes) {
+        if std::mem::take(&mut self.has_news) {
+            self.stored = (writes.next_id(), self.synced_version(writes));
+            self.store(writes);
+        }
+    }
+
+    pub(crate) fn is_stored(&self, writes: &Writes) -> bool {
+        writes.is_synced(self.stored.0)
     }
 
     pub(crate) fn store(&self, writes: &mut Writes) {

@@ -10,13 +10,15 @@ use zonedb_format::Peer;
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
-use zonedb_format::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::operator::{DirectoryOrder, Order, Response, Role};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// A group says whose folder it waits for only after some seconds.
+const REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 impl Operator {
     /// Every seed's id and flags, to found a cluster with. It fails if any of them is of a cluster already.
@@ -196,16 +198,26 @@ impl Operator {
         }
     }
 
-    /// Tells every node not to wait for the `lost` ones. A doubted replica goes on waiting, so nothing is lost.
+    /// Tells every node not to wait for the `lost` ones. Those are away, or have folders that a group waits for.
     pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<()> {
         let status = self.status().await?;
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
         }
-        if let Some(alive) = lost.iter().find(|node| status.reports.contains_key(node)) {
-            return Err(Error::Failed(format!(
-                "node {alive} answers, so it is not lost: mend its network, or stop it first"
-            )));
+        let is_starting = |node| {
+            status.reports.get(node).is_some_and(|it| it.replicas.iter().any(|it| it.role == Role::Starting))
+        };
+        let refusal = |status: &Status| {
+            let stalls = status.map.groups().filter_map(|(group, _)| status.stall(group));
+            let awaited = FastSet::from_iter(stalls.filter_map(|it| it.cause.nodes_to_write_off()).flatten());
+            let alive =
+                lost.iter().find(|node| status.reports.contains_key(node) && !awaited.contains(node))?;
+            Some(format!("node {alive} answers, so it is not lost: mend its network, or stop it first"))
+        };
+        match refusal(&status) {
+            Some(_) if lost.iter().any(is_starting) => _ = self.wait_until(REPORTED_WITHIN, refusal).await?,
+            Some(why) => return Err(Error::Failed(why)),
+            None => {}
         }
         // While the directory waits, only the seeds can name a node's new address.
         let (order, mut seeds) = (Order::Override { without: lost }, JoinSet::new());

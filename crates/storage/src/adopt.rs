@@ -2,17 +2,25 @@
 
 use super::folder::IDENTITY;
 use super::log::{self, Log};
-use super::{Folder, as_damage, rewrite};
+use super::{Folder, as_damage, mark, rewrite};
 use anyhow::{Context, Result, bail, ensure};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use zonedb_model::NodeId;
-use zonedb_node::{DiskOp, Recovered};
+use zonedb_node::trust;
 
-/// The word holds for the folder's next start, if that is at `address` and the log has not been copied again. `word`
-/// makes its record. Returns whose folder it is.
-pub fn adopt(path: &Path, address: &str, word: fn(&Recovered, &str) -> DiskOp) -> Result<NodeId> {
+/// Which folders the word is given for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Adoption {
+    Alone,
+    /// See [`trust::adopt_with_all`].
+    WithAll,
+}
+
+/// The word holds for the folder's next start, if that is at `address` and the log has not been copied again.
+/// Returns whose folder it is.
+pub fn adopt(path: &Path, address: &str, adoption: Adoption) -> Result<NodeId> {
     let name = path.display();
     let cannot_read = || format!("cannot read {name}");
     let Some(part) = [IDENTITY, log::FOLDER].map(|it| path.join(it)).into_iter().find(|it| it.exists())
@@ -27,6 +35,13 @@ pub fn adopt(path: &Path, address: &str, word: fn(&Recovered, &str) -> DiskOp) -
     );
     let folder = Folder::claim(path, None, NodeId::default(), address)?;
     rewrite::settle(path).with_context(cannot_read)?;
+    let word = match adoption {
+        Adoption::Alone => trust::adopt,
+        Adoption::WithAll => {
+            mark::remove(&path.join(log::FOLDER)).with_context(cannot_read)?;
+            trust::adopt_with_all
+        }
+    };
     let (mut log, recovered) = match Log::open(path, &folder.medium()) {
         Err(error) if let Some(why) = as_damage(&error) => {
             bail!("{name} cannot be adopted, because its log is damaged ({why})")

@@ -40,7 +40,7 @@ mod tail;
 mod tests;
 pub mod threads;
 
-pub use adopt::adopt;
+pub use adopt::{Adoption, adopt};
 pub use folder::{Folder, Marks, keep_new_files_private};
 pub use medium::Medium;
 pub use repair::{Memory, is_blank};

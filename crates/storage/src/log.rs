@@ -6,6 +6,7 @@
 use super::layout::{FILE_BYTES, HEADER_BYTES};
 use super::log_files::{Engine, LogFiles};
 use super::manifest::{self, Lengths};
+use super::mark::Marker;
 use super::medium::{make_folder, sync_folder};
 use super::purger::Purger;
 use super::{Medium, originals};
@@ -43,6 +44,8 @@ const TRIM_POINT: &[u8] = b"floor";
 const ALL_TRIMMED: u64 = u64::MAX;
 /// See [`Seal`].
 const SEAL: &[u8] = b"seal";
+/// The log has had a mark, and so must always have one. Earlier releases did not always write it.
+const MARKED: &[u8] = b"marked";
 
 /// An inode's number and its time of birth, which no copy has. Both are needed, since file systems reuse the numbers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -80,8 +83,9 @@ pub struct Log {
     engine: Arc<Engine>,
     files: LogFiles,
     medium: Medium,
-    /// See [`super::mark`].
-    mark: Option<fs::File>,
+    marker: Marker,
+    /// The log has [`MARKED`].
+    is_marked: bool,
     probe_path: PathBuf,
     probe: Option<fs::File>,
     batch: LogBatch,
@@ -115,7 +119,12 @@ impl Log {
     pub fn open_again(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
         let opened = Self::recover(folder, medium, synced).and_then(|(mut log, recovered)| {
             log.files.record_emptied()?;
-            log.sync().map(|()| (log, recovered))
+            log.sync()?;
+            // No later sync would look at the manifest before it replaced the marks, which somebody may have put back by then.
+            if log.files.is_sealed() && !log.marker.has_written() {
+                log.files.mark_synced(&mut log.marker)?;
+            }
+            Ok((log, recovered))
         });
         medium.check()?;
         opened
@@ -147,7 +156,7 @@ impl Log {
             enable_log_recycle: false,
             ..Config::default()
         };
-        let engine = Engine::open_with_file_system(config, files.clone().into())?.into();
+        let engine: Arc<Engine> = Engine::open_with_file_system(config, files.clone().into())?.into();
         sync_folder(&folder)?;
         let metadata = fs::metadata(&folder)?;
         let mut log = Self {
@@ -155,10 +164,11 @@ impl Log {
                 metadata.ino(),
                 metadata.created().ok().filter(|it| *it > SystemTime::UNIX_EPOCH),
             ),
+            is_marked: engine.get(NODE, MARKED).is_some(),
             engine,
             files,
             medium: medium.clone(),
-            mark: None,
+            marker: Marker::default(),
             probe_path,
             probe: None,
             batch: LogBatch::default(),
@@ -209,11 +219,12 @@ impl Log {
     pub fn sync(&mut self) -> Result<()> {
         if !self.batch.is_empty() {
             let seal = self.seal.map_or_else(|| self.files.seal(), Ok)?;
+            if self.marker.has_written() && !std::mem::replace(&mut self.is_marked, true) {
+                self.batch.put(NODE, MARKED.to_vec(), Vec::new())?;
+            }
             self.batch.put(NODE, SEAL.to_vec(), self.seal.insert(seal).to_vec())?;
             self.engine.write(&mut self.batch, true)?;
-            if self.medium.has_only_copies() {
-                self.files.mark_synced(&mut self.mark)?;
-            }
+            self.files.mark_synced(&mut self.marker)?;
         }
         Ok(self.medium.check()?)
     }
@@ -250,6 +261,12 @@ impl Log {
         recovered.trust = self.engine.get(NODE, TRUST).map(Into::into);
         let is_here = |id: Vec<u8>| codec::decode(&id).is_ok_and(|id| self.folder_id.is(id));
         recovered.is_copy = !self.engine.get(NODE, FOLDER_ID).is_none_or(is_here);
+        if self.is_marked && !self.files.had_mark() {
+            // Nothing shows where the log should end, so it is worth no more than a copy. A new mark must not hide that.
+            tracing::warn!("the marks of how far the log was synced are lost, so it may have lost its end");
+            recovered.is_copy = true;
+            self.batch.put(NODE, FOLDER_ID.to_vec(), Vec::new())?;
+        }
         let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
         for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
             let point =

@@ -33,6 +33,7 @@ struct Shared {
     /// The lock is held while the manifest is written.
     listing: Mutex<Listing>,
     seal: Seal,
+    had_mark: bool,
     /// The name of the appended file that was last synced, and its length then.
     synced_end: Mutex<(String, u64)>,
     file_count: AtomicU64,
@@ -60,10 +61,11 @@ impl LogFiles {
     pub fn open(folder: &Path, medium: &Medium, synced: &Lengths) -> io::Result<Self> {
         let stored = manifest::verify(folder, medium.owner())?.unwrap_or_default();
         let mut lengths = stored.lengths.clone();
-        lengths.extend(stored.emptied.clone());
-        if let Some((name, marked)) = mark::read(folder, medium.owner(), stored.seal)? {
-            lengths.entry(name).and_modify(|length| *length = marked.max(*length));
+        let marks = mark::read(folder, medium.owner())?;
+        if let Some((_, (name, marked))) = marks.iter().filter(|(seal, _)| Some(*seal) == stored.seal).max() {
+            lengths.entry(name.clone()).and_modify(|length| *length = (*marked).max(*length));
         }
+        lengths.extend(stored.emptied.clone());
         for (name, &synced) in synced.iter().filter(|(_, synced)| **synced > 0) {
             let length = lengths.get_mut(name).ok_or_else(|| damage(format!("{name} is missing")))?;
             *length = synced.max(*length);
@@ -79,6 +81,7 @@ impl LogFiles {
             medium: medium.clone(),
             folder: folder.to_owned(),
             seal: tail::new_seal(),
+            had_mark: !marks.is_empty(),
             synced_end: Mutex::default(),
             file_count: (stored.lengths.len() as u64).into(),
             listing: Mutex::new(Listing { stored, durable }),
@@ -119,10 +122,20 @@ impl LogFiles {
         Ok(self.0.seal)
     }
 
+    /// Whether the manifest has been written in this run.
+    pub fn is_sealed(&self) -> bool {
+        self.listing().stored.seal == Some(self.0.seal)
+    }
+
     /// Like [`LogFiles::record_lengths`], but it takes only one sync, and covers only the appended batches.
-    pub fn mark_synced(&self, mark: &mut Option<std::fs::File>) -> io::Result<()> {
+    pub fn mark_synced(&self, marker: &mut mark::Marker) -> io::Result<()> {
         let end = self.synced_end().clone();
-        mark::write(&self.0.folder, &self.0.medium, mark, self.0.seal, end)
+        marker.write(&self.0.folder, &self.0.medium, self.0.seal, end)
+    }
+
+    /// Whether the folder had an intact mark when it was opened.
+    pub fn had_mark(&self) -> bool {
+        self.0.had_mark
     }
 
     /// Writes the manifest again if it is missing or damaged.

@@ -1,11 +1,11 @@
-//! A small file beside the log that says how far the log has been synced.
+//! Two small files beside the log that say how far the log has been synced.
 //!
-//! The log alone cannot show that of its last batch: if a page of the batch is lost later, the disk is just as a power cut
-//! during the write could have left it. A node whose replicas have peers asks those. One that holds the only copies writes
-//! this mark after each sync, and acknowledges the batch only once the mark is durable too.
+//! The log alone cannot show that of its last batches: if their pages are lost later, the disk is just as a power cut during
+//! a write could have left it. So a node writes a mark after each sync, and acknowledges the batch only once that is durable
+//! too. A log that ends before its mark is damaged.
 //!
-//! The mark is written in place. One that is torn, missing or from another run says nothing. Nor does one in a copy of the
-//! folder at another address, which may have been made of a running node, and have a later mark than log.
+//! A mark is written in place, where a power cut can tear it. So the two files take turns, and one of them is always intact.
+//! A mark from another run says nothing, since the manifest has the lengths with which this run began.
 
 use super::Medium;
 use super::layout::Seal;
@@ -15,7 +15,8 @@ use std::{fs, io};
 use zonedb_format::label::Owner;
 use zonedb_model::codec;
 
-const MARK: &str = "synced";
+/// Release 0.3 knows only the first, and leaves the second alone.
+pub const SLOTS: [&str; 2] = ["synced", "synced-2"];
 
 /// The name of a log file, and how much of it is durable.
 type End = (String, u64);
@@ -23,21 +24,48 @@ type End = (String, u64);
 /// The length is stored in all its bytes, so that every mark covers the one before.
 type Stored = (Seal, String, [u8; 8]);
 
-pub fn write(
-    folder: &Path,
-    medium: &Medium,
-    open: &mut Option<fs::File>,
-    seal: Seal,
-    (name, length): End,
-) -> io::Result<()> {
-    let (path, body) = (folder.join(MARK), codec::encode::<Stored>(&(seal, name, length.to_le_bytes())));
-    medium.write_in_place(&path, open, &[&medium.owner().label(&path, &body)[..], &body].concat())
+#[derive(Default)]
+pub struct Marker {
+    open: [Option<fs::File>; 2],
+    next: usize,
 }
 
-/// The mark in `folder`, if it was written in the run that `seal` is of.
-pub fn read(folder: &Path, owner: Owner, seal: Option<Seal>) -> io::Result<Option<End>> {
-    let path = folder.join(MARK);
-    let file = if_found(fs::read(&path))?.unwrap_or_default();
-    let stored = owner.accept(&path, &file).ok().and_then(|body| codec::decode::<Stored>(body).ok());
-    Ok(stored.filter(|it| Some(it.0) == seal).map(|(_, name, length)| (name, u64::from_le_bytes(length))))
+impl Marker {
+    /// The first call makes both files anew, just after the manifest has been checked. No later one replaces a file.
+    pub fn write(
+        &mut self,
+        folder: &Path,
+        medium: &Medium,
+        seal: Seal,
+        (name, length): End,
+    ) -> io::Result<()> {
+        let body = codec::encode::<Stored>(&(seal, name, length.to_le_bytes()));
+        for _ in 0..if self.has_written() { 1 } else { SLOTS.len() } {
+            let path = folder.join(SLOTS[self.next]);
+            let bytes = [&medium.owner().label(&path, &body)[..], &body].concat();
+            medium.write_in_place(&path, &mut self.open[self.next], &bytes)?;
+            self.next = (self.next + 1) % SLOTS.len();
+        }
+        Ok(())
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.open[0].is_some()
+    }
+}
+
+/// The intact marks in `folder`, each with the seal of its run.
+pub fn read(folder: &Path, owner: Owner) -> io::Result<Vec<(Seal, End)>> {
+    let mut marks = Vec::new();
+    for path in SLOTS.map(|slot| folder.join(slot)) {
+        let file = if_found(fs::read(&path))?.unwrap_or_default();
+        let stored = owner.accept(&path, &file).ok().and_then(|body| codec::decode::<Stored>(body).ok());
+        marks.extend(stored.map(|(seal, name, length)| (seal, (name, u64::from_le_bytes(length)))));
+    }
+    Ok(marks)
+}
+
+/// For a folder that may have been copied while its node wrote, and so have a later mark than log.
+pub fn remove(folder: &Path) -> io::Result<()> {
+    SLOTS.iter().try_for_each(|slot| if_found(fs::remove_file(folder.join(slot))).map(drop))
 }

@@ -43,7 +43,6 @@ struct State {
     unsynced: HashMap<Arc<Path>, (Arc<fs::File>, u64)>,
     /// Of the log's files, for as long as each is open.
     sums: HashMap<Arc<Path>, Weak<Mutex<Sum>>>,
-    has_only_copies: bool,
     /// A file that is to seem only this long.
     shortened: Option<(PathBuf, u64)>,
     full: bool,
@@ -84,16 +83,6 @@ impl Medium {
 
     pub(super) fn set_lock(&self, lock: FileId) {
         self.state().lock = Some(lock);
-    }
-
-    /// Says that no other node could make up for what this one loses. Each sync of the log is then followed by a second,
-    /// which records it.
-    pub fn set_only_copies(&self, has_only_copies: bool) {
-        self.state().has_only_copies = has_only_copies;
-    }
-
-    pub(super) fn has_only_copies(&self) -> bool {
-        self.state().has_only_copies
     }
 
     /// Lets a test go through many files and purges with little data.

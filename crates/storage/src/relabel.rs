@@ -8,7 +8,7 @@ use super::checkpoints::Checkpoints;
 use super::layout::{APPENDED, COPIED};
 use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::if_found;
-use super::{Medium, log, rewrite, tail};
+use super::{Medium, log, mark, rewrite, tail};
 use crate::layout::FILE_BYTES;
 use std::path::Path;
 use std::{fs, io};
@@ -46,17 +46,22 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
         };
         medium.replace(&path, &[&to.label(&path, &[]), body])?;
     }
-    let path = folder.join(MANIFEST);
-    match (from, if_found(fs::read(&path))?) {
-        (None, None) if !names.is_empty() => {
-            let inferred = Manifest { lengths: infer_lengths(folder, &names)?, ..Manifest::default() };
-            medium.replace(&path, &[&manifest::encode(folder, to, &inferred)])
+    let Some(from) = from else {
+        let path = folder.join(MANIFEST);
+        if names.is_empty() || path.try_exists()? {
+            return Ok(());
         }
-        (Some(from), Some(ref file)) if let Ok(body) = from.accept(&path, file) => {
-            medium.replace(&path, &[&to.label(&path, body), body])
+        let inferred = Manifest { lengths: infer_lengths(folder, &names)?, ..Manifest::default() };
+        return medium.replace(&path, &[&manifest::encode(folder, to, &inferred)]);
+    };
+    for path in mark::SLOTS.into_iter().chain([MANIFEST]).map(|name| folder.join(name)) {
+        if let Some(file) = if_found(fs::read(&path))?
+            && let Ok(body) = from.accept(&path, &file)
+        {
+            medium.replace(&path, &[&to.label(&path, body), body])?;
         }
-        _ => Ok(()),
     }
+    Ok(())
 }
 
 /// Format 2 had no manifest. But raft-engine numbers each kind of file without gaps, and begins a new appended file

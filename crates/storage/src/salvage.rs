@@ -6,7 +6,7 @@ use super::checkpoints::{self, Checkpoints};
 use super::folder::{IDENTITY, LOCK};
 use super::log::{self, Log};
 use super::medium::if_found;
-use super::{Folder, as_damage, rewrite};
+use super::{Folder, as_damage, mark, rewrite};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
@@ -16,7 +16,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 use zonedb_model::{HistoryId, NodeId};
 use zonedb_node::Recovered;
 
-/// No node has this address, so the scratch copy is opened like any copy, which may have been made of a running node.
+/// No node has this address, so the scratch copy is opened like any copy.
 const ADDRESS: &str = "salvage";
 
 /// What can be read of a stopped node's folder.
@@ -61,6 +61,7 @@ impl Remains {
     fn open(scratch: &Path) -> Result<Self> {
         let folder = Folder::claim(scratch, None, NodeId::default(), ADDRESS)?;
         let (medium, cannot_read) = (folder.medium(), || format!("cannot read {}", scratch.display()));
+        mark::remove(&scratch.join(log::FOLDER)).with_context(cannot_read)?;
         let (mut recovered, damage) = match Log::open(scratch, &medium) {
             Err(error) if let Some(why) = as_damage(&error) => (Recovered::default(), Some(why)),
             other => (other.with_context(cannot_read)?.1, None),

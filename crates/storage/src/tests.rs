@@ -120,6 +120,8 @@ proptest! {
             bytes.truncate(bytes.len() - cut.index(bytes.len() - HEADER_BYTES));
             bytes.extend(junk);
         });
+        // The marks would show that these writes had been synced, and so are not torn.
+        crate::mark::remove(&folder.path().join(log::FOLDER)).unwrap();
         let mut model = read(folder.path());
         prop_assert!(states.contains(&contents(&model)) && model.groups.values().all(|group| !group.corrupt));
         prop_assert!(!folder.path().join("corrupt").exists());
@@ -254,7 +256,8 @@ fn files_beside_slow_groups(steps: u64, kept: impl Fn(u64) -> u64) -> Vec<(usize
         }
         log.sync().unwrap();
         purger.purge(8 << 20).unwrap();
-        let all = fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count() - 2;
+        let all =
+            fs::read_dir(folder.path().join(log::FOLDER)).unwrap().count() - 2 - crate::mark::SLOTS.len();
         counts.push((all, all - log_files(folder.path()).len()));
     }
     drop((log, purger));

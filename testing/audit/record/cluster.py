@@ -151,7 +151,14 @@ class Cluster:
         return output.decode() if process.returncode == 0 else None
 
     async def is_whole(self):
-        return await self.tool("status", "--check") is not None
+        """Does first what the status advises for nodes that have restarted beside a lost disk."""
+        if await self.tool("status", "--check") is not None:
+            return True
+        advice = r"an earlier state, run `zonedb stop-waiting ([\d ]+)`"
+        if self.lacks_a_disk and (advised := re.search(advice, await self.tool("status", seconds=5) or "")):
+            self.note("stop-waiting", nodes=advised[1])
+            await self.tool("stop-waiting", *advised[1].split(), seconds=10)
+        return False
 
     async def start(self):
         setup, secret = self.setup, ["--edge-secret", "only-for-edges-0123456789abcdef"]

@@ -49,6 +49,9 @@ def a_shard_waits_for_the_only_disk_that_has_a_commit(stage):
     shutil.copytree(stage.folder / "former", stage.folder / "live2")
     world.must("adopt", "live2", "--address", f"127.0.0.1:{gone}")
     world.restart(gone)
+    # The node that is behind has restarted too, so the operator must say that its disk has not gone back.
+    expect(eventually(lambda: "an earlier state" in world.tool("status")[1], 30), "the status asks for no word")
+    expect(*world.tool("stop-waiting", "m1"))
     expect(world.becomes_whole(), "the world does not go on from the adopted folder")
     expect_receipts(player.receipts, world.player(gateway), "after `adopt`")
 

@@ -2,6 +2,8 @@
 //!
 //! The true disks are kept. Nothing may be lost while they are away, though the operator says to stop waiting for those
 //! machines. In the end the operator puts one machine's disks back and adopts them, and the other's are filled again.
+//!
+//! The other machine's disks may also go back with nothing to show it. The operator then gives no word that they have not.
 
 use crate::agenda::Host;
 use crate::dice::millis;
@@ -9,8 +11,9 @@ use crate::disk::{Contents, Harm};
 use crate::faults::{What, links};
 use crate::network::{node_id, node_index};
 use crate::sim::{Sim, trace};
+use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_format::operator::Order;
+use zonedb_format::operator::{Order, StallCause};
 use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
 use zonedb_node::LogView;
@@ -21,6 +24,8 @@ pub struct Disaster {
     /// The disks that will be put back, at `until`.
     pub kept: Vec<(usize, Contents)>,
     until: Moment,
+    /// The nodes whose disks may have gone back unnoticed, until each has caught up with the disks that were put back.
+    stealthy: Vec<usize>,
 }
 
 impl Sim {
@@ -49,11 +54,12 @@ impl Sim {
         if machines[0] == machines[1] || !is_whole || !self.may_harm(nodes[0]) || self.scenario.is_timed {
             return false;
         }
-        let mut kept = Vec::new();
+        let (mut kept, is_stealthy) = (Vec::new(), self.dice.chance(0.4));
         for &index in &nodes {
             let away = self.dice.up_to(millis(500));
             self.stop_node(index, self.now + away);
-            if self.scenario.machines[index] == machines[0] {
+            let is_kept = self.scenario.machines[index] == machines[0];
+            if is_kept {
                 kept.push((index, self.nodes[index].disk.contents()));
             }
             let harm = self.dice.pick(&[
@@ -63,11 +69,12 @@ impl Sim {
                 Harm::RollBackToLastCopy,
             ]);
             self.nodes[index].disk.harm(harm, &mut self.dice);
-            // A disk that has gone back in place, and has left no evidence, is outside the fault model. So is a snapshot
+            // Two machines that go back in place, and leave no evidence, are outside the fault model. So is a snapshot
             // from between an adoption and its start, which is the same in every byte as a folder that was just adopted.
             let is_adopted = Trust::restore(&self.nodes[index].disk.read()).has_unused_adoption();
-            let is_in_place =
-                self.dice.chance(0.6) && !is_adopted && self.all_peers_know_better(index, &nodes);
+            let is_in_place = !is_adopted
+                && (is_stealthy && !is_kept
+                    || self.dice.chance(0.6) && self.all_peers_know_better(index, &nodes));
             let node = &mut self.nodes[index];
             if !is_in_place {
                 node.disk.mark_as_copy(&mut self.dice);
@@ -75,7 +82,8 @@ impl Sim {
             }
             trace!(self, "Node({index}) suffers {harm:?}, in place: {is_in_place}");
         }
-        self.disaster = Some(Disaster { nodes, kept, until });
+        let stealthy = if is_stealthy { self.scenario.nodes_on(machines[1]) } else { Vec::new() };
+        self.disaster = Some(Disaster { nodes, kept, until, stealthy });
         true
     }
 
@@ -99,7 +107,7 @@ impl Sim {
         let is_kept = |node: usize| disaster.kept.iter().any(|(kept, _)| *kept == node);
         let is_sound = |node: usize, group: GroupId| {
             let mut logs = self.nodes[node].core.iter().flat_map(|core| core.logs());
-            logs.any(|log| log.group == group && log.has_started && !log.is_doubted)
+            logs.any(|log| log.group == group && log.is_sound)
         };
         let can_spare = |group: GroupId| {
             // A stopped directory's map still names a replica that has left, so the group's own word comes first.
@@ -121,6 +129,35 @@ impl Sim {
         })
     }
 
+    /// At every round. The operator runs `zonedb stop-waiting` where a node's report advises it, if its condition is met.
+    pub fn write_off_lost_disks(&mut self) {
+        if let Some(disaster) = self.disaster.as_mut().filter(|it| it.kept.is_empty()) {
+            let is_unproven = |log: LogView| !log.is_sound && !log.is_doubted;
+            disaster.stealthy.retain(|node| {
+                self.nodes[*node].core.as_ref().is_none_or(|core| core.logs().any(is_unproven))
+            });
+        }
+        if self.scenario.is_unattended {
+            return;
+        }
+        for index in 0..self.nodes.len() {
+            let stalls = self.nodes[index].core.iter().flat_map(|core| core.stalls());
+            let advised = stalls.filter_map(|(_, stall)| match &stall.cause {
+                // Those that are away will come back.
+                StallCause::Doubted { absent, .. } if absent.is_empty() => stall.cause.nodes_to_write_off(),
+                _ => None,
+            });
+            let without = Vec::from_iter(BTreeSet::from_iter(advised.flatten()));
+            // The command is the operator's word that no other machine's disks have gone back.
+            let stealthy = self.disaster.as_ref().map_or(&[][..], |it| &it.stealthy);
+            let is_true = stealthy.is_empty() || without.iter().all(|it| stealthy.contains(&node_index(*it)));
+            if !without.is_empty() && is_true {
+                trace!(self, "Node({index}) is told to stop waiting for the disks of {without:?}");
+                self.order_once(index, Order::Override { without });
+            }
+        }
+    }
+
     /// At every round. `is_whole` says whether every node has caught up.
     pub fn look_after_disaster(&mut self, is_whole: bool) {
         let may_put_back =
@@ -130,6 +167,9 @@ impl Sim {
             trace!(self, "the disaster has been made good");
             self.disaster = None;
         } else if !may_put_back {
+            if !disaster.stealthy.is_empty() {
+                return;
+            }
             let without = disaster.nodes.iter().copied().map(node_id).collect();
             let node = self.dice.roll(0..self.nodes.len());
             self.order_once(node, Order::Override { without });

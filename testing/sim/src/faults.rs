@@ -84,7 +84,7 @@ kinds! {
     /// All that a server sends is late, for long enough that its work must move.
     LastingSlowLink: 1,
     /// A node restarts in order while another is away. Only `Focus::Stops` draws this.
-    WitnessedStop: 0,
+    OrderlyStop: 0,
 }
 
 impl Kind {
@@ -225,7 +225,7 @@ impl Sim {
             };
             let (what, lasts) = match kind {
                 Kind::Twin => self.draw_waking_twin(),
-                Kind::WitnessedStop => self.draw_witnessed_stop(),
+                Kind::OrderlyStop => self.draw_orderly_stop(),
                 _ => (self.draw_what(kind), lasts),
             };
             self.schedule(Duration::ZERO, what, lasts);
@@ -284,7 +284,7 @@ impl Sim {
             }
             Kind::Overload => self.draw_overload(host),
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
-            Kind::WitnessedStop => self.draw_witnessed_stop().0,
+            Kind::OrderlyStop => self.draw_orderly_stop().0,
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),

@@ -193,7 +193,7 @@ impl Scenario {
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));
         let optional =
-            Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind) && **kind != Kind::WitnessedStop);
+            Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind) && **kind != Kind::OrderlyStop);
         let mut faults = lean(dice, optional.map(|&kind| (kind, kind.weight())));
         faults.extend(Kind::GREY.map(|kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
@@ -283,7 +283,7 @@ impl Scenario {
             }
             Focus::Ticks | Focus::NoDetours | Focus::Upgrade => {}
             Focus::Stops => {
-                self.faults.push((Kind::WitnessedStop, all_faults * dice.pick(&[1, 4])));
+                self.faults.push((Kind::OrderlyStop, all_faults * dice.pick(&[1, 4])));
                 (self.stormy_for, self.fault_gap) = (millis(14_000), millis(dice.pick(&[1_000, 4_000])));
             }
             Focus::Overload => {

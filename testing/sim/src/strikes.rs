@@ -178,10 +178,10 @@ impl Sim {
             let index = self.dice.roll(0..self.nodes.len());
             self.nodes[index].disk.take_copy();
         }
+        self.write_off_lost_disks();
         if !self.is_free_of_twins() {
             return;
         }
-        self.look_after_stops();
         let Some(newest) = self.newest_map() else { return };
         let is_whole = |&index: &usize| {
             let node = &self.nodes[index];

@@ -84,12 +84,12 @@ fn it_finds_a_leader_that_lacks_a_committed_entry() {
 #[test]
 fn orderly_restarts_while_a_machine_is_away_pass() {
     let summary = all_pass_with(Some(Focus::Stops), &Vec::from_iter(1..=60));
-    assert!(summary.rare["node: a witnessed stop spared a start its wait"].0 > 0, "{summary}");
+    assert!(summary.rare["node: an operator's word ended a wait for a doubted voter"].0 > 0, "{summary}");
 }
 
 #[test]
-fn it_finds_a_stop_that_counts_twice() {
-    is_found_with(Some(Focus::Stops), Bug::ConfirmStopTwice, &["without the committed entry"]);
+fn it_finds_a_disk_that_vouches_for_itself() {
+    is_found(Bug::VouchForOwnDisk, &["without the committed entry"]);
 }
 
 #[test]

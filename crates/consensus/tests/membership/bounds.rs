@@ -22,7 +22,9 @@ pub struct Bounds {
     pub restores: bool,
     /// Every loss is noticed, so the replica is doubted. Any number of machines may then lose their disks together.
     pub doubts: bool,
-    /// An operator may waive any voters at any time, though they are running.
+    /// Besides those losses, one machine at a time may go back with nothing to notice it.
+    pub unnoticed: bool,
+    /// An operator may waive any voters at any time, though they are running, unless a disk has gone back unnoticed.
     pub waivers: bool,
     /// The process of one lost disk may go on running, beside the one that replaces it.
     pub twins: bool,
@@ -34,8 +36,6 @@ pub struct Bounds {
     pub forgets_commits: bool,
     /// A replica that does not lead may copy any log that is more up to date than its own, as from a failed node.
     pub copies: bool,
-    /// Orderly stops before witnesses. A loss may take a disk back to such a stop, and nothing notices that.
-    pub stops: u8,
     pub flaw: Option<Flaw>,
 }
 
@@ -79,16 +79,10 @@ pub enum Flaw {
     StartsOnDoubtedMajority,
     /// A doubted replica goes on as soon as it has heard enough for the first time.
     NoSecondRound,
-    /// A witness confirms a stop to every start.
-    ConfirmsStopTwice,
-    /// One witness of a stop is enough, whoever else the stop names.
-    AnyWitnessWillDo,
-    /// A start goes on although every witness of its stop has been replaced.
-    OutlivesItsWitnesses,
-    /// A replica whose disk still records a stop answers the replacement of a witness.
-    AnswersReplacedWitness,
-    /// A stop counts although the members have changed since, and its witnesses are no longer enough for a majority.
-    StopOutlastsMembers,
+    /// A replica that is not doubted takes a doubted voter's answer like any other. This was the rule of release 0.3.
+    VouchesForItself,
+    /// A replica is sound as soon as it has a floor. That was too.
+    SoundBelowFloor,
 }
 
 impl Bounds {

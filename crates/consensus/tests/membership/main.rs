@@ -10,7 +10,6 @@ mod model;
 mod rosters;
 mod starts;
 mod state;
-mod stops;
 mod twins;
 
 use bounds::{Bounds, Flaw, Sequel};
@@ -35,13 +34,13 @@ const LEAST: Bounds = Bounds {
     fragile: None,
     restores: false,
     doubts: false,
+    unnoticed: false,
     waivers: false,
     twins: false,
     restarts: 0,
     slow_syncs: false,
     forgets_commits: false,
     copies: false,
-    stops: 0,
     flaw: None,
 };
 
@@ -88,20 +87,16 @@ const TWINS_OF_A_LEARNER: Bounds = Bounds { fragile: Some(3), ..TWINS_OF_A_VOTER
 
 const SEVERAL_DISKS: Bounds =
     Bounds { first_leaders: &[2], calls: 1, losses: 3, restores: true, doubts: true, waivers: true, ..LEAST };
-const TWO_DISKS_AND_A_CRASH: Bounds =
-    Bounds { losses: 2, restarts: 1, slow_syncs: true, waivers: false, ..SEVERAL_DISKS };
+const TWO_DISKS_AND_A_CRASH: Bounds = Bounds { losses: 2, restarts: 1, slow_syncs: true, ..SEVERAL_DISKS };
 const TWO_DISKS_IN_A_MOVE: Bounds =
     Bounds { first_leaders: &[2], changes: 2, losses: 2, doubts: true, ..MOVE };
 
-const A_STOP: Bounds = Bounds { first_leaders: &[2], calls: 1, stops: 1, ..LEAST };
-const A_STOP_AND_TWINS: Bounds = Bounds { twins: true, losses: 2, fragile: Some(1), ..A_STOP };
-/// No machine has that number, so the only loss is a rollback to the stop.
-const A_STOP_IN_A_MOVE: Bounds =
-    Bounds { machines: MOVE.machines, changes: 3, fragile: Some(u8::MAX), ..A_STOP };
+const AN_UNNOTICED_DISK_AMONG_OTHERS: Bounds =
+    Bounds { unnoticed: true, losses: 2, restarts: 1, ..SEVERAL_DISKS };
+const AN_UNNOTICED_DISK_IN_A_MOVE: Bounds = Bounds { unnoticed: true, restores: true, ..TWO_DISKS_IN_A_MOVE };
 
 const SHORT: &[Bounds] = &[
-    A_STOP,
-    A_STOP_AND_TWINS,
+    AN_UNNOTICED_DISK_AMONG_OTHERS,
     SEVERAL_DISKS,
     TWO_DISKS_AND_A_CRASH,
     STEADY,
@@ -146,17 +141,16 @@ const WIDE: &[Bounds] = &[
     Bounds { changes: 7, fragile: Some(2), ..SECOND_MOVE },
     Bounds { terms: 3, campaigns: 2, ..SEVERAL_DISKS },
     Bounds { twins: true, losses: 2, ..SEVERAL_DISKS },
-    Bounds { waivers: true, ..TWO_DISKS_AND_A_CRASH },
     Bounds { changes: 3, calls: 1, ..TWO_DISKS_IN_A_MOVE },
     Bounds { campaigns: 2, ..TWO_DISKS_IN_A_MOVE },
     Bounds { restores: true, waivers: true, ..TWO_DISKS_IN_A_MOVE },
     Bounds { forgets_commits: true, ..TWO_DISKS_IN_A_MOVE },
     Bounds { losses: 2, doubts: true, ..TAKEN_BACK },
-    Bounds { stops: 1, ..STEADY },
-    Bounds { stops: 2, losses: 2, ..A_STOP },
-    Bounds { fragile: None, restores: true, ..A_STOP_AND_TWINS },
-    Bounds { terms: 3, campaigns: 2, ..A_STOP },
-    A_STOP_IN_A_MOVE,
+    Bounds { losses: 3, ..AN_UNNOTICED_DISK_AMONG_OTHERS },
+    Bounds { slow_syncs: true, ..AN_UNNOTICED_DISK_AMONG_OTHERS },
+    Bounds { terms: 3, campaigns: 2, restarts: 0, ..AN_UNNOTICED_DISK_AMONG_OTHERS },
+    AN_UNNOTICED_DISK_IN_A_MOVE,
+    Bounds { changes: 3, calls: 1, ..AN_UNNOTICED_DISK_IN_A_MOVE },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -192,6 +186,13 @@ fn it_finds_a_start_that_hears_too_few_or_learns_too_little() {
 #[test]
 fn it_finds_a_start_on_a_doubted_majority() {
     finds(Flaw::StartsOnDoubtedMajority, SEVERAL_DISKS, NOTHING_LOST);
+}
+
+/// Bugs disks-1, disks-2, disks-11, replication-1483 and trades-3.
+#[test]
+fn it_finds_an_old_disk_that_vouches_for_an_empty_one() {
+    finds(Flaw::VouchesForItself, AN_UNNOTICED_DISK_AMONG_OTHERS, NOTHING_LOST);
+    finds(Flaw::SoundBelowFloor, AN_UNNOTICED_DISK_AMONG_OTHERS, NOTHING_LOST);
 }
 
 #[test]
@@ -259,18 +260,4 @@ fn it_finds_a_new_voter_that_was_never_told_whom_to_ignore() {
 #[test]
 fn it_finds_the_promotion_of_a_superseded_learner() {
     finds(Flaw::NoVectorWithAcknowledgement, TWINS_OF_A_LEARNER, NOTHING_LOST);
-}
-
-#[test]
-fn it_finds_a_stop_that_counts_twice() {
-    finds(Flaw::ConfirmsStopTwice, A_STOP, NOTHING_LOST);
-    finds(Flaw::AnyWitnessWillDo, A_STOP, NOTHING_LOST);
-    finds(Flaw::AnswersReplacedWitness, A_STOP_AND_TWINS, NOTHING_LOST);
-    finds(Flaw::OutlivesItsWitnesses, A_STOP_AND_TWINS, NOTHING_LOST);
-}
-
-#[test]
-#[ignore = "its bounds are among the wide ones, with 25 million states: run it with --ignored"]
-fn it_finds_a_stop_that_outlasts_its_members() {
-    finds(Flaw::StopOutlastsMembers, A_STOP_IN_A_MOVE, NOTHING_LOST);
 }

@@ -43,6 +43,7 @@ pub enum Step {
     Lose {
         machine: u8,
         kept: [u8; 2],
+        is_noticed: bool,
     },
     /// Another process starts as this replica, with so many of its entries, and the first goes on.
     Replace {
@@ -59,16 +60,6 @@ pub enum Step {
     InquireAgain {
         who: Who,
     },
-    /// Stops before these witnesses, and starts again.
-    Stop {
-        who: Who,
-        witnesses: Set,
-        takes_snapshot: bool,
-    },
-    /// A process starts on the snapshot. If it is a twin, the one before it goes on.
-    RollBackToStop {
-        is_twin: bool,
-    },
     /// Takes a recovery response, and goes on if that is enough. Its map may be too old to know who has left.
     Hear {
         who: Who,
@@ -77,7 +68,7 @@ pub enum Step {
         map: Option<u8>,
         /// Neither knows whether the last membership in its log has committed.
         forgets: bool,
-        /// All those that it has not heard are waived.
+        /// All those that it has not heard are waived, and the doubted are written off.
         waives: bool,
     },
     /// Takes the log of another replica up to `index`, and tells nobody.
@@ -342,7 +333,6 @@ impl Model for Group {
             spent: Spent::default(),
             unmended: 0,
             superseded: None,
-            snapshot: None,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -365,7 +355,6 @@ impl Model for Group {
             }
         }
         self.fault_steps(state, steps);
-        self.stop_steps(state, steps);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -392,14 +381,10 @@ impl Model for Group {
             }
             Step::Accept { who, term, index } => self.accept(&mut state, who, term, index),
             Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,
-            Step::Lose { machine, kept } => self.lose(&mut state, machine, kept),
+            Step::Lose { machine, kept, is_noticed } => self.lose(&mut state, machine, kept, is_noticed),
             Step::Replace { who, kept } => self.replace(&mut state, who, kept),
             Step::ReadNews { term } => self.read_news(&mut state, term),
             Step::Restart { who } => self.restart(&mut state, who),
-            Step::Stop { who, witnesses, takes_snapshot } => {
-                self.stop(&mut state, who, witnesses, takes_snapshot)
-            }
-            Step::RollBackToStop { is_twin } => self.roll_back_to_stop(&mut state, is_twin)?,
             Step::InquireAgain { who } => {
                 state.spent.restarts += 1;
                 state.replicas[who].hearing = Some(Default::default());

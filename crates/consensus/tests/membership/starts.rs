@@ -6,8 +6,8 @@ use crate::rosters::{Roster, Set, Who, group_member, has, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
 use zonedb_consensus::hearing::{Hearing, Outlook};
-use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::replication::RecoveryResponse;
+use zonedb_format::members::Members;
+use zonedb_format::replication::{DiskState, RecoveryResponse};
 
 impl Group {
     pub fn fault_steps(&self, state: &State, steps: &mut Vec<Step>) {
@@ -21,7 +21,8 @@ impl Group {
                 for forgets in [false].into_iter().chain(self.bounds.forgets_commits.then_some(true)) {
                     let maps = [None].into_iter().chain(self.mapped_rosters(state).map(Some));
                     for map in maps {
-                        let waivers = [false].into_iter().chain(self.bounds.waivers.then_some(true));
+                        let may_waive = self.bounds.waivers && state.unmended == 0;
+                        let waivers = [false].into_iter().chain(may_waive.then_some(true));
                         steps.extend(waivers.map(|waives| Step::Hear { who, witness, map, forgets, waives }));
                     }
                 }
@@ -59,14 +60,18 @@ impl Group {
 
     fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
         let victims = self.victims(state, machine);
-        if (state.unmended & !victims == 0 || self.bounds.doubts)
+        let are_others_mended = state.unmended & !victims == 0;
+        if (are_others_mended || self.bounds.doubts)
             && self.bounds.fragile.is_none_or(|fragile| fragile == machine)
         {
             let restorable = self.processes(state).filter(|who| has(victims, *who) && self.bounds.restores);
             let mut lengths = restorable.map(|who| state.replicas[who].end.index);
             let (first, second) = (lengths.next().unwrap_or(0), lengths.next().unwrap_or(0));
             for kept in (0..=first).flat_map(|first| (0..=second).map(move |second| [first, second])) {
-                steps.push(Step::Lose { machine, kept });
+                steps.push(Step::Lose { machine, kept, is_noticed: self.bounds.doubts });
+                if self.bounds.unnoticed && are_others_mended && kept != [0; 2] {
+                    steps.push(Step::Lose { machine, kept, is_noticed: false });
+                }
             }
             let may_replace =
                 |who: &Who| has(victims, *who) && self.bounds.twins && state.superseded.is_none();
@@ -84,32 +89,28 @@ impl Group {
         Replica { term, end: End { term, index }, hearing, is_doubted, ..Replica::default() }
     }
 
-    pub fn lose(&self, state: &mut State, machine: u8, kept: [u8; 2]) {
+    pub fn lose(&self, state: &mut State, machine: u8, kept: [u8; 2], is_noticed: bool) {
         let victims = self.victims(state, machine);
         for (who, index) in self.processes(state).filter(|who| has(victims, *who)).zip(kept) {
-            self.end_life(state, who);
-            // A disk that has gone back in place may still know that it was a witness.
-            let witnessed = state.replicas[who].stops.witnessed;
             state.replicas[who] = self.old_disk(state, who, index);
-            state.replicas[who].stops.witnessed = witnessed;
+            state.replicas[who].is_doubted &= is_noticed || index == 0;
         }
-        self.after_loss(state, victims);
+        self.after_loss(state, victims, is_noticed);
     }
 
     pub fn replace(&self, state: &mut State, who: Who, kept: u8) {
         state.replicas[self.successor()] = self.old_disk(state, who, kept);
         state.superseded = Some(who as u8);
-        self.after_loss(state, 1 << self.successor());
+        self.after_loss(state, 1 << self.successor(), self.bounds.doubts);
     }
 
-    pub fn after_loss(&self, state: &mut State, victims: Set) {
+    pub fn after_loss(&self, state: &mut State, victims: Set, is_noticed: bool) {
         self.teach(state, self.successor());
-        state.unmended = if self.bounds.doubts { 0 } else { victims };
+        state.unmended = if is_noticed { state.unmended & !victims } else { victims };
         state.spent.losses += 1;
     }
 
     pub fn restart(&self, state: &mut State, who: Who) {
-        self.end_life(state, who);
         let mut me = state.replicas[who].clone();
         me.knows_successor &= who == self.successor() || !self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
         if me.role == Role::Leader {
@@ -124,12 +125,12 @@ impl Group {
     pub fn note_mended(&self, state: &mut State) {
         for who in self.processes(state) {
             let Replica { floor, end, .. } = state.replicas[who];
-            if state.spent.losses == self.bounds.losses
-                || floor.is_some_and(|floor| end >= floor.max(state.committed()))
-            {
+            let still_matters = state.spent.losses < self.bounds.losses || self.bounds.waivers;
+            if !still_matters || floor.is_some_and(|floor| end >= floor.max(state.committed())) {
                 state.unmended &= !(1 << who);
             }
             state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
+            state.replicas[who].is_vouched_for &= floor.is_some_and(|floor| end < floor);
             // It will never be below that again, so states that differ only in it are one.
             if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
                 state.replicas[who].floor = Some(End::default());
@@ -146,10 +147,17 @@ impl Group {
         listener: Who,
         forgets: bool,
     ) -> RecoveryResponse {
-        let Replica { term, end, floor, is_doubted, .. } = state.replicas[witness];
-        let is_sound = self.bounds.doubts && floor.is_some() && !is_doubted;
-        let mut recovery_response =
-            RecoveryResponse { term: term.into(), end: end.into(), is_sound, ..RecoveryResponse::default() };
+        let Replica { term, end, floor, is_doubted, is_vouched_for, .. } = state.replicas[witness];
+        let is_proven = |floor| end >= floor || is_vouched_for || self.bounds.has(Flaw::SoundBelowFloor);
+        let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted;
+        let disk = if is_doubted { DiskState::DoubtedUnlessSound } else { DiskState::Undoubted };
+        let mut recovery_response = RecoveryResponse {
+            term: term.into(),
+            end: end.into(),
+            is_sound,
+            disk,
+            ..RecoveryResponse::default()
+        };
         let mut before = None;
         for (index, &entry) in (1..).zip(state.log(end)) {
             if before.replace(entry.roster) == Some(entry.roster) {
@@ -170,7 +178,7 @@ impl Group {
         }
         let last = recovery_response.proposed.last().unwrap_or(&recovery_response.settled);
         if self.bounds.has(Flaw::IgnoresLearners) && last.learners.contains(&group_member(witness)) {
-            return RecoveryResponse { term: recovery_response.term, ..RecoveryResponse::default() };
+            return RecoveryResponse { term: recovery_response.term, disk, ..RecoveryResponse::default() };
         }
         recovery_response
     }
@@ -187,14 +195,6 @@ impl Group {
     ) -> Option<()> {
         let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
         if me == self.successor() {
-            // A replacement is doubted, so a replica whose stop names it as a witness does not answer it.
-            let (_, named) = state.replicas[witness].stops.own.unwrap_or_default();
-            if has(named, self.replica_of(state, me))
-                && state.replicas[me].stops.witnessed == 0
-                && !bounds.has(Flaw::AnswersReplacedWitness)
-            {
-                return None;
-            }
             self.teach(state, witness);
         }
         if state.replicas[witness].knows_successor && !bounds.has(Flaw::NoVectorWithAnswer) {
@@ -202,14 +202,12 @@ impl Group {
         }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
-        let recovery_response = RecoveryResponse {
-            stop: self.claim(state, me, witness),
-            ..self.recovery_response(state, witness, mine, forgets)
-        };
-        // To hear a witness again can only make it wait for more, unless that has news of a commit or has become sound.
+        let recovery_response = self.recovery_response(state, witness, mine, forgets);
+        // To hear a witness again can only make it wait for more, unless that has news of a commit or has become more trustworthy.
         if witness != me
             && hearing.has_heard(group_member(theirs))
             && (hearing.is_sound(group_member(theirs)) || !recovery_response.is_sound)
+            && (!hearing.is_doubted(group_member(theirs)) || recovery_response.is_doubted())
             && recovery_response.settled.index <= hearing.sum().settled.index
         {
             return None;
@@ -217,11 +215,7 @@ impl Group {
         hearing.add(group_member(theirs), recovery_response);
         hearing.add(group_member(mine), self.recovery_response(state, me, mine, forgets));
         let is_doubted = state.replicas[me].is_doubted;
-        let stop = self.named_witnesses(state, me, &hearing);
-        let is_confirmed =
-            !stop.is_empty() && stop.iter().all(|(it, _)| state.replicas[who(*it)].stops.has_confirmed(mine));
-        let waives = waives || is_confirmed && bounds.has(Flaw::StopOutlastsMembers);
-        let is_enough = self.is_enough(&hearing, mine, mapped, is_doubted, waives, &stop);
+        let (is_enough, is_vouched_for) = self.judge(&hearing, mine, mapped, is_doubted, waives);
         if is_enough
             && is_doubted
             && !bounds.has(Flaw::NoSecondRound)
@@ -230,6 +224,7 @@ impl Group {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         } else if is_enough {
             self.conclude(&mut state.replicas[me], hearing.sum());
+            state.replicas[me].is_vouched_for = is_vouched_for;
         } else if witness == me {
             // It only looked again at what it had.
             return None;
@@ -239,16 +234,16 @@ impl Group {
         Some(())
     }
 
+    /// Whether it has heard enough, and whether that rests on an operator's word.
     /// `mapped` is the membership that ended a move, if the listener's map knows of it.
-    fn is_enough(
+    fn judge(
         &self,
         hearing: &Hearing,
         me: Who,
         mapped: Option<&Roster>,
         is_doubted: bool,
         waives: bool,
-        stop: &[(GroupMember, u64)],
-    ) -> bool {
+    ) -> (bool, bool) {
         let bounds = &self.bounds;
         let is_beside = |group_member| bounds.machines[who(group_member)] == bounds.machines[me];
         let is_retired =
@@ -260,13 +255,15 @@ impl Group {
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
             is_waived: &|_| waives,
-            stop,
-            is_away: &|_| true,
+            is_written_off: &|_| {
+                waives || bounds.has(Flaw::VouchesForItself) || bounds.has(Flaw::StartsOnDoubtedMajority)
+            },
             is_beside: &|group_member| is_beside(group_member) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
             && hearing.sum().settled.voters.iter().copied().any(is_retired);
-        hearing.is_enough(&outlook) && !waits || bounds.has(Flaw::NoHearing)
+        let is_enough = hearing.is_enough(&outlook) && !waits || bounds.has(Flaw::NoHearing);
+        (is_enough, waives && hearing.rests_on_a_word(&outlook))
     }
 
     /// Suppose that the map learns that the moves have ended, and that all power fails before any disk has that news.
@@ -281,7 +278,7 @@ impl Group {
             voters().for_each(|witness| {
                 hearing.add(group_member(witness), self.recovery_response(state, witness, me, true))
             });
-            self.is_enough(&hearing, me, Some(mapped), false, false, &[])
+            self.judge(&hearing, me, Some(mapped), false, false).0
         };
         !mapped.is_last || voters().all(goes_on)
     }
@@ -292,7 +289,6 @@ impl Group {
             (me.term, me.has_voted, me.role) = (sum.term as u8, false, Role::Follower);
         }
         me.has_voted |= !bounds.has(Flaw::VotesInAdoptedTerm);
-        me.stops.own = None;
         let floor = End { term: sum.end.term as u8, index: sum.end.index as u8 };
         me.floor = Some(if bounds.has(Flaw::NoFloor) { End::default() } else { floor });
     }

@@ -4,7 +4,6 @@
 //! loss, delay, repetition and reordering are all covered, also across the restarts of sender and receiver.
 
 use crate::rosters::{Set, Who};
-use crate::stops::Stops;
 use std::sync::Arc;
 use zonedb_consensus::hearing::Hearing;
 use zonedb_format::replica::EntryId;
@@ -49,9 +48,10 @@ pub struct Replica {
     pub floor: Option<End>,
     pub hearing: Option<Arc<Hearing>>,
     pub is_doubted: bool,
+    /// It is below a floor that it took on an operator's word.
+    pub is_vouched_for: bool,
     /// It ignores the superseded process.
     pub knows_successor: bool,
-    pub stops: Stops,
 }
 
 impl Replica {
@@ -105,12 +105,10 @@ pub struct State {
     /// In order.
     pub vote_requests: Vec<VoteRequest>,
     pub spent: Spent,
-    /// Those that have lost a disk, and have yet to catch up.
+    /// Those that have lost a disk unnoticed, and have yet to catch up.
     pub unmended: Set,
     /// The process that has been replaced while it ran.
     pub superseded: Option<u8>,
-    /// A replica, and a snapshot of its disk at an orderly stop.
-    pub snapshot: Option<(u8, Arc<Replica>)>,
 }
 
 /// How much of each bound has been used.
@@ -121,7 +119,6 @@ pub struct Spent {
     pub changes: u8,
     pub losses: u8,
     pub restarts: u8,
-    pub stops: u8,
 }
 
 impl State {

@@ -226,6 +226,9 @@ impl Node {
         if std::mem::take(&mut self.context.map_reshaped) && self.identity.is_held() {
             // First, so that a replica is never deleted without the map that says why.
             self.cluster.save_map(&mut self.context);
+            if !self.context.trust.check.unanswered.is_empty() {
+                self.claimant().ask_all_about_disk();
+            }
             self.games.load_game(&mut self.context);
             self.stager().end_staging();
             let damaged =
@@ -414,6 +417,7 @@ impl Node {
                 without.retain(|node| *node != self.context.me());
                 self.context.trust.waive(&without);
                 self.context.trust.store(&mut self.context.writes);
+                self.replicas.iter_mut().for_each(|replica| replica.consensus.write_off(&without));
                 self.roll_call.stop_waiting_for(&without);
                 self.replicas.rouse_all(self.context.now);
                 Response::Done { map_version: self.context.atlas.version() }

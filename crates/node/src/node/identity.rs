@@ -10,7 +10,6 @@
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::replica::Replica;
 use crate::replicas::Replicas;
 use rand::Rng;
 use std::cmp::Ordering;
@@ -21,7 +20,7 @@ use zonedb_format::members::GroupMember;
 use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Order};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{DiskVersion, ReplicaMessage, Versions};
+use zonedb_format::replication::{DiskVersion, Header, ReplicaMessage, Versions};
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Moment, NodeId, ReplicaId, rare};
@@ -184,8 +183,8 @@ impl Node {
                 node.peers.share_with(*other);
                 node.peers.is_up(*other)
             });
-            let started = self.replicas.iter().map(Replica::has_started);
-            node.trust.tick(node.now, node.peers.badge.incarnation, started, &mut node.writes);
+            let logs = self.replicas.iter().map(|replica| replica.consensus.log_view());
+            node.trust.tick(node.now, node.peers.badge.incarnation, logs, &mut node.writes);
         }
     }
 
@@ -263,15 +262,16 @@ impl Claimant<'_> {
         node.peers.badge.incarnation = incarnation;
         node.map_reshaped = true;
         node.trust.hold(incarnation, &mut node.writes);
-        for peer in witnesses(node) {
-            if let Peer::Node(other) = peer
-                && other != node.me()
-            {
-                node.trust.check.unanswered.insert(other);
-            }
-        }
+        self.ask_all_about_disk();
         self.identity.state = State::Holding;
         self.identity.accepted_by.clear();
+    }
+
+    /// Any node may have heard of a later state of this disk, whether or not it shares a group with this one now.
+    pub(super) fn ask_all_about_disk(&mut self) {
+        let me = self.context.me();
+        let nodes = self.context.atlas.map().into_iter().flat_map(|map| map.nodes.keys().copied());
+        self.context.trust.check.ask(nodes.filter(|other| *other != me));
     }
 
     fn fence(&mut self, why: Fenced) {
@@ -344,8 +344,12 @@ impl Claimant<'_> {
     }
 
     /// Takes the versions in a peer's header, and returns those to send back.
-    pub(super) fn exchange_versions(&mut self, from: NodeId, theirs: Versions) -> Versions {
-        let (answer, doubt) = self.context.trust.exchange(from, theirs, &mut self.context.writes);
+    pub(super) fn exchange_versions(&mut self, from: NodeId, header: &Header) -> Versions {
+        let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
+        // A newer map may name more nodes to ask.
+        if header.versions.heard.is_some() && header.map_version <= self.context.atlas.version() {
+            self.context.trust.check.unanswered.remove(&from);
+        }
         doubt.into_iter().for_each(|(doubt, lost)| self.doubt_disk(doubt, Some(lost)));
         answer
     }
@@ -495,6 +499,7 @@ impl Claimant<'_> {
         if order.is_gt() {
             // What an earlier process told a starting replica does not cover what the later one may have done.
             self.replicas.iter_mut().for_each(|replica| replica.consensus.forget_answer_of(node));
+            self.context.trust.end_waiver(node);
             // A node that was away when the rest of the cluster moved has come back where it was.
             let is_back = |(other, address): &(NodeId, String)| {
                 *other == node && Incarnation::hash(address) == incarnation.address

@@ -56,8 +56,6 @@ const WARM_UP: Duration = Duration::from_millis(500);
 /// A node that stops stays at least this long, for the votes and readers that count on it, and at most that long.
 const STOP_MIN: Duration = Duration::from_millis(250);
 const STOP_MAX: Duration = Duration::from_secs(3);
-/// It then stays up to this much longer, to have its stop witnessed.
-const WITNESS_MAX: Duration = Duration::from_secs(2);
 /// A gateway is told of new writers for this long after its last ping.
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
 const WAITS_FOR_ID: &str = "the node's id was last used at another address. It waits to hear from a node that has stayed \
@@ -285,11 +283,16 @@ impl Node {
         self.tick_at = now;
     }
 
-    /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could, and stored the witnesses of its stop.
+    /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could, and stored what it has heard.
     pub fn has_stopped(&self) -> bool {
-        let is_overdue =
-            self.stopping_since.is_some_and(|since| self.context.now - since >= STOP_MAX + WITNESS_MAX);
-        self.stopped && (is_overdue || self.replicas.iter().all(|replica| replica.has_stopped(&self.context)))
+        let node = &self.context;
+        let is_overdue = self.stopping_since.is_some_and(|since| node.now - since >= STOP_MAX);
+        self.stopped && (is_overdue || node.writes.has_failed() || node.trust.is_stored(&node.writes))
+    }
+
+    /// Takes over what `earlier` knew and could not store. That is the node which this one replaces after its disk had failed.
+    pub fn inherit(&mut self, earlier: &Self) {
+        self.context.trust.inherit(&earlier.context.trust);
     }
 
     /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run
@@ -425,7 +428,10 @@ impl Node {
         if let Some(stopping) = self.stopping_since.map(|since| node.now - since) {
             let handed_over =
                 || node.health() >= Health::Unwell && !self.replicas.iter().any(Replica::is_handing_over);
-            self.stopped |= stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over();
+            if !self.stopped && (stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over()) {
+                self.stopped = true;
+                node.trust.store_news(&mut node.writes);
+            }
         }
         let health = if self.stopped {
             Health::Gone

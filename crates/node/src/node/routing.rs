@@ -163,7 +163,7 @@ impl Node {
         }
         self.cluster.ask_for_map(&mut self.context, from, header.map_version);
         if self.map().is_some() {
-            let answer = self.claimant().exchange_versions(from, header.versions);
+            let answer = self.claimant().exchange_versions(from, &header);
             self.context.peers.on_header(from, &header, answer, self.context.time.age_of(header.echo));
             header.clock.into_iter().for_each(|reading| self.clock_seeker().on_clock_reading(from, reading));
             self.context.with_time(|time| time.hear(from, header.time, header.echo));

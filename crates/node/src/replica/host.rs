@@ -150,10 +150,6 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
         self.node.peers.is_up(node)
     }
 
-    fn is_long_away(&self, node: NodeId) -> bool {
-        self.node.peers.is_long_away(node)
-    }
-
     fn is_silent(&self, node: NodeId) -> bool {
         self.node.peers.is_silent(node)
     }

@@ -166,11 +166,7 @@ impl Replica {
 
     fn tend(&mut self, node: &mut NodeContext) {
         if node.health() == Health::Gone {
-            self.withdraw(node);
-            if !node.writes.has_failed() {
-                self.drive(node, |consensus, host| consensus.stop(host));
-            }
-            return;
+            return self.withdraw(node);
         }
         self.drive(node, |consensus, host| consensus.tend(host));
         if self.has_started() {
@@ -186,7 +182,7 @@ impl Replica {
     /// Whether `tend` has nothing to wait for.
     fn is_settled(&self, node: &NodeContext) -> bool {
         if node.health() == Health::Gone {
-            return self.has_stopped(node);
+            return true;
         }
         let quiet = if self.consensus.is_leader() {
             !self.is_reshaping && self.writer.as_ref().is_none_or(|writer| writer.outbox_senders.is_empty())
@@ -216,11 +212,6 @@ impl Replica {
         self.end_feeds(node);
         self.caught_up = false;
         self.drive(node, |consensus, host| consensus.withdraw(host));
-    }
-
-    /// Whether the node may end without losing the proof of an orderly stop. A failed disk can store none.
-    pub fn has_stopped(&self, node: &NodeContext) -> bool {
-        node.writes.has_failed() || self.consensus.has_stopped(&self.view(node))
     }
 
     /// Who to ask instead of this node.

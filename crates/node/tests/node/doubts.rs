@@ -40,7 +40,7 @@ pub fn start_adopted(rig: &mut Rig, node: usize, mut disk: Recovered) {
     rig.restart(node);
 }
 
-fn start_in_place(rig: &mut Rig, node: usize, disk: Recovered) {
+pub fn start_in_place(rig: &mut Rig, node: usize, disk: Recovered) {
     rig.hosts[node].disk = disk;
     rig.restart(node);
 }
@@ -179,6 +179,7 @@ fn an_override_lapses_for_a_node_that_starts_again() {
     rig.run(ms(3000));
     assert_eq!(rig.role(behind), Some(Role::Starting));
     rig.lose_nothing();
+    rig.write_off_lost_disks();
     rig.finish();
 }
 
@@ -251,7 +252,7 @@ fn an_old_copy_that_crashes_before_its_takeover_is_synced_is_still_doubted() {
 }
 
 #[test]
-fn a_folder_that_has_caught_up_since_its_move_does_not_wait_beside_an_empty_replacement() {
+fn a_folder_that_has_caught_up_since_its_move_is_not_doubted_beside_an_empty_replacement() {
     let mut rig = one_zone();
     let [_, moved, replaced] = rig.cast();
     rig.hosts[moved].config.address = "elsewhere:7400".into();
@@ -259,6 +260,7 @@ fn a_folder_that_has_caught_up_since_its_move_does_not_wait_beside_an_empty_repl
     rig.until("it has moved", ms(10_000), |rig| rig.is_ready() && rig.hosts[moved].is_synced());
     (0..3).for_each(|node| rig.restart(node));
     start_elsewhere(&mut rig, replaced, Recovered::default());
+    rig.write_off_lost_disks();
     rig.finish();
 }
 
@@ -289,7 +291,7 @@ fn replacements_that_have_been_filled_do_not_count_as_empty_after_a_power_cut() 
 }
 
 /// The copies that it returns have all that the third node knows of. Calls have committed since, on the latest folders.
-fn with_copies_that_are_as_old_as_the_third() -> (Rig, [(usize, Recovered, Recovered); 2]) {
+pub fn with_copies_that_are_as_old_as_the_third() -> (Rig, [(usize, Recovered, Recovered); 2]) {
     let mut rig = one_zone();
     let [writer, follower, behind] = rig.cast();
     rig.hosts[behind].deaf = true;
@@ -339,6 +341,7 @@ fn a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_ad
     }
     // The true folder has not been moved or copied, and nothing has taken part in its place.
     start_in_place(&mut rig, restored, folder);
+    rig.write_off_lost_disks();
     rig.finish();
 }
 
@@ -434,6 +437,7 @@ fn a_rollback_is_noticed_when_its_only_witness_returns_after_several_restarts() 
     let Some(StallCause::Doubted { doubted, .. }) = stall.map(|it| it.cause) else { panic!("no doubt") };
     assert!(doubted.contains(&(NodeId(restored as u32), Doubt::RolledBack)), "{doubted:?}");
     start_adopted(&mut rig, empty, folder);
+    rig.write_off_lost_disks();
     rig.finish();
 }
 
@@ -506,6 +510,7 @@ fn a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk() {
     others.iter().chain([&refilled]).for_each(|node| rig.restart(*node));
     start_in_place(&mut rig, empty, Recovered::default());
     rig.run(ms(2000));
+    rig.write_off_lost_disks();
     rig.until("the zone has a writer", ms(10_000), |rig| !rig.nodes_that_are(Role::Writer).is_empty());
 }
 
@@ -546,6 +551,7 @@ fn an_adoption_does_not_hide_a_later_rollback() {
     assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
     rig.restart(absent);
     start_adopted(&mut rig, empty, folder);
+    rig.write_off_lost_disks();
     rig.finish();
 }
 

@@ -308,6 +308,7 @@ fn a_machine_that_was_replaced_during_the_upgrade_does_not_oust_its_replacement(
     let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());
     rig.hosts[0].disk = Recovered::default();
     rig.restart(0);
+    rig.write_off_lost_disks();
     rig.until("it has taken over the id", ms(10_000), Rig::is_ready);
     let replacement = core(&rig, 0).incarnation();
 

@@ -354,8 +354,6 @@ impl Driver {
         self.followed = (map.version, holds_id, is_stored);
         self.moved_nodes = moved.map(|(node, address)| (node, address.to_owned())).collect();
         self.net.lock().set_map(map);
-        let is_alone = map.groups().any(|(_, placement)| placement.nodes().eq([self.config.id]));
-        self.medium.set_only_copies(is_alone || map.world.replicas == 1);
         self.moved_nodes.iter().for_each(|(node, address)| self.net.lock().set_address(*node, address));
         // A folder that names a cluster and has no map is taken to have lost its log, and cannot be founded again.
         if holds_id
@@ -417,7 +415,8 @@ impl Driver {
                 std::mem::replace(&mut self.storage, Storage::Changing)
         {
             tracing::warn!("the disk works again");
-            self.node = new_core(&self.config, recovered, self.clock);
+            let earlier = std::mem::replace(&mut self.node, new_core(&self.config, recovered, self.clock));
+            self.node.inherit(&earlier);
             (self.storage, self.is_repairing_log) = (Storage::Working(disk), false);
         }
     }

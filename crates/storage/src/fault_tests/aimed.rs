@@ -394,10 +394,7 @@ fn a_start_deletes_no_log_file_that_an_older_manifest_lacks() {
 
 /// A node with four small batches in its newest file, that file, and where each batch begins.
 fn with_small_batches() -> (StandIn, PathBuf, Vec<usize>) {
-    add_small_batches(new_node())
-}
-
-fn add_small_batches(mut node: StandIn) -> (StandIn, PathBuf, Vec<usize>) {
+    let mut node = new_node();
     for _ in 0..4 {
         let op = node.draw_append(BUSY, 20);
         node.write(vec![op]);
@@ -467,16 +464,33 @@ fn nor_is_damage_to_the_last_batch_after_a_clean_stop() {
     }
 }
 
-/// The node is still running, so the copies have only what was durable when the batch was acknowledged.
+/// Bug disks-1. The node is still running, so the copies have only what was durable when the batch was acknowledged.
 #[test]
-fn nor_is_damage_to_the_last_batch_of_the_only_copy_after_a_crash() {
-    let node = new_node();
-    node.medium().set_only_copies(true);
-    let (node, file, starts) = add_small_batches(node);
-    assert_is_noticed(&node, &file, |bytes| bytes[starts[3] + 20] ^= 1, "a bit of the last batch");
-    for start in starts {
-        assert_is_noticed(&node, &file, |bytes| bytes[start..].fill(0), "a lost page");
-        assert_is_noticed(&node, &file, |bytes| bytes.truncate(start), "a lost end");
+fn nor_is_damage_to_the_last_batch_after_a_crash() {
+    for address in ["here", "there"] {
+        let (mut node, file, starts) = with_small_batches();
+        node.address = address;
+        assert_is_noticed(&node, &file, |bytes| bytes[starts[3] + 20] ^= 1, "a bit of the last batch");
+        for start in starts {
+            assert_is_noticed(&node, &file, |bytes| bytes[start..].fill(0), "a lost page");
+            assert_is_noticed(&node, &file, |bytes| bytes.truncate(start), "a lost end");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_both_marks_is_doubted_until_its_node_has_stored_that() {
+    let (mut node, ..) = with_small_batches();
+    node.stop();
+    let [first, second] = crate::mark::SLOTS.map(|slot| node.data().join("log").join(slot));
+    edit(&first, |bytes| bytes[30] ^= 1);
+    assert!(!node.open().is_copy);
+    node.stop();
+    fs::remove_file(second).unwrap();
+    for _ in 0..2 {
+        let found = node.open();
+        assert!(found.is_copy && !found.groups.is_empty());
+        node.stop();
     }
 }
 
@@ -492,11 +506,20 @@ fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
     node.write(vec![DiskOp::Append { group: SLOW[0], first: 1, records: vec![forged.repeat(200).into()] }]);
     let mut torn = None;
     node.watch.replay(|step, platter| {
-        if matches!(step, Step::Sync(_)) {
+        if matches!(step, Step::Sync(path) if path.extension().is_some_and(|it| it == APPENDED)) {
             torn = Some(platter.after_power_cut(|page| page != Some(0)));
         }
     });
     recover(&torn.unwrap(), &node.states[4..5], "here");
+}
+
+/// Leaves the files as they are before this write is marked as synced, and so before it is acknowledged.
+fn stop_in_mid_write(node: &mut StandIn, op: DiskOp) {
+    let paths = crate::mark::SLOTS.map(|slot| node.data().join("log").join(slot));
+    let marks = paths.each_ref().map(|path| fs::read(path).unwrap());
+    node.write(vec![op]);
+    node.stop();
+    paths.iter().zip(marks).for_each(|(path, mark)| edit(path, |bytes| *bytes = mark));
 }
 
 /// Some file systems show what a deleted file left in a block, if the power fails before the block is written.
@@ -506,8 +529,7 @@ fn a_torn_batch_that_shows_a_page_of_an_earlier_file_is_only_torn() {
     let page = fs::read(earlier).unwrap()[..4096].to_vec();
     node.purge();
     let (acknowledged, op) = (node.state().clone(), node.draw_append(BUSY, 20_000));
-    node.write(vec![op]);
-    node.stop();
+    stop_in_mid_write(&mut node, op);
     edit(node.files()[0].last().unwrap(), |bytes| {
         let at = (bytes.len() / 4096 - 2) * 4096;
         bytes[at..at + 4096].copy_from_slice(&page);
@@ -528,8 +550,7 @@ fn so_is_one_that_shows_a_page_of_an_earlier_file_of_the_same_name() {
             node.repair();
         }
         let (acknowledged, op) = (node.state().clone(), node.draw_append(BUSY, 20_000));
-        node.write(vec![op]);
-        node.stop();
+        stop_in_mid_write(&mut node, op);
         edit(&file, |bytes| bytes[8192..][..4096].copy_from_slice(&page));
         assert!(holds(&node.open(), &acknowledged), "the log was set aside");
     }

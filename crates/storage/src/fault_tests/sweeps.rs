@@ -25,15 +25,6 @@ const FIRST_START: Scene = Scene {
     replaces_the_log: false,
 };
 
-const ONLY_COPIES: Scene = Scene {
-    play: |node| {
-        node.start();
-        node.medium().set_only_copies(true);
-        node.work(5);
-    },
-    ..FIRST_START
-};
-
 const RECOVERY_AND_PURGES: Scene = Scene {
     begin: StandIn::aged,
     play: |node| {
@@ -236,12 +227,6 @@ sweep!(a_recovery_with_purges, RECOVERY_AND_PURGES);
 sweep!(a_repair, REPAIR);
 sweep!(a_reopening, REOPENING);
 sweep!(a_start_at_a_new_address, NEW_ADDRESS);
-
-#[test]
-fn a_node_that_marks_its_syncs_loses_nothing_in_a_power_cut_or_to_a_failed_change() {
-    ONLY_COPIES.cut_power_throughout();
-    ONLY_COPIES.fail_each(&[Call::Write, Call::Sync, Call::Rename], Errno::EIO, 1, false);
-}
 
 #[test]
 fn a_purge_on_a_cramped_disk_loses_nothing_in_a_power_cut() {

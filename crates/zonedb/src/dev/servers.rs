@@ -44,7 +44,7 @@ impl Servers {
             let name = node_name(id);
             // Nobody else runs these nodes, so their folders are the latest wherever they have been moved or copied.
             if let Err(error) =
-                zonedb_storage::adopt(&data.join(&name), address, zonedb_node::trust::adopt_with_all)
+                zonedb_storage::adopt(&data.join(&name), address, zonedb_storage::Adoption::WithAll)
             {
                 tracing::debug!("{name} starts without being adopted: {error:#}");
             }

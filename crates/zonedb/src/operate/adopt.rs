@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(Args { folder, address }: &Args) -> Result<()> {
     zonedb_storage::keep_new_files_private();
     Fence::refuse_copy(folder)?;
-    let node = zonedb_storage::adopt(folder, address, zonedb_node::trust::adopt)?;
+    let node = zonedb_storage::adopt(folder, address, zonedb_storage::Adoption::Alone)?;
     println!("{} is adopted as the latest folder of node {node}. Start it at {address}.", folder.display());
     Ok(())
 }

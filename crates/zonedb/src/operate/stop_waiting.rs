@@ -1,4 +1,4 @@
-//! `zonedb stop-waiting`: lets restarted replicas go on without nodes that are gone.
+//! `zonedb stop-waiting`: lets restarted replicas go on without nodes that are gone, or whose disks are.
 
 use anyhow::{Result, bail};
 use std::time::Duration;
@@ -12,13 +12,16 @@ const WRITERS_WITHIN: Duration = Duration::from_secs(30);
 
 const HELP: &str = "\
 A replica that restarts asks every other voter before it takes part. This lets it go on without the nodes that you
-name, until they are heard again. It loses no calls: a replica whose own folder is empty, moved, copied or old goes on
-waiting. The command succeeds once every shard has a writer. Otherwise it fails, and says what can be done.";
+name, until they are heard again. A node that runs can be named only if `zonedb status` advises that, because its
+folder is empty, moved, copied or old. A replica in such a folder goes on waiting for sound ones.
+
+The command is your word that no other node's disk has been put back to an earlier state. If that is true, it loses
+no calls. It succeeds once every shard has a writer. Otherwise it fails, and says what can be done.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
 pub struct Args {
-    /// The nodes that are gone for good: ids, addresses or machines' names.
+    /// The nodes that are gone, or whose disks are: ids, addresses or machines' names.
     #[arg(required = true)]
     lost: Vec<String>,
     #[command(flatten)]
@@ -46,6 +49,9 @@ pub async fn run(args: Args) -> Result<()> {
 /// Names a group that has no writer yet.
 fn lacks_writer(status: &Status) -> Option<String> {
     let (group, _) = status.map.groups().find(|(group, _)| status.writer(*group).is_none())?;
+    if let Some(stall) = status.stall(group).filter(|it| it.cause.nodes_to_write_off().is_some()) {
+        return Some(format!("{group} still has no writer. It {stall}"));
+    }
     let why = || format!("{group} still has no writer: `zonedb status` says whom it waits for");
     Some(status.wait_for_clock().unwrap_or_else(why))
 }
@@ -55,7 +61,7 @@ fn cannot_start(status: &Status, lost: &[NodeId]) -> Option<String> {
     status.map.groups().find_map(|(group, placement)| {
         let left = placement.nodes().filter(|node| !lost.contains(node)).count();
         let replicas = usize::from(status.map.world.replicas);
-        match status.stall(group) {
+        match status.stall(group).filter(|it| it.cause.nodes_to_write_off().is_none()) {
             Some(stall) if matches!(stall.cause, StallCause::Doubted { .. } | StallCause::DataLost) => {
                 Some(format!("{group} goes on waiting, because it could lose calls. It {stall}"))
             }

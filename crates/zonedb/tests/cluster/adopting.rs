@@ -179,10 +179,11 @@ async fn a_snapshot_that_a_peer_knows_to_be_old_waits_beside_an_empty_folder_eve
     cluster.nodes[2].wait_for_log("listening on").await;
     assert_waits(&cluster, [1, 2], "node 3's folder is older than one that it has had").await;
 
-    // The very folder, back in its place, needs no operator's word.
+    // The very folder, back in its place, need not be adopted.
     cluster.nodes[1].wipe();
     fs::rename(former, &cluster.nodes[1].data).unwrap();
     cluster.nodes[1].start();
+    crate::lost_files::write_off(&cluster, 2).await;
     cluster.wait_ready().await;
     assert_eq!(logged(&cluster, &committed).await, committed);
 }

@@ -50,6 +50,7 @@ async fn a_follower_restored_from_an_old_copy_cannot_outvote_what_it_had_synced(
     eventually("the shard to be seen waiting", watched).await;
 
     cluster.nodes[writer].start();
+    crate::lost_files::write_off(&cluster, restored).await;
     cluster.wait_ready().await;
     assert!(eventually("a commit", async || step(21).await).await.position > committed[19]);
     let log = cluster.log(SHARD).await;

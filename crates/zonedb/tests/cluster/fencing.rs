@@ -341,6 +341,7 @@ async fn a_replaced_machine_stays_out_even_if_the_directory_never_recorded_its_r
     for node in [3, 4, 5, replaced] {
         cluster.nodes[node].start();
     }
+    crate::lost_files::write_off(&cluster, writer).await;
     cluster.wait_ready().await;
     assert_eq!(logged(&cluster, &committed).await, committed);
 }

@@ -1,6 +1,6 @@
 //! Files that are deleted, or replaced by those of another folder, under running and stopped nodes.
 
-use crate::harness::{Cluster, Process, Shape, eventually, send_signal};
+use crate::harness::{Cluster, Process, Shape, eventually, node_id, send_signal};
 use nix::sys::signal::Signal;
 use std::fs;
 use std::path::Path;
@@ -47,6 +47,14 @@ pub async fn wait_for_complaint(cluster: &Cluster, words: &str) -> String {
     eventually(&format!("`zonedb status --check` to say `{words}`"), complaint).await.1
 }
 
+/// Waits until the status advises `zonedb stop-waiting` for this node, whose disk is doubted, and runs that.
+pub async fn write_off(cluster: &Cluster, node: usize) {
+    let id = node_id(node).to_string();
+    wait_for_complaint(cluster, &format!("run `zonedb stop-waiting {id}`. Otherwise")).await;
+    let output = cluster.cli(&["stop-waiting", &id]).await;
+    assert!(output.status.success(), "{output:?}");
+}
+
 /// Asks one node, by restoring a world from its folder alone. Then every node runs again.
 async fn assert_has_the_rows(cluster: &mut Cluster, survivor: usize) {
     cluster.nodes.iter_mut().filter(|node| node.is_running()).for_each(Process::kill);
@@ -63,6 +71,7 @@ async fn assert_has_the_rows(cluster: &mut Cluster, survivor: usize) {
     // With one other disk gone, the shard starts only if this node's replica is sound.
     fs::remove_dir_all(&cluster.nodes[(survivor + 1) % 3].data).unwrap();
     cluster.nodes.iter_mut().for_each(Process::start);
+    write_off(cluster, (survivor + 1) % 3).await;
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }
@@ -135,6 +144,7 @@ async fn a_node_whose_files_are_deleted_while_another_is_away_goes_on_storing_wh
     cluster.nodes[0].kill();
     cluster.nodes[1].wipe();
     cluster.nodes.iter_mut().for_each(Process::start);
+    write_off(&cluster, 1).await;
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }
@@ -161,6 +171,7 @@ async fn a_shard_whose_every_checkpoint_is_lost_waits_for_them_and_does_not_star
             wait_for_complaint(&cluster, "node 3's folder was empty or damaged").await;
         }
     }
+    write_off(&cluster, 0).await;
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }

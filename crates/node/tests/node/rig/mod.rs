@@ -437,6 +437,16 @@ impl Rig {
         self.running().into_iter().for_each(|node| _ = self.order(node, Order::AcceptTime));
     }
 
+    /// Gives the nodes time to report a wait for doubted disks, and runs `zonedb stop-waiting` if their reports advise it.
+    pub fn write_off_lost_disks(&mut self) {
+        self.run(ms(8000));
+        let stalls = self.hosts.iter().flat_map(|host| &host.node).flat_map(|node| node.stalls());
+        let without = Vec::from_iter(stalls.filter_map(|(_, it)| it.cause.nodes_to_write_off()).flatten());
+        for node in self.running().into_iter().filter(|_| !without.is_empty()) {
+            self.order(node, Order::Override { without: without.clone() });
+        }
+    }
+
     /// Of the nodes that are running.
     pub fn is_ready(&mut self) -> bool {
         self.hosts.iter().filter_map(|host| host.node.as_ref()).all(|node| node.is_ready())

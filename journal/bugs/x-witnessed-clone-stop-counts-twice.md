@@ -1,0 +1,23 @@
+# x-witnessed-clone: A clone used a witnessed stop, and calls were lost
+
+**Status:** fixed
+
+## How it showed
+
+A reviewer of [witnessed stops](../witnessed-stops.md#review) started a clone from the snapshot of such a stop, while the original was frozen in its start. The witness's disk then went back in place, and confirmed calls were lost.
+
+## Cause
+
+The clone went on without the third voter, so only the witness knew of it.
+
+## Fix
+
+[Witnessed stops are gone](../no-disk-vouches.md#witnessed-stops-are-gone). A clone must hear every voter, and each then ignores the original. A clone and a rollback that overlap are still two unnoticed disks, which [the fault model](../../docs/guarantees.md#disks) lists.
+
+## Test
+
+`an_orderly_restart_waits_for_a_voter_that_is_away`, in `crates/node/tests/node/old_disks.rs`.
+
+## Cost
+
+An orderly restart beside a machine that is away stops their shards, unless `zonedb stop-waiting` has named that machine.
