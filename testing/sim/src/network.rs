@@ -164,7 +164,7 @@ pub fn node_index(id: NodeId) -> usize {
 }
 
 /// TCP repeats no message, and a refusal (C1) relies on that for calls, whichever way they go.
-fn may_come_twice(message: &Message) -> bool {
+pub fn may_come_twice(message: &Message) -> bool {
     match message {
         Message::Request(_) | Message::Edge(EdgeMessage::Up(_)) => false,
         Message::Detour(

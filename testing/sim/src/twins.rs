@@ -2,13 +2,14 @@
 //!
 //! A node freezes, and a replacement starts with its id, on an empty disk or a copy of the old one. The replacement
 //! takes the node's place in the simulation. The old process, its *twin*, later wakes and can reach some of the nodes,
-//! whatever cuts there are. What those send to the id goes to both processes. No gateway reaches the twin.
+//! whatever cuts there are. What those send to the id goes to both processes, but for the calls that they
+//! relay, which no network repeats. No gateway reaches the twin.
 
 use crate::agenda::{Event, Host};
 use crate::dice::millis;
 use crate::disk::Harm;
 use crate::faults::{What, links};
-use crate::network::{node_id, node_index};
+use crate::network::{may_come_twice, node_id, node_index};
 use crate::sim::{NEVER, Process, Sim, trace};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -123,6 +124,7 @@ impl Sim {
             && twin.reaches.contains(&sender)
             && !self.scenario.always_loses(message)
             && [Peer::Node(node_id(twin.node)), core.peer()].contains(&addressee)
+            && may_come_twice(message)
         {
             twin.inbox.push((from, message.clone()));
         }
