@@ -77,7 +77,13 @@ impl Header {
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        let of_clock = u8::from(self.time.has_stepped) << 2 | u8::from(self.time.is_confirmed) << 3;
+        // Cluster version 1 ignores the higher bit, and so takes no unknown clock for a witness either.
+        let standing = match self.time.standing {
+            Standing::Steady => 0,
+            Standing::Stepped => 4,
+            Standing::Unknown => 4 | 32,
+        };
+        let of_clock = standing | u8::from(self.time.is_confirmed) << 3;
         out.put_u8(
             u8::from(self.shares)
                 | u8::from(self.is_blocked) << 1
@@ -106,7 +112,11 @@ impl Header {
             time: ClockSignal {
                 wall: Timestamp(head.get_u64_le()),
                 sent: head.get_u32_le(),
-                has_stepped: flags & 4 != 0,
+                standing: match (flags & 4 != 0, flags & 32 != 0) {
+                    (false, _) => Standing::Steady,
+                    (true, false) => Standing::Stepped,
+                    (true, true) => Standing::Unknown,
+                },
                 is_confirmed: flags & 8 != 0,
             },
             echo: head.get_u32_le(),
@@ -174,11 +184,22 @@ impl Versions {
     }
 }
 
+/// What a node knows of its wall clock's past.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Standing {
+    /// It has been confirmed in this process, and has not stepped since. Only such a clock vouches for others.
+    #[default]
+    Steady,
+    Stepped,
+    /// The process has neither seen a step nor been confirmed.
+    Unknown,
+}
+
 /// What a node says of its clock in every header.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ClockSignal {
     pub wall: Timestamp,
-    pub has_stepped: bool,
+    pub standing: Standing,
     pub is_confirmed: bool,
     /// When the header was sent, in milliseconds by a steady clock that only the sender can interpret.
     pub sent: u32,

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::{NodeId, Timestamp};
 
+/// Stands in for the confirmed time while a node's clock has stepped. Every release takes a clock that starts so long after
+/// the stored time for stepped.
+pub const CLOCK_STEPPED: Timestamp = Timestamp(0);
+
 /// A node stores this once a second. A disk of format 4 or earlier has none.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TrustRecord {
@@ -21,6 +25,6 @@ pub struct TrustRecord {
     /// The greatest version that each peer has said it has synced.
     pub heard: BTreeMap<NodeId, DiskVersion>,
     pub waived: BTreeSet<NodeId>,
-    /// The last time that other clocks confirmed.
+    /// The last time that other clocks confirmed, or [`CLOCK_STEPPED`].
     pub confirmed_time: Option<Timestamp>,
 }

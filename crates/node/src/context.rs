@@ -11,7 +11,7 @@ use crate::quota_violations::QuotaViolations;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
-use crate::time::Time;
+use crate::time::{Home, Time};
 use crate::trust::Trust;
 use crate::writes::Writes;
 use rand::rngs::SmallRng;
@@ -22,6 +22,7 @@ use zonedb_consensus::{Allowance, Output};
 use zonedb_format::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Health, Item};
+use zonedb_format::trust::CLOCK_STEPPED;
 use zonedb_format::{Message, Peer};
 use zonedb_health::Detours;
 use zonedb_model::schema::Game;
@@ -131,12 +132,12 @@ impl NodeContext {
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),
             peers: Peers::new(config.id, now),
+            time: Time::new(Home::new(config.id, config.machine.clone(), config.kernel.clone()), now, wall),
             config,
             now,
             wall,
             atlas,
             map_reshaped: false,
-            time: Time::new(now, wall),
             gateways: GatewayReports::new(now, wall),
             search: Search::default(),
             game: None,
@@ -187,8 +188,13 @@ impl NodeContext {
     /// At every tick.
     pub fn review_time(&mut self) {
         if let Some(map) = self.atlas.map() {
-            self.time.tick(map, self.config.id, &self.config.machine, self.trust.waived());
-            self.trust.record.confirmed_time = self.time.confirmed().or(self.trust.record.confirmed_time);
+            self.time.tick(map, self.trust.waived());
+            let time = self.time.to_store();
+            let before = std::mem::replace(&mut self.trust.record.confirmed_time, time);
+            // A step and its end are stored at once, even on a disk that is nearly full.
+            if (time == Some(CLOCK_STEPPED)) != (before == Some(CLOCK_STEPPED)) {
+                self.trust.store(&mut self.writes);
+            }
             self.peers.badge.time = self.time.signal();
             self.time.witnesses().for_each(|node| self.peers.keep_time_with(node));
         }

@@ -293,6 +293,7 @@ impl Node {
     /// Takes over what `earlier` knew and could not store. That is the node which this one replaces after its disk had failed.
     pub fn inherit(&mut self, earlier: &Self) {
         self.context.trust.inherit(&earlier.context.trust);
+        self.context.with_time(|time| time.inherit(&earlier.context.time));
     }
 
     /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run

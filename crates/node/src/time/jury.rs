@@ -1,46 +1,117 @@
-//! Which machines' clocks judge a node's.
+//! Which machines' clocks judge a node's, and how their votes are counted.
 
 use std::collections::BTreeSet;
-use zonedb_format::map::Map;
+use zonedb_format::map::{Map, Member};
 use zonedb_model::NodeId;
 
 /// A jury is filled up to so many machines, if there are as many. Those that share a group with the node all sit.
-const GROUP_MEMBERS: usize = 9;
+const JURY_SIZE: usize = 9;
 
-/// A machine. It has one vote, however many nodes it has.
+/// A machine. It has one vote, however many nodes it has. Those may have clocks of their own, as in a rack.
 pub struct Juror {
     pub machine: String,
-    /// Those of its nodes that hold replicas. Any other may be gone for good.
+    /// Those of its nodes that hold replicas, since any other may be gone for good, and the node that is judged.
     pub nodes: Vec<NodeId>,
+}
+
+/// The node that is judged, and what it knows of its own machine.
+pub struct Home {
+    pub node: NodeId,
+    machine: String,
+    kernel: Option<String>,
+    /// The kernel under which the map first listed this process. After a reboot, the map has some of a machine's containers
+    /// under its old kernel and some under the new, and so takes it for two machines.
+    listed_kernel: Option<String>,
 }
 
 pub fn sits(jurors: &[Juror], node: NodeId) -> bool {
     jurors.iter().any(|juror| juror.nodes.contains(&node))
 }
 
-/// The jury of the node `me`, but for its own machine.
-pub fn group_member(map: &Map, me: NodeId, own_machine: &str, waived: &BTreeSet<NodeId>) -> Vec<Juror> {
-    let (mut holders, mut partners) = (BTreeSet::new(), BTreeSet::new());
-    for (_, placement) in map.groups() {
-        holders.extend(placement.nodes());
-        if placement.nodes().any(|node| node == me) {
-            partners.extend(placement.nodes());
-        }
+impl Home {
+    pub fn new(node: NodeId, machine: String, kernel: Option<String>) -> Self {
+        Self { node, machine, kernel, listed_kernel: None }
     }
-    holders.retain(|node| *node != me && !waived.contains(node));
 
-    let mut machines = Vec::<Juror>::new();
-    for (node, member) in
-        map.nodes.iter().filter(|(node, it)| holders.contains(node) && it.machine != own_machine)
-    {
-        match machines.iter_mut().find(|juror| juror.machine == member.machine) {
-            Some(juror) => juror.nodes.push(*node),
-            None => machines.push(Juror { machine: member.machine.clone(), nodes: vec![*node] }),
+    /// The node's jury, whose first is its own machine.
+    pub fn seat_jury(&mut self, map: &Map, waived: &BTreeSet<NodeId>) -> Vec<Juror> {
+        let (me, mut holders, mut partners) = (self.node, BTreeSet::new(), BTreeSet::from([self.node]));
+        for (_, placement) in map.groups() {
+            holders.extend(placement.nodes());
+            if placement.nodes().any(|node| node == me) {
+                partners.extend(placement.nodes());
+            }
+        }
+        holders.retain(|node| *node != me && !waived.contains(node));
+
+        let entry = map.nodes.get(&me);
+        if self.listed_kernel.is_none() {
+            self.listed_kernel = entry.and_then(|it| Some(it.host.as_ref()?.kernel.clone()));
+        }
+        let (listed, kernels) =
+            (entry.map_or(&self.machine, |it| &it.machine), [&self.kernel, &self.listed_kernel]);
+        let is_here = |other: &Member| {
+            let has = |kernel: &String| other.host.as_ref().is_some_and(|host| host.kernel == *kernel);
+            other.machine == self.machine || kernels.into_iter().flatten().any(has)
+        };
+        let mut machines = vec![Juror { machine: listed.clone(), nodes: vec![me] }];
+        for (node, member) in map.nodes.iter().filter(|(node, _)| holders.contains(node)) {
+            let machine = if is_here(member) { listed } else { &member.machine };
+            match machines.iter_mut().find(|juror| juror.machine == *machine) {
+                Some(juror) => juror.nodes.push(*node),
+                None => machines.push(Juror { machine: machine.clone(), nodes: vec![*node] }),
+            }
+        }
+        let (mut jurors, others): (Vec<_>, Vec<_>) =
+            machines.into_iter().partition(|juror| juror.nodes.iter().any(|node| partners.contains(node)));
+        let vacant = JURY_SIZE.saturating_sub(jurors.len());
+        jurors.extend(others.into_iter().take(vacant));
+        jurors
+    }
+}
+
+/// The votes of a machine's nodes, or of a jury's machines.
+#[derive(Default)]
+struct Tally {
+    seats: usize,
+    agreeing: usize,
+    disagreeing: usize,
+}
+
+/// How many of the seats must agree.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Quorum {
+    Half,
+    Most,
+}
+
+impl Tally {
+    /// Each seat agrees, disagrees or has no vote.
+    fn of(votes: impl Iterator<Item = Option<bool>>) -> Self {
+        votes.fold(Self::default(), |sum, vote| Self {
+            seats: sum.seats + 1,
+            agreeing: sum.agreeing + usize::from(vote == Some(true)),
+            disagreeing: sum.disagreeing + usize::from(vote == Some(false)),
+        })
+    }
+
+    /// Whether they agree or disagree as a whole, if they do either.
+    fn verdict(&self, quorum: Quorum) -> Option<bool> {
+        let is_enough = 2 * self.agreeing + usize::from(quorum == Quorum::Half) > self.seats;
+        match self.agreeing > self.disagreeing {
+            true => is_enough.then_some(true),
+            false => (self.disagreeing > self.agreeing).then_some(false),
         }
     }
-    let (mut jurors, others): (Vec<_>, Vec<_>) =
-        machines.into_iter().partition(|juror| juror.nodes.iter().any(|node| partners.contains(node)));
-    let vacant = (GROUP_MEMBERS - 1).saturating_sub(jurors.len());
-    jurors.extend(others.into_iter().take(vacant));
-    jurors
+}
+
+impl Juror {
+    pub fn verdict(&self, quorum: Quorum, vote: impl Fn(NodeId) -> Option<bool>) -> Option<bool> {
+        Tally::of(self.nodes.iter().copied().map(vote)).verdict(quorum)
+    }
+}
+
+/// Counts the votes of each machine's nodes, and then those of the machines.
+pub fn agrees(jurors: &[Juror], quorum: Quorum, vote: impl Fn(NodeId) -> Option<bool>) -> bool {
+    Tally::of(jurors.iter().map(|juror| juror.verdict(quorum, &vote))).verdict(quorum) == Some(true)
 }

@@ -4,32 +4,35 @@
 //! it may begin transactions:
 //!
 //! 1. Its *jury* is a set of machines that the map fixes, so the few that it happens to hear are no majority.
-//! 2. It keeps the last reading of each juror's clock, for as long as that juror is silent.
-//! 3. It has *stepped* while its wall clock is out of line with its monotonic clock. A suspension is such a step.
-//! 4. It is *confirmed* while at least half of its jury agree with it, more agree than disagree, and one that agrees has
-//!    not stepped. It counts itself. Being confirmed clears its step.
+//! 2. It keeps the last reading of each node's clock there, for as long as that node is silent.
+//! 3. It has *stepped* while its wall clock is out of line with its monotonic clock. A suspension is such a step. A step is
+//!    stored. Any other start is *unknown*, and shares the step of a clock that it agrees with.
+//! 4. It is *confirmed* while at least half of its jury agree with it, more agree than disagree, and one that agrees is
+//!    *steady*. Each machine's vote is the same count of its nodes, this one included. Being confirmed makes it steady.
+//!    Where no clock that agrees has stepped, none need be steady.
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
 mod jury;
+mod own_clock;
 #[cfg(test)]
 mod tests;
 
-use jury::{Juror, sits};
+pub use jury::Home;
+
+use jury::{Juror, Quorum, sits};
+use own_clock::{OwnClock, around};
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
-use zonedb_format::replication::ClockSignal;
+use zonedb_format::replication::{ClockSignal, Standing};
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, ClockDoubt, Offset};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Moment, NodeId, Timestamp, rare};
 
-/// A node starts as stepped if its clock is further than this beyond its last confirmed time.
-const DOWNTIME_MAX: Duration = Duration::from_secs(86_400);
 /// A reading is dropped unless it is known to be younger than this. One that was held up makes its clock seem slow.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// A node that is told of a confirmed time which is further ahead than this may have been paused.
@@ -44,11 +47,10 @@ const LASTING_AFTER: Duration = Duration::from_millis(500);
 /// The last that is known of another node's clock.
 #[derive(Clone, Copy)]
 struct Reading {
-    heard: Moment,
     /// That clock, against this node's monotonic clock. It may be further ahead by up to `round_trip`.
     offset: Offset,
     round_trip: Duration,
-    has_stepped: bool,
+    standing: Standing,
     /// The `offset` when it last moved by more than clocks may differ. Noise at the edge of agreement is thus no news.
     settled: Offset,
     /// It is kept only so that the next reading can be told from news.
@@ -61,31 +63,21 @@ impl Reading {
     }
 }
 
-/// How a jury's clocks stand to this node's, which is counted among those that agree.
-struct Tally {
-    jurors: usize,
-    agreeing: usize,
-    disagreeing: usize,
-    /// Some clock that agrees has not stepped.
-    has_steady_witness: bool,
-}
-
 pub struct Time {
     now: Moment,
-    /// The wall clock against the monotonic clock, as last read.
-    own: Offset,
-    /// The node has stepped while `own` is outside this.
-    expected: RangeInclusive<Offset>,
-    /// `own` at the start, or when a step last discarded the readings.
+    last_tick: Moment,
+    home: Home,
+    own: OwnClock,
+    /// Its own clock at the start, or when a step last discarded the readings.
     own_at_discard: Offset,
     /// What `ClockSignal::sent` counts from. It differs from one start to the next, so that no old echo passes for a new one.
     origin: u32,
-    /// The jury's other machines, and when the node first had a jury.
+    /// The jury's machines, and when the node first had a jury.
     jurors: Vec<Juror>,
     first_seated: Option<Moment>,
     /// The nodes that `zonedb stop-waiting` had taken out of the jury when it was seated.
     waived: BTreeSet<NodeId>,
-    needs_member_entry: bool,
+    needs_seating: bool,
     readings: FastMap<NodeId, Reading>,
     /// The peers that are ahead, and when each last showed it.
     ahead: FastMap<Peer, Moment>,
@@ -95,23 +87,20 @@ pub struct Time {
     is_doubt_lasting: bool,
 }
 
-fn around(offset: Offset) -> RangeInclusive<Offset> {
-    offset - CLOCKS_AGREE_WITHIN..=offset + CLOCKS_AGREE_WITHIN
-}
-
 impl Time {
-    pub fn new(now: Moment, wall: Timestamp) -> Self {
+    pub fn new(home: Home, now: Moment, wall: Timestamp) -> Self {
         let own = Offset::between(now, wall);
         Self {
             now,
-            own,
-            expected: around(own),
+            last_tick: now,
+            home,
+            own: OwnClock::new(own),
             own_at_discard: own,
             origin: (wall.0.wrapping_sub(now.0) / 1000) as u32,
             jurors: Vec::new(),
             first_seated: None,
             waived: BTreeSet::new(),
-            needs_member_entry: true,
+            needs_seating: true,
             readings: FastMap::default(),
             ahead: FastMap::default(),
             unconfirmed_since: Some(now),
@@ -120,13 +109,20 @@ impl Time {
         }
     }
 
-    /// Takes the last confirmed time that the node's folder holds, before the node is first polled.
+    /// Takes what the node's folder holds of [`Self::to_store`], before the node is first polled.
     pub fn recall(&mut self, stored: Option<Timestamp>) {
-        let Some(stored) = stored.map(|time| Offset::between(self.now, time)) else { return };
-        let plausible = stored - CLOCKS_AGREE_WITHIN..=stored + DOWNTIME_MAX;
-        if !plausible.contains(&self.own) {
-            self.expected = plausible;
-        }
+        stored.into_iter().for_each(|stored| self.own.recall(self.now, stored));
+    }
+
+    /// Takes over what an earlier node in this process knew of its own clock, which a failed disk could not store.
+    pub fn inherit(&mut self, earlier: &Self) {
+        let offset = std::mem::replace(&mut self.own, earlier.own).offset();
+        self.own.read(offset);
+    }
+
+    /// What the node's next start must know.
+    pub fn to_store(&self) -> Option<Timestamp> {
+        self.own.to_store()
     }
 
     /// The wall clock, if the node may write by it.
@@ -138,13 +134,13 @@ impl Time {
     /// The wall clock as last read, carried forward.
     #[inline]
     pub fn wall(&self) -> Timestamp {
-        self.own.at(self.now)
+        self.own.offset().at(self.now)
     }
 
     #[inline]
     pub fn signal(&self) -> ClockSignal {
-        let (has_stepped, is_confirmed) = (self.has_stepped(), self.unconfirmed_since.is_none());
-        ClockSignal { wall: self.wall(), has_stepped, is_confirmed, sent: self.sent() }
+        let (standing, is_confirmed) = (self.own.standing(), self.unconfirmed_since.is_none());
+        ClockSignal { wall: self.wall(), standing, is_confirmed, sent: self.sent() }
     }
 
     #[inline]
@@ -154,10 +150,12 @@ impl Time {
 
     /// Takes a reading of the node's own wall clock.
     pub fn read(&mut self, wall: Timestamp) {
-        self.own = Offset::between(self.now, wall);
-        if !around(self.own_at_discard).contains(&self.own) {
+        let (own, before) = (Offset::between(self.now, wall), self.own.standing());
+        self.own.read(own);
+        let has_stepped = before != Standing::Stepped && self.own.standing() == Standing::Stepped;
+        if has_stepped || !around(self.own_at_discard).contains(&own) {
             rare!("node: its clock stepped");
-            self.own_at_discard = self.own;
+            self.own_at_discard = own;
             self.readings.clear();
             self.void_round_trips();
             self.judge();
@@ -181,22 +179,27 @@ impl Time {
         if round_trip >= ROUND_TRIP_MAX {
             return;
         }
-        let (offset, has_stepped) = (Offset::between(self.now, signal.wall), signal.has_stepped);
+        let (own, offset, standing) =
+            (self.own.offset(), Offset::between(self.now, signal.wall), signal.standing);
+        let has_stepped = standing == Standing::Stepped;
         let last = self.readings.get(&from).copied();
-        let unmoved = last.filter(|it| it.has_stepped == has_stepped && around(it.settled).contains(&offset));
+        let unmoved = last.filter(|it| {
+            (it.standing == Standing::Stepped) == has_stepped && around(it.settled).contains(&offset)
+        });
         let settled = unmoved.map_or(offset, |it| it.settled);
-        let reading =
-            Reading { heard: self.now, offset, round_trip, has_stepped, settled, is_discarded: false };
+        let reading = Reading { offset, round_trip, standing, settled, is_discarded: false };
         self.readings.insert(from, reading);
 
-        let agrees = reading.agrees_with(self.own);
+        let agrees = reading.agrees_with(own);
         // A pause leaves this node behind. So a juror's step explains a clock that is behind, but one that is ahead may be
         // right, on a machine that was suspended during the pause.
-        let may_be_right = !has_stepped || offset > self.own;
+        let may_be_right = !has_stepped || offset > own;
         if unmoved.is_none() && !agrees && may_be_right && sits(&self.jurors, from) {
             rare!("node: a juror's clock began to disagree");
             self.discard_agreeing();
-        } else if unmoved.is_none_or(|it| it.is_discarded || it.agrees_with(self.own) != agrees) {
+        } else if unmoved
+            .is_none_or(|it| it.is_discarded || it.standing != standing || it.agrees_with(own) != agrees)
+        {
             self.judge();
         }
     }
@@ -220,32 +223,37 @@ impl Time {
 
     /// The map's nodes or placements have changed.
     pub fn on_map_reshaped(&mut self) {
-        self.needs_member_entry = true;
+        self.needs_seating = true;
     }
 
-    /// An operator vouches for the clocks, and so stands in for one that has not stepped. That does nothing for a node that
+    /// An operator vouches for the clocks, and so stands in for a steady one. That does nothing for a node that
     /// its jury does not bear out. Returns whether it has cleared a step.
     pub fn accept(&mut self) -> bool {
-        let is_accepted = self.has_stepped() && self.has_majority(&self.tally());
+        let is_accepted = self.own.standing() == Standing::Stepped && self.has_majority(self.quorum());
         if is_accepted {
             tracing::info!("an operator has accepted this node's clock");
-            self.expected = around(self.own);
+            self.own.make_steady();
             self.judge();
         }
         is_accepted
     }
 
     /// At every tick of a node that has a map.
-    pub fn tick(&mut self, map: &Map, me: NodeId, machine: &str, waived: &BTreeSet<NodeId>) {
-        if std::mem::take(&mut self.needs_member_entry) || self.waived != *waived {
+    pub fn tick(&mut self, map: &Map, waived: &BTreeSet<NodeId>) {
+        if std::mem::take(&mut self.needs_seating) || self.waived != *waived {
             self.waived.clone_from(waived);
-            let former = std::mem::replace(&mut self.jurors, jury::group_member(map, me, machine, waived));
+            let former = std::mem::replace(&mut self.jurors, self.home.seat_jury(map, waived));
             // A new juror that disagrees must be heard again, so that this counts as news.
-            self.readings.retain(|node, reading| reading.agrees_with(self.own) || sits(&former, *node));
+            self.readings
+                .retain(|node, reading| reading.agrees_with(self.own.offset()) || sits(&former, *node));
             self.first_seated.get_or_insert(self.now);
         }
         self.ahead.retain(|_, shown| self.now - *shown < AHEAD_FOR);
         self.judge();
+        let elapsed = self.now - std::mem::replace(&mut self.last_tick, self.now);
+        if self.unconfirmed_since.is_none() {
+            self.own.follow(self.now, elapsed);
+        }
         let is_lasting = self.unconfirmed_since.is_some_and(|since| self.now - since >= LASTING_AFTER);
         if is_lasting && !self.is_doubt_lasting {
             (self.is_doubt_lasting, self.changed) = (true, true);
@@ -258,13 +266,9 @@ impl Time {
         }
     }
 
-    /// The nodes to exchange heartbeats with: one that answers on each juror's machine, or else all that are there.
+    /// The nodes to exchange heartbeats with.
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
-        let answers = |node| self.readings.get(node).is_some_and(|it| self.now - it.heard < ANSWER_WITHIN);
-        self.jurors.iter().flat_map(move |juror| {
-            let chosen = juror.nodes.iter().find(|node| answers(*node));
-            juror.nodes.iter().filter(move |node| chosen.is_none_or(|it| it == *node)).copied()
-        })
+        self.jurors.iter().flat_map(|juror| &juror.nodes).copied().filter(|node| *node != self.home.node)
     }
 
     pub fn take_changed(&mut self) -> bool {
@@ -280,16 +284,16 @@ impl Time {
     pub fn doubt(&self) -> Option<ClockDoubt> {
         self.unconfirmed_since?;
         let (mut disagreeing, mut unheard) = (Vec::new(), Vec::new());
-        for juror in &self.jurors {
-            match self.reading_of(juror) {
-                Some(reading) if reading.agrees_with(self.own) => {}
-                Some(reading) => {
-                    disagreeing.push((juror.machine.clone(), reading.offset.seconds_after(self.own)))
-                }
+        let (own, quorum) = (self.own.offset(), self.quorum());
+        for juror in self.jurors.iter().filter(|it| it.verdict(quorum, |node| self.vote(node)) != Some(true))
+        {
+            match juror.nodes.iter().filter_map(|node| self.reading_of(*node)).find(|it| !it.agrees_with(own))
+            {
+                Some(reading) => disagreeing.push((juror.machine.clone(), reading.offset.seconds_after(own))),
                 None => unheard.push(juror.machine.clone()),
             }
         }
-        Some(if self.has_majority(&self.tally()) {
+        Some(if self.own.standing() == Standing::Stepped && self.has_majority(quorum) {
             ClockDoubt::Stepped { time: self.wall() }
         } else if disagreeing.is_empty() {
             ClockDoubt::Unheard { machines: unheard }
@@ -299,19 +303,27 @@ impl Time {
     }
 
     #[inline]
-    fn has_stepped(&self) -> bool {
-        !self.expected.contains(&self.own)
-    }
-
-    #[inline]
     fn sent(&self) -> u32 {
         self.origin.wrapping_add((self.now.0 / 1000) as u32)
     }
 
-    /// A machine's nodes share its clock, so the one that was heard last speaks for it.
-    fn reading_of(&self, juror: &Juror) -> Option<&Reading> {
-        let readings = juror.nodes.iter().filter_map(|node| self.readings.get(node));
-        readings.max_by_key(|reading| reading.heard).filter(|reading| !reading.is_discarded)
+    fn reading_of(&self, node: NodeId) -> Option<&Reading> {
+        self.readings.get(&node).filter(|reading| !reading.is_discarded)
+    }
+
+    /// Whether that node's clock agrees with this one's, if that is known.
+    fn vote(&self, node: NodeId) -> Option<bool> {
+        if node == self.home.node {
+            Some(true)
+        } else {
+            Some(self.reading_of(node)?.agrees_with(self.own.offset()))
+        }
+    }
+
+    /// Whether another node on this machine has a clock of that standing, which agrees with this one's.
+    fn agrees_with_one(&self, juror: &Juror, standing: Standing) -> bool {
+        let mut readings = juror.nodes.iter().filter_map(|node| self.reading_of(*node));
+        readings.any(|it| it.standing == standing && it.agrees_with(self.own.offset()))
     }
 
     /// The monotonic clock may have stood still, so no packet that is on its way has a reading that is known to be recent.
@@ -320,47 +332,58 @@ impl Time {
     }
 
     fn discard_agreeing(&mut self) {
-        self.readings.values_mut().for_each(|it| it.is_discarded |= it.agrees_with(self.own));
+        self.readings.values_mut().for_each(|it| it.is_discarded |= it.agrees_with(self.own.offset()));
         self.void_round_trips();
         self.judge();
     }
 
-    fn tally(&self) -> Tally {
-        let (jurors, has_steady_witness) = (self.jurors.len() + 1, !self.has_stepped());
-        let mut tally = Tally { jurors, agreeing: 1, disagreeing: 0, has_steady_witness };
-        for reading in self.jurors.iter().filter_map(|juror| self.reading_of(juror)) {
-            if reading.agrees_with(self.own) {
-                tally.agreeing += 1;
-                tally.has_steady_witness |= !reading.has_stepped;
-            } else {
-                tally.disagreeing += 1;
-            }
-        }
-        tally
-    }
-
     /// Exactly half is enough only once the rest have had time to answer. One of two machines that starts with a wrong clock
     /// would otherwise write until it heard the other.
-    fn has_majority(&self, &Tally { jurors, agreeing, disagreeing, .. }: &Tally) -> bool {
-        let Some(seated) = self.first_seated else { return false };
-        let is_enough = 2 * agreeing > jurors || 2 * agreeing == jurors && self.now - seated >= ANSWER_WITHIN;
-        is_enough && agreeing > disagreeing
+    fn quorum(&self) -> Quorum {
+        if self.has_waited() { Quorum::Half } else { Quorum::Most }
+    }
+
+    fn has_waited(&self) -> bool {
+        self.first_seated.is_some_and(|seated| self.now - seated >= ANSWER_WITHIN)
+    }
+
+    fn has_majority(&self, quorum: Quorum) -> bool {
+        jury::agrees(&self.jurors, quorum, |node| self.vote(node))
+    }
+
+    fn has_steady_witness(&self) -> bool {
+        let vouches = |juror: &Juror| {
+            self.agrees_with_one(juror, Standing::Steady)
+                && juror.verdict(self.quorum(), |node| self.vote(node)) == Some(true)
+        };
+        self.own.standing() == Standing::Steady
+            || self.jurors.iter().any(vouches)
+            || Bug::ConfirmWithoutWitness.is_planted()
+    }
+
+    /// Whether an unknown clock may do without a steady witness, as all must after a power cut. Any node may know of a step, so
+    /// each is given time to answer. One with an empty folder knows nothing itself, so half is not enough for it.
+    fn may_start_afresh(&self) -> bool {
+        self.own.standing() == Standing::Unknown
+            && (self.has_waited() || self.witnesses().all(|node| self.reading_of(node).is_some()))
+            && (self.own.has_past() || self.has_majority(Quorum::Most))
     }
 
     fn judge(&mut self) {
-        let tally = self.tally();
-        let is_confirmed = self.has_majority(&tally)
-            && (tally.has_steady_witness || Bug::ConfirmWithoutWitness.is_planted());
+        let has_witness = self.has_steady_witness();
+        if !has_witness
+            && self.own.standing() == Standing::Unknown
+            && self.jurors.iter().any(|juror| self.agrees_with_one(juror, Standing::Stepped))
+        {
+            self.own.share_step();
+        }
+        let is_confirmed = self.has_majority(self.quorum()) && (has_witness || self.may_start_afresh());
         self.changed |= is_confirmed != self.unconfirmed_since.is_none();
         if !is_confirmed {
             self.unconfirmed_since.get_or_insert(self.now);
             return;
         }
-        // The range is wider after a start far from the stored time, so that a correction of that clock is no step.
-        let is_wide = *self.expected.end() > *self.expected.start() + 2 * CLOCKS_AGREE_WITHIN;
-        if self.has_stepped() || is_wide {
-            self.expected = around(self.own);
-        }
+        self.own.make_steady();
         if std::mem::take(&mut self.is_doubt_lasting) {
             tracing::info!("this node's clock is confirmed, so it may write");
         }

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use zonedb_format::map::{Holds, Member, World};
+use zonedb_format::map::{Holds, Host, Member, World};
 use zonedb_model::{Grid, HistoryId};
 
 const SECOND: i64 = 1_000_000;
@@ -56,8 +56,8 @@ impl Machines {
     }
 
     fn start(&mut self, index: usize) {
-        let (now, wall) = self.clocks(index);
-        let mut time = Time::new(now, wall);
+        let ((now, wall), node) = (self.clocks(index), NodeId(index as u32));
+        let mut time = Time::new(Home::new(node, self.map.nodes[&node].machine.clone(), None), now, wall);
         time.recall(self.all[index].stored);
         (self.all[index].time, self.all[index].is_blind) = (Some(time), false);
         self.poll(index);
@@ -68,8 +68,8 @@ impl Machines {
         let time = machine.time.as_mut()?;
         time.advance(now);
         time.read(wall);
-        time.tick(&self.map, NodeId(index as u32), &format!("machine{index}"), &BTreeSet::new());
-        machine.stored = time.confirmed().or(machine.stored);
+        time.tick(&self.map, &BTreeSet::new());
+        machine.stored = time.to_store();
         Some(time)
     }
 
@@ -160,7 +160,7 @@ fn no_wrong_clock_is_confirmed_while_most_are_right() {
         machines.talk();
         if machines.confirmed().contains(&false) {
             assert!(
-                (0..count).all(|index| machines.poll(index).unwrap().has_stepped()),
+                (0..count).all(|index| machines.poll(index).unwrap().own.standing() == Standing::Stepped),
                 "seed {seed} is stuck"
             );
             assert!(machines.poll(0).unwrap().accept());
@@ -233,6 +233,8 @@ fn a_clock_that_starts_far_from_the_stored_time_has_stepped_until_it_is_correcte
         }
         if has_stepped {
             machines.all[0].wall_error = 600 * SECOND;
+            // A clock that is behind would come to look right by itself, so that step was stored.
+            assert_eq!(machines.poll(0).unwrap().accept(), error < 0);
             assert_eq!(machines.confirmed(), [true]);
             machines.all[0].wall_error = 660 * SECOND;
             assert_eq!(machines.confirmed(), [false], "a later step goes unnoticed");
@@ -272,12 +274,134 @@ fn a_jury_has_all_machines_that_share_a_group_and_is_filled_up_to_nine() {
         let mut map = map_of(20, replicas, columns);
         map.nodes.insert(NodeId(20), Member::new("spare", "a machine with no replica", Holds::Both));
         let me = map.placements[0].writer;
-        let jurors = jury::group_member(&map, me, &map.nodes[&me].machine, &BTreeSet::new());
-        let seated = BTreeMap::from_iter(jurors.iter().map(|juror| (juror.nodes[0], &juror.machine)));
+        let jurors = Home::new(me, map.nodes[&me].machine.clone(), None).seat_jury(&map, &BTreeSet::new());
+        let seated = BTreeMap::from_iter(jurors[1..].iter().map(|juror| (juror.nodes[0], &juror.machine)));
         let shared = map.groups().filter(|(_, it)| it.nodes().any(|node| node == me));
         let partners = BTreeSet::from_iter(shared.flat_map(|(_, it)| it.nodes()).filter(|node| *node != me));
         assert!(partners.iter().all(|node| seated.contains_key(node)));
         assert_eq!(seated.len(), partners.len().max(8));
         assert!(!seated.contains_key(&me) && !seated.contains_key(&NodeId(20)));
+    }
+}
+
+/// Bug disks-3.
+#[test]
+fn no_restarts_or_emptied_disks_clear_a_step_of_all_clocks() {
+    for seed in 0..300 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let count = random.random_range(1..=6);
+        let mut machines = Machines::new(count);
+        // These see nothing of it.
+        machines.all[random.random_range(1..=count)..].iter_mut().for_each(|it| it.time = None);
+        let error = [-8, 8, 72_000, 31_000_000][random.random_range(0..4)] * SECOND;
+        machines.all.iter_mut().for_each(|it| it.wall_error = error);
+        machines.talk();
+        for round in 0..6 {
+            let keeps_its_disk = if round == 0 { 0 } else { random.random_range(0..count) };
+            for index in 0..count {
+                if machines.all[index].time.is_none() || random.random() {
+                    machines.all[index].stored.take_if(|_| index != keeps_its_disk && random.random());
+                    machines.start(index);
+                }
+            }
+            let mut pairs = machines.pairs();
+            pairs.shuffle(&mut random);
+            pairs.into_iter().for_each(|(asker, other)| machines.ask(asker, other));
+            machines.talk();
+            assert_eq!(machines.confirmed(), vec![false; count], "seed {seed}");
+        }
+        assert!(machines.poll(0).unwrap().accept());
+        machines.talk();
+        (0..count).for_each(|index| machines.start(index));
+        machines.talk();
+        assert_eq!(machines.confirmed(), vec![true; count], "seed {seed}");
+    }
+}
+
+#[test]
+fn one_of_two_machines_starts_without_the_other_only_if_it_has_kept_its_disk() {
+    for is_emptied in [false, true] {
+        let mut machines = Machines::new(2);
+        machines.all[1].time = None;
+        machines.all[0].stored.take_if(|_| is_emptied);
+        machines.start(0);
+        machines.talk();
+        assert_eq!(machines.is_confirmed(0), !is_emptied);
+    }
+}
+
+#[test]
+fn a_step_that_was_undone_or_vouched_for_is_not_held_against_the_next_start() {
+    let mut machines = Machines::new(3);
+    for error in [3600, 0] {
+        machines.all.iter_mut().for_each(|it| it.wall_error = error * SECOND);
+        machines.talk();
+    }
+    machines.all[0].steady_error -= 40 * SECOND;
+    machines.now += 40 * SECOND;
+    machines.talk();
+    (0..3).for_each(|index| machines.start(index));
+    machines.talk();
+    assert_eq!(machines.confirmed(), [true; 3]);
+}
+
+/// Bug disks-13. Nodes 0 and 1 have rebooted, and the map learns of that from one at a time.
+#[test]
+fn the_containers_of_a_node_s_own_machine_share_its_seat() {
+    for (me, first) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let (mut map, mut home) =
+            (map_of(4, 3, 8), Home::new(NodeId(me), format!("box{me}"), Some("new".into())));
+        for rebooted in [&[][..], &[first], &[0, 1]] {
+            for node in [0, 1] {
+                let kernel = if rebooted.contains(&node) { "new" } else { "old" };
+                let host = Host { name: format!("box{node}"), kernel: kernel.into() };
+                map.nodes.get_mut(&NodeId(node)).unwrap().host = Some(host.into());
+            }
+            zonedb_format::map::name_machines(&mut map.nodes);
+            let jurors = home.seat_jury(&map, &BTreeSet::new());
+            assert_eq!(
+                Vec::from_iter(jurors.iter().map(|it| it.nodes.len())),
+                [2, 1, 1],
+                "{me} {rebooted:?}"
+            );
+        }
+    }
+}
+
+/// Bug disks-14.
+#[test]
+fn a_rack_votes_as_most_of_its_nodes_do() {
+    for (racks, count, wrong) in [(3, 9, &[7, 8][..]), (3, 9, &[0, 1, 2]), (1, 3, &[1]), (2, 4, &[3])] {
+        let mut machines = Machines::new(count);
+        machines.map.nodes.iter_mut().for_each(|(node, it)| it.machine = format!("rack{}", node.0 % racks));
+        (0..count).for_each(|index| machines.start(index));
+        machines.talk();
+        for &index in wrong {
+            machines.all[index].wall_error = 72_000 * SECOND;
+            machines.start(index);
+        }
+        machines.talk();
+        for (asker, other) in machines.pairs() {
+            machines.now += 1000;
+            machines.ask(asker, other);
+            assert_eq!(machines.is_confirmed(asker), !wrong.contains(&asker), "{asker} beside {wrong:?}");
+        }
+    }
+}
+
+/// Bug disks-15.
+#[test]
+fn small_corrections_add_up_to_a_step_only_if_no_drift_explains_them() {
+    for (every, sign, is_step) in [(2000, 1, false), (2000, -1, false), (1000, 1, true), (3, 1, true)] {
+        let mut machines = Machines::new(1);
+        for _ in 0..100 {
+            machines.all[0].wall_error += sign * 990_000;
+            machines.poll(0);
+            machines.now += every * SECOND;
+            machines.poll(0);
+        }
+        assert_eq!(machines.confirmed(), [!is_step], "every {every} s");
+        machines.all[0].wall_error += sign * 6 * SECOND;
+        assert_eq!(machines.confirmed(), [false], "a step goes unnoticed");
     }
 }

@@ -231,6 +231,14 @@ fn write_on_time(rig: &mut Rig, millis: u64) -> Vec<usize> {
     writers.into_iter().collect()
 }
 
+/// The only clocks that agree with a stepped one have just started, so they may have made its step unseen (disks-3). Nothing
+/// may be written until an operator accepts it, which happens after two seconds.
+#[track_caller]
+fn accept_shared_step(rig: &mut Rig) {
+    assert_eq!(write_on_time(rig, 2000), NOBODY);
+    rig.running().into_iter().for_each(|host| _ = rig.order(host, Order::AcceptTime));
+}
+
 #[track_caller]
 fn assert_that_all_zones_tick(rig: &mut Rig) {
     let beats = beats(rig);
@@ -480,7 +488,11 @@ fn nodes_whose_clocks_step_while_most_others_go_down_wait_for_them() {
         rig.accept_time();
         assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Unheard { machines }) if machines.len() == 3));
         (2..5).for_each(|host| rig.restart(host));
-        write_on_time(&mut rig, 8000);
+        match was_suspended {
+            true => accept_shared_step(&mut rig),
+            false => _ = write_on_time(&mut rig, 2000),
+        }
+        write_on_time(&mut rig, 6000);
         assert_that_all_zones_tick(&mut rig);
     }
 }
@@ -498,7 +510,8 @@ fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_only_once_i
         write_on_time(&mut rig, 4000);
         rig.hosts[wrong].clock_error -= HOUR;
         (2..nodes).for_each(|host| rig.restart(host as usize));
-        write_on_time(&mut rig, 6000);
+        accept_shared_step(&mut rig);
+        write_on_time(&mut rig, 4000);
         assert_that_all_zones_tick(&mut rig);
     }
 }
@@ -544,7 +557,8 @@ fn a_paused_machine_whose_only_peer_has_stepped_does_not_write_by_its_stale_cloc
         assert_that_both_wait_for_the_third(&mut rig);
         if third_returns {
             rig.restart(2);
-            let writers = write_on_time(&mut rig, 6000);
+            accept_shared_step(&mut rig);
+            let writers = write_on_time(&mut rig, 4000);
             assert!(writers.contains(&1) && !writers.contains(&0), "{writers:?}");
             assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Disputed { .. })));
         } else {
@@ -735,5 +749,38 @@ fn a_machine_with_most_of_the_nodes_has_one_vote() {
         write_on_time(&mut rig, 6000);
         assert!((0..6).all(|host| doubt(&mut rig, host).is_some() == (host < 4)));
         assert_that_all_zones_tick(&mut rig);
+    }
+}
+
+/// Bug disks-3.
+#[test]
+fn a_node_that_starts_afresh_does_not_make_the_world_accept_a_step() {
+    for event in ["a crash", "an empty disk", "a new node", "a power cut", "failed writes"] {
+        let mut rig = ticking();
+        rig.hosts.iter_mut().for_each(|host| host.disk_full = event == "failed writes");
+        rig.run(ms(1100));
+        rig.hosts.iter_mut().for_each(|host| host.clock_error = 20 * HOUR);
+        rig.run(ms(100));
+        match event {
+            "a crash" => rig.restart(2),
+            "an empty disk" => {
+                rig.hosts[2].disk = Default::default();
+                rig.restart(2);
+            }
+            "a new node" => {
+                let new = rig.add_node();
+                restart_with(&mut rig, new, 20 * HOUR);
+            }
+            "a power cut" => (0..3).for_each(|host| rig.restart(host)),
+            _ => rig.hosts.iter_mut().for_each(|host| host.disk_full = false),
+        }
+        assert_eq!(write_on_time(&mut rig, 4000), NOBODY, "{event}");
+        for host in rig.running() {
+            let doubt = doubt(&mut rig, host);
+            assert!(matches!(doubt, Some(ClockDoubt::Stepped { .. })), "{event}: node {host} has {doubt:?}");
+        }
+        rig.accept_time();
+        rig.run(ms(4000));
+        assert_eq!(beats(&mut rig), 20, "{event}");
     }
 }

@@ -200,7 +200,9 @@ impl Host {
     /// Returns what the node sends.
     pub fn run(&mut self, now: Moment) -> Vec<(Peer, Message)> {
         if self.failed && !self.disk_full && self.node.as_ref().is_some_and(Node::has_stopped) {
+            let earlier = self.node.take().unwrap();
             self.start(now);
+            self.node.as_mut().unwrap().inherit(&earlier);
         }
         if self.paused || self.node.is_none() {
             return Vec::new();
