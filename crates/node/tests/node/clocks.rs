@@ -510,7 +510,9 @@ fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_only_once_i
         write_on_time(&mut rig, 4000);
         rig.hosts[wrong].clock_error -= HOUR;
         (2..nodes).for_each(|host| rig.restart(host as usize));
-        accept_shared_step(&mut rig);
+        // Every other clock has restarted, and shares the step if it hears the corrected one first (disks-3).
+        write_on_time(&mut rig, 2000);
+        rig.running().into_iter().for_each(|host| _ = rig.order(host, Order::AcceptTime));
         write_on_time(&mut rig, 4000);
         assert_that_all_zones_tick(&mut rig);
     }
