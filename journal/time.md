@@ -33,6 +33,34 @@ The price is waits. One machine, or most clocks stepping alike, gives no evidenc
 
 Writers flee only after half a second of doubt. Every discard leaves healthy nodes unconfirmed for a heartbeat or two, and fleeing at once would move all their zones whenever one node started with a wrong clock.
 
+## Forgetting clears no step
+
+At first a process that had just started counted as a clock that had not stepped, so one restart accepted a jump of all clocks ([disks-3](bugs/disks-3-fresh-node-accepts-a-jump.md)).
+A clock is now steady, stepped or unknown. A step is stored, and an unknown clock shares the step of one that it agrees with, unless a steady one agrees too.
+
+| Option | Verdict |
+|---|---|
+| A fresh node vouches for no stepped one, but still for itself | Rejected by reasoning. It confirms itself, and writes by the wrong time |
+| Unknown clocks become steady as soon as they are a majority | Rejected by reasoning. Two emptied nodes that hear each other first would clear the third. They wait until all have answered, or for a second |
+| A stored step is cleared if the clock starts before the time that it stepped to | Rejected by reasoning. A jump of 20 hours that is corrected by one would pass |
+| A new field for the step | The last release could not read the record. The step is stored as a confirmed time of zero, which that release also takes for a step |
+
+Two histories give the same input. In one, a machine is suspended while the others restart. In the other, all clocks jump while the others are down. Both need `accept-time`.
+Two more cannot be told apart either, and both go on: ten hours without power, and an instant restart of all machines with clocks ten hours ahead.
+
+## A round trip before each request
+
+A paused machine has no sign of its pause, so only a reading that is newer than a request can show that the request is not newer than the clock ([leads-7](bugs/leads-7-paused-machine-dates-calls.md)).
+
+| Option | Verdict |
+|---|---|
+| A follower refuses an entry that is dated far behind | Rejected by reasoning. Catching up needs old entries, and one replica has no follower |
+| Run at once, and hold the proposal until the echo | Not built. It takes the same round trip, and must undo transactions |
+| Hold a request until most of the jury have echoed a later header | Built. A header asks for an answer at once, at most once a millisecond |
+| Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop when other machines die or are cut off. A node that has been silent for a second is not waited for |
+
+Timers and ticks do not wait. Running one just after a pause by the old time is the same as running it just before.
+
 ## How it is checked
 
 - `time/tests.rs` runs the real rules on three to nine machines, in 1,500 random runs of steps, pauses, suspensions, restarts and lost packets. Its first failure, in run 1,132, was the test's own: it did not poll a machine between a suspension and a step back, which together are a pause.
@@ -44,7 +72,8 @@ Writers flee only after half a second of doubt. Every discard leaves healthy nod
 
 ## Not covered
 
-- A restart forgets a step of under a day ahead, since the node cannot tell it from having been off. So restarting most nodes accepts their time. Storing the step would close that, but then a corrected clock would need `accept-time` after every restart, and it would do nothing for a clock that steps while its node is down.
+- A step that no running node saw, or that a power cut kept from being stored, passes for downtime if it is under a day ahead.
+- While a map has only some of a rebooted machine's containers under its new kernel, other machines count it twice. Its own nodes do not.
 - One node that restarts with a wrong clock, or whose clock steps ahead, while another of three is down stops the third too, which cannot tell that from its own pause.
 - An edge dates a JSON call that has no `born` by its own clock.
 - The simulator pauses and suspends only nodes' machines. Gateways' leases rest on monotonic clocks that do not stand still.

@@ -72,7 +72,8 @@ impl fmt::Display for ClockDoubt {
         match self {
             Self::Stepped { .. } => f.write_str(
                 "its clock has stepped, or its machine was suspended or off for over a day, and so has every clock that \
-                 agrees with it. Correct the clocks, or run `zonedb accept-time` if they are right",
+                 agrees with it. A node that starts beside such a clock shares its step. Correct the clocks, or run \
+                 `zonedb accept-time` if they are right",
             ),
             Self::Disputed { disagreeing, unheard } => {
                 let differs = |(machine, seconds): &(String, i64)| {

@@ -312,6 +312,7 @@ fn no_restarts_or_emptied_disks_clear_a_step_of_all_clocks() {
         }
         assert!(machines.poll(0).unwrap().accept());
         machines.talk();
+        assert_eq!(machines.confirmed(), vec![true; count], "seed {seed}");
         (0..count).for_each(|index| machines.start(index));
         machines.talk();
         assert_eq!(machines.confirmed(), vec![true; count], "seed {seed}");

@@ -1,0 +1,26 @@
+# leads-7: A paused machine sets timers that fire early
+
+**Status:** partly fixed
+
+## How it showed
+
+An independent tester (a model) paused a machine with a node and a gateway for 25 s, with its clocks stopped. Calls that reached it as it woke were dated 25 s early, and their timers fired 23 s early. This was what remained of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md).
+
+## Cause
+
+The node ran calls by readings of other clocks from before the pause, and its gateway knew no better.
+
+## Fix
+
+A request waits until most of the jury, or all of it that answers, have echoed a header that was sent after the request came. An echo brings a reading, which reveals the pause. [The design](../time.md#a-round-trip-before-each-request) has the options.
+
+One case is left. A machine that wakes and hears no right clock for a second has the same input as one that was never paused and whose peers have died. Zones whose replicas it can still reach go on in both.
+
+## Test
+
+`a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes` in `crates/node/tests/node/clocks.rs`. `a_paused_machine_that_wakes_cut_off_from_all_others_runs_no_call` shows what is left, and is expected to fail.
+
+## Cost
+
+Every call takes one more round trip between nodes, and up to a millisecond more under load. A busy node exchanges up to 1,000 more packets a second each way with each node of its jury. The effect on throughput has not been measured.
+If half of a jury falls silent, calls wait once for a second. A node of the last release echoes only with its next packet, so calls can take 50 ms longer during an upgrade.
