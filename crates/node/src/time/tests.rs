@@ -295,7 +295,7 @@ fn no_restarts_or_emptied_disks_clear_a_step_of_all_clocks() {
         machines.all[random.random_range(1..=count)..].iter_mut().for_each(|it| it.time = None);
         let error = [-8, 8, 72_000, 31_000_000][random.random_range(0..4)] * SECOND;
         machines.all.iter_mut().for_each(|it| it.wall_error = error);
-        machines.talk();
+        assert_eq!(machines.confirmed(), vec![false; count], "seed {seed}");
         for round in 0..6 {
             let keeps_its_disk = if round == 0 { 0 } else { random.random_range(0..count) };
             for index in 0..count {
