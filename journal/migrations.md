@@ -36,9 +36,18 @@ A row whose migration throws could have been left out of searches. A game would 
 
 ## Queries
 
-Gateways run no script, and translating mirrors and their histories would have touched every hot path. So queries see stored rows, and the rewrite is an update. That is safe while an id keeps its meaning,
-so a retyped column takes a new id, and ids that were never used go first. For a reused id the plan gets a filter on the mark. Waiting until the drop has finished everywhere would not do: a mirror may lag,
-and a stopped zone may hold a row in transit.
+Gateways run no script, and translating mirrors and their histories would have touched every hot path. So queries read stored rows, and the rewrite is an update. A retyped column takes a new id, and ids that
+were never used go first. We first thought that this made it safe to show rows before their rewrite. It was not: a filter read the new column's default, and [revealed secret rows](bugs/leads-1-queries-read-unmigrated-values.md).
+
+| Option | Verdict |
+|---|---|
+| Leave out the rows that are behind | Results would lack rows in silence, against R1 and R4 |
+| Wait until the migration has finished everywhere | Nobody knows when that is: a mirror may lag, and a stopped zone may hold a row in transit |
+| Wait for whole zones | One failed row would stall every player of its zone |
+| Give a new snapshot whenever a query meets such a row | It would reset queries that no publish has changed, and lose their events, against S2 and S6 |
+| **End no frame while a row in a query's scope is behind** | Chosen. The frame that follows has all the changes since the last |
+
+Only the last was built. Within such a frame, a row matches no query that reads a column for which it has no value yet. A value that is replaced in its own column still counts there, since S2 owes an unchanged query those changes.
 
 Mirrors assume that no update takes a cell away, so a dropped cell becomes a null, of one byte.
 
@@ -66,7 +75,7 @@ Throwing and endless migrations under kills, waiting timers and messages, a `sha
 
 | Found | Cause | Now |
 |---|---|---|
-| A game that was rolled back and published again dropped a column without running its migration | The world knew the name | The publish is refused. Running it again would be a guess, since going back to a game that still exports an old migration looks alike |
+| A game that was rolled back and published again dropped a column without running its migration | The world knew the name | The publish is refused, though [at first not always](bugs/upgrades-4-spent-migration-skipped.md). Running it again would be a guess, since going back to a game that still exports an old migration looks alike |
 | `zonedb load` refused every row of a revised table, unless a column carried the mark | The command checked rows without allowing for the mark, and `zonedb test` does not use that code | It uses the shards' check |
 | `zonedb log --follow` gave 460 of 8,814 values under a dropped column's name | It fetched the new game only when an id had no name | It goes by the game's version that each feed carries, and so does the console |
 | A misspelt or new name, as in `{ first: old.nmae }`, set nothing, in silence. With `--drop` that would lose every value | `undefined` means no change, and `old` has no type to check | The migration fails |

@@ -2,9 +2,11 @@
 
 mod limit;
 mod reference;
+mod requirements;
 
 pub use limit::{IndexRange, Limit};
 pub use reference::{Reference, Resolved};
+pub use requirements::Requirement;
 
 use crate::Limits;
 use crate::mirror::{Mark, Packed};
@@ -32,6 +34,8 @@ pub struct Plan {
     pub has_references: bool,
     /// The tables whose rows it finds otherwise than through its anchors.
     pub searched_tables: SmallVec<[TableId; 8]>,
+    /// They are no part of its definition, so a migration alone resets no client.
+    pub requirements: Vec<Requirement>,
 }
 
 impl Plan {
@@ -111,8 +115,14 @@ pub enum Centre {
 struct Rule {
     columns: ColumnSet,
     filters: Vec<(Field, Test, Value)>,
-    /// Leaves out the rows in which a column that the selection reads may still have the value of a dropped one.
+    /// Leaves out the rows in which a column that the selection reads has no value yet. No frame ends at such a row.
     min_revision: Option<MinRevision>,
+}
+
+impl Rule {
+    fn columns_read(&self) -> ColumnSet {
+        self.columns | self.filters.iter().map(|(field, ..)| field.id).collect()
+    }
 }
 
 impl Selection {
@@ -293,6 +303,7 @@ impl Planner<'_> {
         let searches = selections.iter().filter(|it| !matches!(it.scope, Scope::Keys(_) | Scope::OwnedBy(_)));
         let searched_tables = searches.flat_map(|it| it.tables.iter().copied()).collect();
         Ok(Plan {
+            requirements: requirements::of(&selections, self.schema),
             selections,
             fingerprint,
             definition: definition.into(),
@@ -345,9 +356,8 @@ impl Arguments<'_> {
                 if let Some(bits) = table_bits.get_mut(usize::from(table.id.0 / 64)) {
                     *bits |= 1 << (table.id.0 % 64);
                 }
-                let read = source.columns | filters.iter().map(|(field, ..)| field.id).collect();
-                let min_revision = self.planner.schema.min_revision(table.id, read);
-                let rule = Rule { columns: source.columns, filters, min_revision };
+                let mut rule = Rule { columns: source.columns, filters, min_revision: None };
+                rule.min_revision = self.planner.schema.filled_from(table.id, rule.columns_read());
                 ranges.extend(order.map(|order| IndexRange::new(order, table, &rule)));
                 rules.push(rule);
             }
@@ -356,8 +366,7 @@ impl Arguments<'_> {
         let is_filtered = !filters.is_empty() || rules.iter().any(|rule: &Rule| rule.min_revision.is_some());
         let mut copied = [if count.is_none() { ColumnSet::ALL } else { ColumnSet::NONE }; 8];
         for (&TableId(table), Rule { columns, filters, min_revision }) in tables.iter().zip(&rules) {
-            // Any update may raise a row's revision.
-            let shown = if min_revision.is_none() { *columns } else { ColumnSet::NONE };
+            let shown = *columns & !ColumnSet::from_iter(min_revision.map(MinRevision::carrier));
             let untested = filters.iter().fold(shown, |all, (field, ..)| all & !ColumnSet::of(field.id));
             copied[usize::from(table) % 8].0 &= untested.0;
         }
@@ -391,7 +400,7 @@ impl Arguments<'_> {
         let mut columns = Vec::new();
         while let Operand::Column { table, key, column } = operand {
             let field = self.planner.schema.table(*table).and_then(|table| table.column(*column));
-            let min_revision = self.planner.schema.min_revision(*table, ColumnSet::of(*column));
+            let min_revision = self.planner.schema.filled_from(*table, ColumnSet::of(*column));
             columns.insert(
                 0,
                 (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone(), min_revision),

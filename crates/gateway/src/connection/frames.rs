@@ -24,6 +24,8 @@ const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 /// A stream passes the transactions that mean nothing to its client after this long. With the wait for an empty frame, that
 /// is within `RETENTION_SLACK`.
 const PASSED_AFTER: Duration = Duration::from_millis(1000);
+/// Each attempt at a frame that waits for a migration reads all that the stream has missed, so it rests in between.
+const MIGRATION_REST: Duration = Duration::from_millis(200);
 /// A client that has seen more of a healthy shard than this gateway can get in this time is sent elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
 /// A turn asks for new mirrors up to this weight, and heavy identities together keep no more than it on the way.
@@ -42,6 +44,8 @@ pub struct Pace {
     /// When the client last got a frame, or was found to need no empty one.
     beat: Moment,
     next_upkeep: Moment,
+    /// See [`MIGRATION_REST`].
+    rests_until: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     is_ahead_of_client: bool,
     /// Its last frame had no room for all that there was, or it was blocked at its last turn.
@@ -52,8 +56,8 @@ pub struct Pace {
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
     waiting: Option<(ShardId, Moment, Option<Position>)>,
-    /// That shard, if the wait is for a row transfer that set out for it. The shard's progress then ends nothing.
-    row_transfer_via: Option<ShardId>,
+    /// That shard, if the wait is for a row transfer that set out for it, or for its migration. The shard's progress then ends nothing.
+    awaited_rows_in: Option<ShardId>,
     /// The zones that it last wanted to close their time.
     unclosed: SmallVec<[ShardId; 4]>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
@@ -69,12 +73,13 @@ impl Pace {
         Self {
             beat: now,
             next_upkeep: now + UPKEEP_EVERY,
+            rests_until: now,
             is_ahead_of_client: false,
             is_owed_turn: false,
             answers_wait: false,
             pins_history: false,
             waiting: None,
-            row_transfer_via: None,
+            awaited_rows_in: None,
             unclosed: SmallVec::new(),
             asked: BTreeMap::new(),
             is_catching_up: false,
@@ -244,7 +249,7 @@ impl Connection {
         if self.stream.is_starting() {
             self.search(cx, services);
         }
-        if self.bounce(cx, &services.router, false)? {
+        if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {
             return Ok(false);
         }
         let oldest = self.stream.oldest_unsent(&services.feeds);
@@ -269,7 +274,7 @@ impl Connection {
         }
         if waits.is_empty() {
             self.pace.asked.clear();
-            self.pace.row_transfer_via = None;
+            self.pace.awaited_rows_in = None;
         }
         self.pace.unclosed.clear();
         let overdue = Moment(cx.now.0.saturating_sub(PASSED_AFTER.as_micros() as u64));
@@ -280,6 +285,9 @@ impl Connection {
         for wait in waits {
             if matches!(wait, Wait::Mirrors(_) | Wait::Past(..)) && self.bounce(cx, &services.router, true)? {
                 break;
+            }
+            if matches!(wait, Wait::Migration { is_live: true, .. }) {
+                self.pace.rests_until = cx.now + MIGRATION_REST;
             }
             waiting_for = self.mend(cx, services, wait).or(waiting_for);
         }
@@ -379,8 +387,8 @@ impl Connection {
                 // Only the draft that follows it can tell whether an earlier wait is over.
                 return self.pace.waiting.map(|(shard, ..)| shard);
             }
-            Wait::RowTransfer(via) => {
-                self.pace.row_transfer_via = Some(via);
+            Wait::RowTransfer(via) | Wait::Migration { shard: via, .. } => {
+                self.pace.awaited_rows_in = Some(via);
                 return Some(via);
             }
             Wait::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
@@ -499,7 +507,7 @@ impl Connection {
             self.stream.frontier().shards().filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
         let late = self.pace.unclosed.iter().copied().filter(|zone| feeds.is_overdue(*zone));
         let mut stalled: Vec<_> = leaderless.chain(searched).chain(late).collect();
-        if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.row_transfer_via)
+        if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.awaited_rows_in)
         {
             stalled.extend((now - since > STALLED_AFTER).then_some(via));
         } else if let Some((shard, since, head)) = self.pace.waiting {

@@ -10,7 +10,7 @@ use zonedb_model::rare;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Error, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::{Plan, Planner};
-use zonedb_views::stream::{Query, Resumed, Sealer};
+use zonedb_views::stream::{Query, Resumed, Sealer, require_migrations};
 use zonedb_views::work::Step;
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
@@ -176,16 +176,14 @@ impl Connection {
     pub fn on_new_game(&mut self, cx: &mut Context, schema: &Arc<Schema>) {
         let version = cx.map().game_version;
         cx.effects.tell(self.id, ServerMessage::Game { version, schema: schema.clone() });
-        let is_unchanged = |subscription, old: &Plan| {
-            self.plan(cx, subscription, std::iter::empty())
-                .is_ok_and(|plan| plan.fingerprint == old.fingerprint)
-        };
-        let changed: Vec<_> = self
-            .stream
-            .subscriptions()
-            .filter(|query| !is_unchanged(&query.subscription, &query.plan))
-            .map(|query| query.subscription.clone())
-            .collect();
+        let (mut changed, mut unchanged) = (Vec::new(), Vec::new());
+        for Query { subscription, plan: old, .. } in self.stream.subscriptions() {
+            match self.plan(cx, subscription, std::iter::empty()) {
+                Ok(plan) if plan.fingerprint == old.fingerprint => unchanged.push((subscription.id, plan)),
+                _ => changed.push(subscription.clone()),
+            }
+        }
+        unchanged.into_iter().for_each(|(id, plan)| require_migrations(&mut self.stream, id, plan));
         // The plans that are about to be replaced do not count towards the limits.
         let mut outdated: BTreeSet<_> = changed.iter().map(|subscription| subscription.id).collect();
         for subscription in changed {

@@ -65,7 +65,11 @@ pub struct MinRevision {
 }
 
 impl MinRevision {
-    #[cold]
+    /// The column that an update writes if it raises a row's revision.
+    pub fn carrier(self) -> ColumnId {
+        self.carrier
+    }
+
     pub fn admits(self, cells: CellsRef) -> bool {
         cells.mark(self.carrier) >= self.revisions.get() as usize
     }
@@ -109,8 +113,33 @@ impl Schema {
 
     /// If any of these columns has the id of a dropped one: the rows that can no longer hold the dropped one's values.
     pub fn min_revision(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
+        self.past_last(table, columns, |_| ColumnSet::NONE)
+    }
+
+    /// The rows in which these columns have values at all. One that came with a migration has none before it.
+    pub fn filled_from(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
+        let ids = |fields: &[Field]| ColumnSet::from_iter(fields.iter().map(|field| field.id));
+        self.past_last(table, columns, |migration| ids(&migration.after) & !ids(&migration.before))
+    }
+
+    /// The rows in which no revision has yet to change these columns. A migration may change any but the place.
+    pub fn final_from(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
+        self.past_last(table, columns, |_| !ColumnSet::of(ColumnId::PLACE))
+    }
+
+    /// The rows that are past the last revision which resets one of `columns`, or whose migration `sets` one.
+    fn past_last(
+        &self,
+        table: TableId,
+        columns: ColumnSet,
+        sets: impl Fn(&Migration) -> ColumnSet,
+    ) -> Option<MinRevision> {
         let Evolution { carrier, revisions, .. } = self.evolution(table)?;
-        let last = revisions.iter().rposition(|it| !(it.resets.view().columns() & columns).is_empty())?;
+        // An event is never stored, so it has no mark and is never behind.
+        self.table(table).filter(|table| !table.is_event())?;
+        let changed =
+            |it: &Revision| it.resets.view().columns() | it.migration.as_ref().map(&sets).unwrap_or_default();
+        let last = revisions.iter().rposition(|it| !(changed(it) & columns).is_empty())?;
         Some(MinRevision { carrier: *carrier, revisions: NonZeroU32::new(last as u32 + 1)? })
     }
 

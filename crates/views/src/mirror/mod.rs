@@ -19,6 +19,7 @@ mod sorted;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod unmigrated;
 mod verdicts;
 
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
@@ -26,6 +27,7 @@ pub use index::Clue;
 pub use lifetimes::Whose;
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
+pub use unmigrated::Unmigrated;
 pub use verdicts::Filter;
 
 use crate::ring::Ring;
@@ -70,6 +72,7 @@ pub struct Mirror {
     /// In the shared shard, whose rows have no place: each row after its table.
     listed: Option<BTreeSet<(TableId, RowId)>>,
     sorted: sorted::SortedIndexes,
+    unmigrated: unmigrated::Indexes,
     /// Rows in transit, each with the position of its departure.
     departed: BTreeMap<TransitKey, (Transit, Position)>,
     /// The same for those since released, each with the position of its release, in that order.
@@ -165,6 +168,7 @@ impl Mirror {
             owned: BTreeSet::new(),
             listed: None,
             sorted: Default::default(),
+            unmigrated: Default::default(),
             departed: BTreeMap::new(),
             released: VecDeque::new(),
             expected: Vec::new(),

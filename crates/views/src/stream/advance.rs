@@ -96,6 +96,11 @@ impl Stream {
                 Err(_) => unreachable!("the draft begins again after any other stop"),
             };
             let mut terms = std::mem::take(&mut underway).terms;
+            if more.iter().any(|wait| matches!(wait, Wait::Migration { is_live: true, .. })) {
+                (self.awaited, self.spans_migration) = (None, true);
+                waits.extend(more);
+                return Outcome::Wait(waits);
+            }
             // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs. But they wait for
             // a prompt closing, or they would be beyond its time whenever it came.
             let is_brief = |wait: &Wait| matches!(wait, Wait::Closing(it) if !it.zones.iter().any(|zone| mirrors.is_late(*zone)));
@@ -129,7 +134,7 @@ impl Stream {
         let cap = awaited
             .cap
             .into_iter()
-            .chain(self.end_of_stride(request))
+            .chain(self.end_of_stride(request).filter(|_| !self.spans_migration))
             .min()
             .filter(|_| !self.awaits_snapshots());
         // A shorter frame may not reach the same shards.
@@ -190,6 +195,7 @@ impl Stream {
             let Err(stop) = current.proceed(self, &end, terms.cap, request, workbench) else {
                 return Ok(end);
             };
+            let ends_too_soon = self.spans_migration && matches!(stop, Stop::EndAt(_) | Stop::TooLarge);
             match stop {
                 Stop::Budget => {
                     current.suspend(&end);
@@ -211,7 +217,7 @@ impl Stream {
                     }
                 }
             }
-            if terms.cap.is_some() && self.awaits_snapshots() {
+            if ends_too_soon || terms.cap.is_some() && self.awaits_snapshots() {
                 self.reset(Reset::Redefined);
                 *terms = Terms { with_snapshots: true, ..Terms::default() };
             }
@@ -295,7 +301,7 @@ impl Stream {
         if has_snapshots || is_reshaped || anchors_travelled {
             self.outdate_seal();
         }
-        (self.frontier, self.awaited) = (frontier, None);
+        (self.frontier, self.awaited, self.spans_migration) = (frontier, None, false);
         self.remove_all(&draft.too_large);
         if has_snapshots || draft.has_lost_part {
             self.drop_unused_anchors();

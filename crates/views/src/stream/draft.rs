@@ -13,7 +13,7 @@ use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::steady::Steady;
 use super::wants::{Reads, merge};
-use super::{Closing, Query, Request, Search, Stream, Wait, Workbench};
+use super::{Closing, Query, Request, Search, Stream, Wait, Workbench, migrations};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use smallvec::SmallVec;
@@ -265,6 +265,8 @@ impl Draft {
                 }
                 false => Resolution::new(stream, self, end, request.mirrors.grid())?,
             });
+            migrations::check_live_queries(stream, end, self, request.mirrors.grid())
+                .map_err(|wait| with_closing(wait, end, request))?;
             if stream.anchor_count() > 1 {
                 request.check_budget()?;
             }
@@ -306,12 +308,16 @@ impl Draft {
             }
             room = room.saturating_sub(part.bytes());
             if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
-                let waiting = stream.check_row_transfers(end, &self.parts).map_err(|wait| {
-                    // The landing may have been heard already, and be later than some zone of the end.
-                    let closing = Closing::of(request.mirrors, &end.frontier, Time::END.stamp);
-                    Stop::Wait(closing.map(Wait::Closing).into_iter().chain([wait]).collect())
-                })?;
-                waiting.into_iter().for_each(|id| self.remove(id));
+                let waiting = stream.check_row_transfers(end, &self.parts);
+                waiting
+                    .map_err(|wait| with_closing(wait, end, request))?
+                    .into_iter()
+                    .for_each(|id| self.remove(id));
+                let waiting = migrations::check_snapshots(stream, end, &self.parts, grid);
+                waiting
+                    .map_err(|wait| with_closing(wait, end, request))?
+                    .into_iter()
+                    .for_each(|id| self.remove(id));
             }
             request.check_budget()?;
         }
@@ -391,4 +397,10 @@ impl Draft {
         let times = if is_snapshot && stream.awaits_snapshots() { SNAPSHOTS_A_RESET } else { 1 };
         request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
+}
+
+/// What a draft waits for may have been heard already, and be later than some zone of its end.
+fn with_closing(wait: Wait, end: &Cut, request: &Request) -> Stop {
+    let closing = Closing::of(request.mirrors, &end.frontier, Time::END.stamp);
+    Stop::Wait(closing.map(Wait::Closing).into_iter().chain([wait]).collect())
 }

@@ -25,6 +25,7 @@ mod follow;
 mod leaving;
 mod locate;
 mod merge;
+mod migrations;
 mod nearest;
 mod ordered;
 mod owned;
@@ -46,6 +47,7 @@ mod workbench;
 
 pub use advance::{Outcome, Progress};
 pub use closing::Closing;
+pub use migrations::require_migrations;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};
 pub use token::Resumed;
@@ -127,6 +129,8 @@ pub struct Stream {
     underway: Option<Box<Underway>>,
     /// If the next frame has had to wait: where it ends, and what it is known to need.
     awaited: Option<Box<Terms>>,
+    /// The next frame has met a row that lacks a migration, and must reach beyond that row's rewrite.
+    spans_migration: bool,
 }
 
 /// One subscription, and how its query is evaluated.

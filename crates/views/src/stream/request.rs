@@ -45,6 +45,8 @@ pub enum Wait {
     Closing(Closing),
     /// A row transfer that set out for this shard has not reached an owner whose rows the client has asked for.
     RowTransfer(ShardId),
+    /// This shard has a row that lacks a migration, in the scope of a live query or else of a snapshot.
+    Migration { shard: ShardId, is_live: bool },
     /// This mirror does not reach far enough back.
     Past(ShardId, Since),
     /// History no longer reaches to where this row was found.

@@ -51,16 +51,15 @@ fn no_query_shows_filters_or_follows_a_dropped_value_in_the_column_that_has_its_
             return [...result.rows("hero").values()].map((row) => `${row.id}${row.friend ?? ""}`).sort();
           };
           assert.equal(await rows(1, "places"), ["1", "2", "3"]);
-          assert.equal(await rows(1, "shown"), ["20", "32"]);
-          assert.equal(await rows(1, "filtered"), ["3"]);
-          assert.equal([await rows(1, "followed"), await rows(3, "followed")], [[], ["2"]]);
+          assert.equal(await rows(3, "followed"), ["2"]);
           assert.equal(world.row("hero", 1).friend, 0);
 
-          const player = await world.connect(1);
-          const [shown, followed] = [player.subscribe("shown"), player.subscribe("followed")];
-          await Promise.all([shown.ready, followed.ready]);
+          let answered = 0;
+          const waiting = ["shown", "filtered", "followed"].map((query) => rows(1, query).finally(() => answered++));
+          await world.advance(5000);
+          assert.equal(answered, 0);
           world.publish("corrected.ts");
-          await world.until(() => shown.rows("hero").get(1)?.friend === 2 && followed.rows("hero").has(2));
+          assert.equal(await Promise.all(waiting), [["12", "20", "32"], ["1", "3"], ["2"]]);
         });"#;
     assert_passes([previous, &index, tests]);
 }

@@ -1,0 +1,161 @@
+//! Queries of a table whose rows are being migrated.
+
+use crate::logs::{World, at, text};
+use zonedb_model::schema::Game;
+use zonedb_model::{Frontier, ShardId, Value};
+use zonedb_protocol::ServerMessage;
+use zonedb_script::Sources;
+
+const HERE: ShardId = ShardId(0);
+const NEXT: ShardId = ShardId(1);
+
+const FIRST: &str = r#"import { migrate, query, t, table } from "zonedb";
+    export const letter = table({
+      id: t.key(), at: t.position(), text: t.string(), next: t.key().optional(), secret: t.u8().default(1),
+    });
+    const near = (q, source = letter) => q.from(source).within(50).of({ x: 500, y: 1 });
+    export const board = query({}, (q) => near(q).where("secret", "==", 0));
+    export const texts = query({}, (q) => near(q, letter.with("text")));
+    export const first = query({}, (q) => near(q, letter.with("text")).orderBy("text").limit(1));
+    export const places = query({}, (q) => near(q, letter.with("at")));
+    export const around = query({}, (q) => q.from(letter.with("text")).within(5).of(letter, q.caller));
+    export const reply = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.caller).next));"#;
+const MIGRATION: &str = "export const convert = migrate(letter, () => ({}));";
+
+fn compile(source: &str, previous: Option<&Game>) -> Game {
+    zonedb_script::compile(&Sources::single(source), previous).unwrap()
+}
+
+fn retyped() -> String {
+    FIRST.replace("t.u8().default(1)", "t.bool().default(false)").replace(r#""==", 0"#, r#""==", false"#)
+}
+
+impl World {
+    fn with_letters(letters: &[(ShardId, i32, &str)]) -> Self {
+        let mut world = World::new(FIRST, |_| {});
+        for (key, (shard, x, words)) in (1..).zip(letters) {
+            world.insert(*shard, world.row("letter", key, &[("at", at(*x)), ("text", text(words))]));
+        }
+        world
+    }
+
+    fn publish_migration(&mut self, source: &str) {
+        self.schema = compile(&format!("{source}{MIGRATION}"), Some(&compile(FIRST, None))).schema;
+        self.rig.publish(self.schema.clone());
+    }
+
+    fn migrate(&mut self, key: u64, columns: &[(&str, Value)]) {
+        let mut row = self.row("letter", key, columns);
+        let table = self.schema.table(row.id.table()).unwrap();
+        row.cells = self.schema.evolution(table.id).unwrap().marked(table, row.cells);
+        self.update(row);
+    }
+
+    #[track_caller]
+    fn expect(&mut self, stalled: &[ShardId], heard: &[&str]) {
+        self.pass(3);
+        let last = self
+            .told
+            .iter()
+            .rev()
+            .find_map(|it| if let ServerMessage::Stalled(it) = it { Some(&it[..]) } else { None });
+        assert_eq!(self.heard(), heard);
+        assert_eq!(last.unwrap_or_default(), stalled);
+    }
+}
+
+#[test]
+fn a_filter_on_a_retyped_column_waits_for_the_rows_in_its_area_and_reveals_none() {
+    let mut world = World::with_letters(&[(HERE, 500, "private"), (HERE, 501, "public"), (HERE, 9, "far")]);
+    world.subscribe("board", []);
+    world.expect(&[], &[]);
+    world.publish_migration(&retyped());
+    world.migrate(2, &[("secret", Value::Bool(false))]);
+    world.expect(&[HERE], &[]);
+    world.migrate(1, &[("secret", Value::Bool(true))]);
+    world.expect(&[], &["public"]);
+}
+
+#[test]
+fn a_row_that_comes_unmigrated_holds_up_the_frame_in_transit_and_after_and_is_not_revealed() {
+    let mut world = World::with_letters(&[(NEXT, 900, "private"), (NEXT, 900, "public")]);
+    world.publish_migration(&retyped());
+    world.subscribe("board", []);
+    world.expect(&[], &[]);
+    let transit = world.depart(NEXT, HERE, world.row("letter", 1, &[("at", at(500))]));
+    world.expect(&[NEXT], &[]);
+    world.land(NEXT, transit);
+    world.travel(NEXT, HERE, world.row("letter", 2, &[("at", at(500))]));
+    world.resume(world.token(), Frontier::default());
+    world.expect(&[HERE], &[]);
+    world.migrate(1, &[("secret", Value::Bool(true))]);
+    world.migrate(2, &[("secret", Value::Bool(false))]);
+    world.expect(&[], &["public"]);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+}
+
+#[test]
+fn no_snapshot_shows_orders_or_aims_by_a_value_that_is_replaced_in_its_own_column() {
+    for (query, heard) in [("texts", &["b", "c", "z"][..]), ("first", &["b"]), ("reply", &["c"])] {
+        let mut world = World::with_letters(&[(HERE, 502, "a"), (HERE, 500, "b"), (HERE, 501, "c")]);
+        world.update(world.row("letter", 1, &[("next", Value::Int(2))]));
+        world.publish_migration(FIRST);
+        [2, 3].into_iter().for_each(|key| world.migrate(key, &[]));
+        world.subscribe(query, []);
+        world.subscribe("places", []);
+        world.expect(&[HERE], &[]);
+        assert_eq!(world.frames().flat_map(|frame| &frame.sections).count(), 1, "places never change");
+        world.migrate(1, &[("text", text("z")), ("next", Value::Int(3))]);
+        world.pass(1);
+        let mut all = world.heard();
+        all.sort();
+        assert_eq!(all, heard);
+    }
+}
+
+#[test]
+fn a_query_that_a_migration_does_not_redefine_waits_and_misses_no_change_however_short_its_frames() {
+    let mut world = World::new(FIRST, |config| config.limits.changes_a_frame = 2);
+    [1, 2].into_iter().for_each(|key| world.insert(HERE, world.row("letter", key, &[("at", at(500))])));
+    world.subscribe("texts", []);
+    world.expect(&[], &[]);
+    world.publish_migration(FIRST);
+    world.migrate(1, &[]);
+    let words = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    words.into_iter().for_each(|word| world.update(world.row("letter", 1, &[("text", text(word))])));
+    world.expect(&[HERE], &[]);
+    world.migrate(2, &[]);
+    world.expect(&[], &words);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+}
+
+#[test]
+fn a_view_waits_only_while_an_unmigrated_row_is_within_it() {
+    let mut world = World::with_letters(&[(HERE, 100, "me"), (HERE, 107, "failed")]);
+    world.publish_migration(FIRST);
+    world.migrate(1, &[]);
+    world.subscribe("around", []);
+    for (x, stalled) in [(101, &[][..]), (103, &[HERE]), (100, &[])] {
+        world.update(world.row("letter", 1, &[("at", at(x))]));
+        world.expect(stalled, &["me"]);
+    }
+}
+
+/// This part of leads-1 is open.
+#[test]
+#[should_panic(expected = "private")]
+fn a_new_filter_on_a_column_that_is_migrated_in_place_reveals_no_row_that_comes_late() {
+    for resumes in [false, true] {
+        let mut world = World::with_letters(&[(NEXT, 900, "private")]);
+        world.publish_migration(&FIRST.replace(r#""==", 0"#, r#""<", 10"#));
+        world.subscribe("board", []);
+        world.expect(&[], &[]);
+        if resumes {
+            world.resume(world.token(), Frontier::default());
+        }
+        world.travel(NEXT, HERE, world.row("letter", 1, &[("at", at(500))]));
+        world.expect(&[HERE], &[]);
+        world.migrate(1, &[("secret", Value::Int(10))]);
+        world.expect(&[], &[]);
+    }
+}

@@ -1,0 +1,122 @@
+//! Finds the values in a mirror that lack a migration.
+//!
+//! A gateway cannot tell that a migration has ended everywhere, so the readers of a migrated table ask this for every
+//! frame, for good. The first question makes an index of such values, and later ones bring it up to date from the
+//! history. A mirror that nobody asks pays nothing.
+
+use super::{Clue, Kind, Mirror, Spot, TransitKey, key_of};
+use crate::work::{Step, Work};
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use zonedb_model::schema::MinRevision;
+use zonedb_model::{Cells, Point, Position, Rect, RowId, TableId};
+
+#[derive(Default)]
+pub(super) struct Indexes(RefCell<Vec<Unmigrated>>);
+
+/// The values of one table that are behind one revision.
+pub struct Unmigrated {
+    table: TableId,
+    revision: MinRevision,
+    /// The position up to which it has read the history.
+    upto: Position,
+    /// Those that rows have now, each with the position that wrote it.
+    present: BTreeMap<Entry, Position>,
+    /// Those that rows have lost, in that order, each with the positions at which it held.
+    lost: VecDeque<(Entry, Range<Position>)>,
+    /// Those that are in transit at some position of the history.
+    transits: VecDeque<TransitKey>,
+}
+
+/// The `y` and `x` of a value's [`Spot::point`], and its row.
+type Entry = (i32, i32, RowId);
+
+fn entry(id: RowId, cells: &Cells) -> Entry {
+    let Point { x, y } = Spot::of(Some(cells)).point();
+    (y, x, id)
+}
+
+impl Mirror {
+    /// `None` if no value of the table has been behind `revision` at `position` or since.
+    pub fn unmigrated(
+        &self,
+        (table, revision): (TableId, MinRevision),
+        position: Position,
+        work: &Work,
+    ) -> Option<RefMut<'_, Unmigrated>> {
+        let mut all = self.unmigrated.0.borrow_mut();
+        all.retain(|index| index.upto >= self.history.oldest());
+        let known = all.iter().position(|index| (index.table, index.revision) == (table, revision));
+        let place = known.unwrap_or_else(|| {
+            all.push(Unmigrated::new(self, table, revision, work));
+            all.len() - 1
+        });
+        let mut index = RefMut::map(all, |all| &mut all[place]);
+        index.catch_up(self, work);
+        let has_lost = index.lost.back().is_some_and(|(_, held)| held.end > position);
+        (has_lost || !index.present.is_empty() || !index.transits.is_empty()).then_some(index)
+    }
+}
+
+impl Unmigrated {
+    /// It has the values that are older than the history, and has yet to read that.
+    fn new(mirror: &Mirror, table: TableId, revision: MinRevision, work: &Work) -> Self {
+        work.add(Step::Change, mirror.rows.len() + mirror.departed.len() + mirror.released.len());
+        let upto = mirror.history.oldest();
+        let is_behind = |id: RowId, cells: &Cells| id.table() == table && !revision.admits(cells.view());
+        let rows = mirror.rows.iter().filter(|(id, row)| row.since <= upto && is_behind(**id, &row.cells));
+        let transits = mirror.transits_at(upto, work).filter(|it| is_behind(it.row.id, &it.row.cells));
+        Self {
+            table,
+            revision,
+            upto,
+            present: rows.map(|(id, row)| (entry(*id, &row.cells), row.since)).collect(),
+            lost: VecDeque::new(),
+            transits: transits.map(key_of).collect(),
+        }
+    }
+
+    fn catch_up(&mut self, mirror: &Mirror, work: &Work) {
+        let (mut hits, revision) = (mirror.history.hits(self.upto, mirror.head()), self.revision);
+        while let Some(mark) = hits.next(&Clue::Table(self.table), work) {
+            if mark.id.table() != self.table {
+                continue;
+            }
+            let (id, event) = (mark.id, hits.event());
+            if let Some(old) = event.old.as_ref().filter(|old| !revision.admits(old.cells.view())) {
+                self.present.remove(&entry(id, &old.cells));
+                self.lost.push_back((entry(id, &old.cells), old.since..event.at.position));
+            }
+            match (event.new.as_ref().filter(|new| !revision.admits(new.view())), event.kind) {
+                (None, _) | (_, Kind::Emit) => {}
+                (_, Kind::Depart { to, seq }) => self.transits.push_back((id, to, seq)),
+                (Some(new), _) => _ = self.present.insert(entry(id, new), event.at.position),
+            }
+        }
+        self.upto = mirror.head();
+        let is_kept =
+            |key: &TransitKey| mirror.departed.contains_key(key) || mirror.release_numbers.contains_key(key);
+        while self.transits.pop_front_if(|key| !is_kept(key)).is_some() {}
+        while self.lost.pop_front_if(|(_, held)| held.end <= mirror.history.oldest()).is_some() {}
+    }
+
+    /// Whether a row that the shard held at `position` had such a value, at a wanted [`Spot::point`]. No point outside
+    /// `bounds` may be wanted, though one on their far edges may.
+    pub fn has_at(
+        &self,
+        position: Position,
+        bounds: Rect,
+        wanted: impl Fn(RowId, Point) -> bool,
+        work: &Work,
+    ) -> bool {
+        let Rect { min, max } = bounds;
+        let band = self.present.range((min.y, min.x, RowId::default())..);
+        let present = band.take_while(|((y, x, _), _)| (*y, *x) <= (max.y, max.x));
+        let lost = self.lost.iter().rev().take_while(|(_, held)| held.end > position);
+        present.chain(lost.map(|(entry, held)| (entry, &held.start))).any(|(&(y, x, id), since)| {
+            work.add(Step::Point, 2);
+            *since <= position && wanted(id, Point { x, y })
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! The rule that no frame ends where a query would go by a value that a migration has yet to replace.
+//!
+//! A gateway runs no script, so it cannot know what such a row will become, nor whether that passes a filter. A snapshot
+//! therefore waits until every row in its scope has been rewritten. So does the frame of a live query, which may meet such
+//! a row at any time, since rows and views move. That frame then has all the changes since the last.
+
+use super::area::Region;
+use super::binding::{Binding, Target};
+use super::cut::Cut;
+use super::draft::Draft;
+use super::follow::Anchor;
+use super::part::Part;
+use super::{Query, Stream, Wait};
+use crate::mirror::{Mirror, Spot, Unmigrated};
+use crate::plan::{Plan, Requirement, Scope, Selection};
+use zonedb_model::{Grid, Point, Position, Rect, RowId, ShardId, TableId, rare};
+use zonedb_protocol::SubscriptionId;
+
+const EVERYWHERE: Rect =
+    Rect { min: Point { x: i32::MIN, y: i32::MIN }, max: Point { x: i32::MAX, y: i32::MAX } };
+
+/// Takes the requirements of a new game's plan for a subscription that the game has not redefined.
+pub fn require_migrations(stream: &mut Stream, id: SubscriptionId, plan: Plan) {
+    let mut queries = stream.live.iter_mut().chain(&mut stream.starting).chain(&mut stream.behind_reset);
+    if let Some(query) =
+        queries.find(|it| it.subscription.id == id && it.plan.requirements != plan.requirements)
+    {
+        query.plan.requirements = plan.requirements;
+        stream.discard_work();
+    }
+}
+
+/// The snapshots that must be left for a later frame. Fails if that is all of them, or one that the frame must have.
+pub(super) fn check_snapshots(
+    stream: &Stream,
+    end: &Cut,
+    parts: &[Part],
+    grid: &Grid,
+) -> Result<Vec<SubscriptionId>, Wait> {
+    let (snapshots, mut waiting) = (parts.iter().filter(|it| it.is_snapshot), Vec::new());
+    for part in snapshots.clone() {
+        let Some(shard) = unmigrated_shard(stream.query(part.id), parts, &[], end, grid) else { continue };
+        rare!("gateway: a snapshot waits for a migration");
+        waiting.push(part.id);
+        if stream.cut.contains(&part.id) || waiting.len() == snapshots.clone().count() {
+            return Err(Wait::Migration { shard, is_live: false });
+        }
+    }
+    Ok(waiting)
+}
+
+/// Fails unless the live queries may stop at the end of a resolved draft.
+#[inline]
+pub(super) fn check_live_queries(stream: &Stream, end: &Cut, draft: &Draft, grid: &Grid) -> Result<(), Wait> {
+    for query in stream.live.iter().filter(|query| !query.plan.requirements.is_empty()) {
+        let moved = draft.resolution.as_ref().and_then(|it| it.anchors.as_deref()).unwrap_or_default();
+        if let Some(shard) = unmigrated_shard(query, &draft.parts, moved, end, grid) {
+            rare!("gateway: a frame waits for a migration");
+            return Err(Wait::Migration { shard, is_live: true });
+        }
+    }
+    Ok(())
+}
+
+/// A shard in which the query's scope at `end` has a row that is behind. A steady frame's parts lack some bindings, so
+/// `moved` has its anchors, in order, if any has moved.
+fn unmigrated_shard(
+    query: &Query,
+    parts: &[Part],
+    moved: &[Anchor],
+    end: &Cut,
+    grid: &Grid,
+) -> Option<ShardId> {
+    query.plan.requirements.iter().find_map(
+        |requirement @ &Requirement { selection, table, revision, .. }| {
+            let mut scope = None;
+            end.iter().find_map(|(mirror, position)| {
+                let index = mirror.unmigrated((table, revision), position, end.work)?;
+                let scope = scope.get_or_insert_with(|| {
+                    let part = parts.iter().find(|part| part.id == query.subscription.id);
+                    let walk = part.and_then(|part| part.walks.get(selection));
+                    let binding = walk.map_or(&query.bindings[selection], |walk| &walk.binding);
+                    match &binding.named {
+                        Some(named) if requirement.aims => Target::Keys(named.through[..].into()),
+                        _ => whole_target(&query.plan.selections[selection], binding, moved, grid),
+                    }
+                });
+                has_unmigrated(scope, requirement, &index, (mirror, position), end).then_some(mirror.shard)
+            })
+        },
+    )
+}
+
+/// The rows among which a selection's filters, its limit and its nearest K choose.
+fn whole_target(selection: &Selection, binding: &Binding, moved: &[Anchor], grid: &Grid) -> Target {
+    let centre = selection.walks_with().and_then(|(row, radius)| {
+        Some((moved[moved.binary_search_by_key(&row, |anchor| anchor.row).ok()?].point?, radius))
+    });
+    match (centre, &selection.scope) {
+        (Some((centre, radius)), _) => Target::Area(Region::around(centre, radius, None, grid)),
+        (_, Scope::Shared(Some(rows))) => Target::Keys(rows[..].into()),
+        _ => binding.whole_region(selection, grid).map_or_else(|| binding.target.clone(), Target::Area),
+    }
+}
+
+/// Whether `scope` has a row that is behind, in one shard of `end` or on its way from there.
+fn has_unmigrated(
+    scope: &Target,
+    &Requirement { table, revision, .. }: &Requirement,
+    index: &Unmigrated,
+    (mirror, position): (&Mirror, Position),
+    end: &Cut,
+) -> bool {
+    let covers = |id, point| covers(scope, table, id, point);
+    let is_within = |bounds| index.has_at(position, bounds, covers, end.work);
+    let is_held = match scope {
+        Target::Nothing => false,
+        Target::Area(region) => is_within(region.bounds),
+        Target::Owner(owner) => {
+            is_within(Rect { min: Spot::with(*owner).point(), max: Spot::with(*owner).point() })
+        }
+        Target::Shared => is_within(EVERYWHERE),
+        Target::Keys(rows) => {
+            let rows = rows.iter().filter(|id| id.table() == table);
+            rows.filter_map(|id| mirror.row_at(position, *id, end.work))
+                .any(|cells| !revision.admits(cells.view()))
+        }
+    };
+    let mut moving = end.transits_from(mirror.shard).map(|transit| &transit.row);
+    is_held
+        || moving.any(|row| {
+            covers(row.id, Spot::of(Some(&row.cells)).point()) && !revision.admits(row.cells.view())
+        })
+}
+
+fn covers(scope: &Target, table: TableId, id: RowId, point: Point) -> bool {
+    id.table() == table
+        && match scope {
+            Target::Nothing => false,
+            Target::Area(region) => region.covers(id, point),
+            Target::Owner(owner) => point == Spot::with(*owner).point(),
+            Target::Shared => true,
+            Target::Keys(rows) => rows.contains(&id),
+        }
+}
