@@ -9,6 +9,7 @@ use crate::limits::{
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
 };
+use crate::memory::{Holding, choose_to_drop, is_jwt};
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -107,6 +108,7 @@ struct Client {
     sent_bytes: u64,
     credit: u64,
     is_blocked: bool,
+    is_signed_in: bool,
 }
 
 impl Client {
@@ -396,8 +398,15 @@ impl EdgeLinks {
 
     fn open(&mut self, edge: EdgeId, route: Route, open: Open) {
         self.release_route(edge, route, false);
-        let credit = self.limits.client_credit_bytes;
-        let (id, _) = self.clients.insert(Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
+        let (credit, is_signed_in) = (self.limits.client_credit_bytes, is_jwt(&open.hello.credential));
+        let (id, _) = self.clients.insert(Client {
+            edge,
+            route,
+            sent_bytes: 0,
+            credit,
+            is_blocked: false,
+            is_signed_in,
+        });
         self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
         self.inputs.extend(open.admission.map(|admission| Input::Admitted(id, admission)));
@@ -578,10 +587,22 @@ impl EdgeLinks {
         {
             self.reset_link(edge);
         }
-        while self.buffered_bytes() > BUFFERED_BYTES_MAX
-            && let Some(((_, route), edge)) =
-                self.links.iter().filter_map(|(edge, link)| Some((link.channel.heaviest()?, *edge))).max()
-        {
+        if self.buffered_bytes() > BUFFERED_BYTES_MAX {
+            self.shed_memory();
+        }
+    }
+
+    /// A record waits here for its channel and not for its client, so no client counts as idle.
+    fn shed_memory(&mut self) {
+        let mut holdings = Vec::new();
+        for (&edge, link) in &self.links {
+            holdings.extend(link.channel.holders().map(|(route, bytes)| {
+                let client = link.routes.get(&route).and_then(|id| self.clients.get(*id));
+                let is_signed_in = client.is_some_and(|client| client.is_signed_in);
+                ((edge, route), Holding { bytes, is_signed_in, idle: Duration::ZERO })
+            }));
+        }
+        for ((edge, route), _) in choose_to_drop(holdings, BUFFERED_BYTES_MAX) {
             self.drop_route(edge, route);
             let error =
                 Error::new(ErrorCode::Overloaded, "this gateway has no memory for so large a message");

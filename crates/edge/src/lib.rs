@@ -21,6 +21,7 @@ mod edge_links;
 mod gateways;
 mod limits;
 mod link;
+mod memory;
 mod session;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
@@ -31,4 +32,5 @@ pub use link::Admission;
 pub use link::Reach;
 #[doc(hidden)]
 pub use link::{Down, Receiver, Up, packed_frame};
+pub use memory::{CLIENT_BYTES_MAX, GUEST_PREFIX, Holding, choose_to_drop};
 pub use session::{household, is_first, is_move, key_unconfirmed};

@@ -127,8 +127,7 @@ pub const CHUNK_BYTES: usize = 32 << 10;
 const WHOLE_FRAME_BYTES_MAX: usize = 128 << 10;
 /// The chunks that may be in flight on one channel.
 pub const CHUNK_WINDOW: u32 = 8;
-/// When one thread holds more than this for records that are queued or partly received, it closes the client that
-/// holds the most.
+/// When one thread holds more than this for records that are queued or partly received, it closes some clients.
 pub const BUFFERED_BYTES_MAX: usize = 512 << 20;
 /// While a gateway's thread has more than this waiting for its channels, long frames wait for each channel that has
 /// more than its share of it.

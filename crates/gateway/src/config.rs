@@ -44,11 +44,18 @@ pub struct Config {
     pub entitlement: Duration,
     /// While the frames that are being written hold more memory than this, only the largest of them goes on.
     pub draft_bytes: usize,
+    /// The most memory that connections' subscriptions, handles and early messages may take. Beyond it some are closed.
+    pub client_bytes: usize,
+    /// The most history that slow snapshots may keep beyond the retention, in all mirrors together.
+    pub pinned_bytes: usize,
     pub limits: Limits,
     pub guest_limits: Limits,
     /// What each identity has used of those limits' rates. Give every thread of a process a clone of the same one.
     pub rates: IdentityRates,
 }
+
+/// History's part of what a thread holds for its clients.
+const PINNED_BYTES: usize = 128 << 20;
 
 impl Config {
     pub fn new(id: GatewayId, url: String, seeds: u16, seal_key: [u8; 16]) -> Self {
@@ -70,6 +77,8 @@ impl Config {
             slice: Duration::from_micros(250),
             entitlement: Duration::from_micros(50),
             draft_bytes: 128 << 20,
+            client_bytes: zonedb_edge::CLIENT_BYTES_MAX - PINNED_BYTES,
+            pinned_bytes: PINNED_BYTES,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),
             rates: IdentityRates::default(),

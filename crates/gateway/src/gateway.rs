@@ -542,6 +542,7 @@ impl Gateway {
         );
         self.tend_between_turns();
         if now >= self.next_report {
+            self.shed_memory();
             self.report();
         }
         if self.cx.schema.presence.is_some() && !self.cx.is_known_to_nodes() {
@@ -570,6 +571,14 @@ impl Gateway {
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, Connection::renew_lease);
+        }
+    }
+
+    fn shed_memory(&mut self) {
+        let holdings = self.clients.iter().map(|connection| (connection.id, connection.holding())).collect();
+        for (id, _) in zonedb_edge::choose_to_drop(holdings, self.cx.config.client_bytes) {
+            let why = "this gateway has no memory for this connection's subscriptions";
+            self.close(id, Error::new(ErrorCode::Overloaded, why).into());
         }
     }
 

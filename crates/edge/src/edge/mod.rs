@@ -13,6 +13,7 @@ use crate::limits::{
     STRANDED_STAY, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
+use crate::memory::{Holding, choose_to_drop};
 use crate::session::{Output, Session};
 use bytes::Bytes;
 use rebalancing::Rebalancer;
@@ -575,11 +576,29 @@ impl Edge {
         self.gateways.iter().map(|(_, gateway)| gateway.channel.buffered_bytes()).sum()
     }
 
+    /// What this core holds for a client. The driver adds what the client's socket holds, and limits the sum.
+    pub fn holding(&mut self, id: ConnectionId) -> Option<Holding> {
+        let session = self.sessions.get(self.sessions.slot_of(id)?)?;
+        let buffered = session
+            .attachment
+            .as_ref()
+            .and_then(|it| Some(self.gateways.get(it.gateway)?.channel.bytes_of(it.route)));
+        let bytes = session.held_bytes() + buffered.unwrap_or(0);
+        Some(Holding { bytes, is_signed_in: session.is_signed_in(), idle: Duration::ZERO })
+    }
+
     fn shed_memory(&mut self) {
-        while self.buffered_bytes() > BUFFERED_BYTES_MAX
-            && let Some(((_, route), id)) =
-                self.gateways.iter().filter_map(|(id, gateway)| Some((gateway.channel.heaviest()?, id))).max()
-        {
+        if self.buffered_bytes() <= BUFFERED_BYTES_MAX {
+            return;
+        }
+        let mut holdings = Vec::new();
+        for (id, gateway) in self.gateways.iter() {
+            holdings.extend(gateway.channel.holders().map(|(route, bytes)| {
+                let is_signed_in = self.sessions.get(route.slot).is_some_and(|it| it.is_signed_in());
+                ((id, route), Holding { bytes, is_signed_in, idle: Duration::ZERO })
+            }));
+        }
+        for ((id, route), _) in choose_to_drop(holdings, BUFFERED_BYTES_MAX) {
             self.gateways.get(id).into_iter().for_each(|gateway| gateway.channel.forget(route));
             if self.sessions.is_attached(id, route) {
                 let error =

@@ -22,7 +22,7 @@ pub use records::{
 pub use sender::Sender;
 
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use zonedb_format::edge::{ChannelId, Packet};
 
 /// The first byte of each item in a packet.
@@ -152,9 +152,15 @@ impl Channel {
         self.sender.queued_bytes() + self.receiver.partial_bytes()
     }
 
-    /// The route that holds the most of `buffered_bytes`, and how much it holds.
-    pub fn heaviest(&self) -> Option<(usize, Route)> {
-        self.sender.queued().chain(self.receiver.partial()).max()
+    /// One route's part of `buffered_bytes`.
+    pub fn bytes_of(&self, route: Route) -> usize {
+        self.sender.queued_bytes_of(route) + self.receiver.partial_bytes_of(route)
+    }
+
+    /// The routes that have a part of `buffered_bytes`, each with that part.
+    pub fn holders(&self) -> impl Iterator<Item = (Route, usize)> {
+        let routes = BTreeSet::from_iter(self.sender.queued().chain(self.receiver.partial()));
+        routes.into_iter().map(|route| (route, self.bytes_of(route)))
     }
 
     /// Drops all that is held for a route, and ignores the rest of a long record that is on its way.

@@ -135,9 +135,13 @@ impl Receiver {
         self.partial_bytes
     }
 
-    /// The bytes that have come of each route's long record.
-    pub fn partial(&self) -> impl Iterator<Item = (usize, Route)> {
-        self.partial.iter().filter_map(|(route, bytes)| Some((bytes.as_ref()?.len(), *route)))
+    pub fn partial_bytes_of(&self, route: Route) -> usize {
+        self.partial.get(&route).and_then(Option::as_ref).map_or(0, Vec::len)
+    }
+
+    /// The routes of whose long records a part is kept.
+    pub fn partial(&self) -> impl Iterator<Item = Route> {
+        self.partial.iter().filter_map(|(route, bytes)| bytes.is_some().then_some(*route))
     }
 }
 

@@ -319,8 +319,12 @@ impl Sender {
         self.queued_bytes
     }
 
-    /// The bytes that each route has waiting.
-    pub fn queued(&self) -> impl Iterator<Item = (usize, Route)> {
-        self.queues.iter().map(|(route, queue)| (queue.bytes, *route))
+    pub fn queued_bytes_of(&self, route: Route) -> usize {
+        self.queues.get(&route).map_or(0, |queue| queue.bytes)
+    }
+
+    /// The routes that have records waiting.
+    pub fn queued(&self) -> impl Iterator<Item = Route> {
+        self.queues.keys().copied()
     }
 }

@@ -332,6 +332,15 @@ impl Session {
         self.calls.bytes()
     }
 
+    /// The memory that it takes for what the client has sent.
+    pub fn held_bytes(&self) -> usize {
+        self.credential.len() + self.stream.held_bytes() + self.calls.bytes()
+    }
+
+    pub fn is_signed_in(&self) -> bool {
+        self.is_welcomed() && crate::memory::is_jwt(&self.credential)
+    }
+
     pub fn attach(&mut self, gateway: GatewayId, route: Route, allowance: u64) {
         self.attachment = Some(Attachment {
             gateway,

@@ -82,6 +82,12 @@ impl Stream {
         Ok(stream)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        // The overhead is there to limit their number, and is far more than an entry takes.
+        let excess = self.subscriptions.len() * (SUBSCRIPTION_OVERHEAD_BYTES - size_of::<Entry>());
+        self.subscription_bytes - excess + self.seal.capacity() + self.head.capacity()
+    }
+
     pub fn has(&self, id: SubscriptionId) -> bool {
         self.subscriptions.contains_key(&id)
     }

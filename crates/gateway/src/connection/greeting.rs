@@ -50,6 +50,12 @@ impl EarlyBytes {
 }
 
 impl Greeting {
+    pub fn held_bytes(&self) -> usize {
+        let subscriptions = self.token.iter().flat_map(|token| &token.subscriptions);
+        let arguments = subscriptions.map(|it| it.query.len() + it.args.view().bytes().len());
+        self.early_bytes.0 + arguments.chain(self.token.iter().map(|token| token.seal.len())).sum::<usize>()
+    }
+
     /// Keeps a message until after the `Welcome`. On `Err` the connection is to be closed.
     pub fn keep(&mut self, message: ClientMessage) -> Result<(), Error> {
         let counted = self.early_bytes.add(&message);

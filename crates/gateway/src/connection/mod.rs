@@ -169,6 +169,17 @@ impl Connection {
         self.foreign_ids.and_then(|ids| ids.refuse_query(args)).map_or(Ok(()), Err)
     }
 
+    /// The memory that grows with what its client asks for. Drafts, calls and history have limits of their own.
+    pub fn holding(&self) -> zonedb_edge::Holding {
+        // A plan has its filters' values both as they are and in its definition.
+        let queries = self.stream.subscriptions();
+        let queries =
+            queries.map(|it| it.subscription.args.view().bytes().len() + 2 * it.plan.definition.len());
+        let early = self.greeting.as_ref().map_or(0, |greeting| greeting.held_bytes());
+        let bytes = queries.sum::<usize>() + self.handles.held_bytes() + early;
+        zonedb_edge::Holding { bytes, is_signed_in: !self.is_guest, idle: std::time::Duration::ZERO }
+    }
+
     /// Tells the player's shard that the player is here, if the game cares.
     pub fn announce(&mut self, cx: &mut Context, services: &mut Services) {
         let Some(table) = cx.map().game.schema.presence else { return };

@@ -307,6 +307,7 @@ impl Feeds {
             supply.trim(now, &self.world, &mut cx.litter);
             supply.narrow(cx, linger);
         }
+        self.limit_pins(cx.config.pinned_bytes);
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one
         // client could open them faster than they are dropped.
         for &shard in &idle[..idle.len().div_ceil(DROPPED_ONE_IN)] {
@@ -316,6 +317,17 @@ impl Feeds {
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;
             self.renew(cx);
+        }
+    }
+
+    /// While pins keep too much history, the mirror in which they keep the most gives up its oldest.
+    fn limit_pins(&mut self, limit: usize) {
+        let pinned =
+            |shard: &ShardId| self.supplies[usize::from(shard.0)].as_ref().map_or(0, |it| it.pinned_bytes);
+        if self.supplied.iter().map(pinned).sum::<usize>() > limit
+            && let Some(shard) = self.supplied.iter().copied().max_by_key(pinned)
+        {
+            self.supply(shard).expect("it is supplied").give_up_pin();
         }
     }
 

@@ -16,7 +16,8 @@ use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
 const PIN_LIMIT: Duration = Duration::from_secs(300);
-const PIN_LIMIT_EVENTS: usize = 1 << 19;
+/// About what a mirror keeps for a change, besides its values.
+const EVENT_BYTES: usize = 128;
 const PIN_LASTS: Duration = Duration::from_secs(2);
 /// A past that takes longer than this to apply is not waited for by those who need only the present.
 const LONG_PAST: Duration = Duration::from_millis(100);
@@ -41,6 +42,10 @@ pub struct Supply {
     past: Past,
     pin: Option<(Position, Moment)>,
     pub closer: Closer,
+    /// Pins before this position are ignored. Their streams will be reset, so the history after them is of no use.
+    least_pin: Position,
+    /// The size of the history that only the pin keeps.
+    pub pinned_bytes: usize,
 }
 
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
@@ -68,6 +73,8 @@ impl Supply {
             past,
             pin: None,
             closer: Closer::default(),
+            least_pin: Position(0),
+            pinned_bytes: 0,
         };
         let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
         supply.ask(cx, feed_filter.with_margin(margin), since);
@@ -134,9 +141,19 @@ impl Supply {
     /// Keeps the history after `position` for a little longer than the retention says.
     pub fn pin(&mut self, now: Moment, position: Position) {
         // Each pin is renewed often. One that is about to lapse gives way, so that the next is in place in time.
-        if self.pin.is_none_or(|(pinned, since)| position <= pinned || now - since > PIN_LASTS / 2) {
+        let is_first =
+            self.pin.is_none_or(|(pinned, since)| position <= pinned || now - since > PIN_LASTS / 2);
+        if is_first && position >= self.least_pin {
             self.pin = Some((position, now));
         }
+    }
+
+    /// Gives up the oldest pin for good, and those close behind it. The rest of the history waits for later pins to be renewed.
+    pub fn give_up_pin(&mut self) {
+        let (Some((pinned, since)), Some(mirror)) = (self.pin, self.mirror()) else { return };
+        let oldest = pinned.max(mirror.history.oldest()).0;
+        self.least_pin = Position(oldest + 1 + mirror.head().0.saturating_sub(oldest) / 16);
+        self.pin = Some((self.least_pin, since));
     }
 
     /// Whether it holds transactions that the shard has lost. It is then of no further use.
@@ -257,6 +274,7 @@ impl Supply {
     pub fn trim(&mut self, now: Moment, world: &World, litter: &mut Litter) {
         let (pinned, kept) = (self.pinned(now), world.retention + RETENTION_SLACK);
         let assured = world.assured_retention() + RETENTION_SLACK;
+        self.pinned_bytes = 0;
         let Some(Reading { mirror: Some(mirror), intake, .. }) = &mut self.serving else { return };
         mirror.set_time(now);
         let history = &mirror.history;
@@ -268,16 +286,20 @@ impl Supply {
         let older_than =
             |age: Duration| history.position_before(Moment(now.0.saturating_sub(age.as_micros() as u64)));
         let mut upto = older_than(kept).max(older_than(assured).min(intake.crowded_out));
-        if let Some(pinned) = pinned.map(|pinned| pinned.max(older_than(kept + PIN_LIMIT)))
-            && pinned < upto
-            && history.count(pinned, upto) < PIN_LIMIT_EVENTS
-        {
+        let too_old = older_than(kept + PIN_LIMIT);
+        if too_old > history.oldest() {
+            self.least_pin = self.least_pin.max(too_old);
+        }
+        if let Some(pinned) = pinned.map(|pinned| pinned.max(too_old)).filter(|pinned| *pinned < upto) {
+            self.pinned_bytes =
+                intake.bytes_between(pinned, upto) + history.count(pinned, upto) * EVENT_BYTES;
             rare!("gateway: a slow snapshot holds history");
             upto = pinned;
         }
         self.past.is_all |= self.coming.is_none();
         mirror.trim(upto, litter);
         self.past.changed_until = self.past.changed_until.max(mirror.history.last_trimmed_change);
+        intake.forget(upto);
     }
 
     fn pinned(&self, now: Moment) -> Option<Position> {

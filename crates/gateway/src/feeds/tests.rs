@@ -256,3 +256,26 @@ fn a_closing_with_an_earlier_stamp_in_the_place_of_a_mirrored_transaction_shows_
     }
     assert_eq!(rig.1.diverged_shard(), Some(ZONE));
 }
+
+/// The bug stress-5. The zone writes 1 MiB a second, and the retention is a minute.
+#[test]
+fn a_pin_that_keeps_too_many_bytes_is_given_up_for_good_and_a_later_one_is_not() {
+    let (mut rig, feed) = Rig::new();
+    let world = rig.1.world().clone();
+    let mut oldest = BTreeMap::new();
+    for at in 11..=160 {
+        rig.0.now = rig.0.now + Duration::from_secs(1);
+        let cells = Cells::numbered([Value::Point(Point::default()), Value::Bytes(vec![0; 1 << 20])]);
+        let change = Change::Insert(zonedb_model::Row { id: RowId::new(TableId(0), Key(at)), cells });
+        rig.send(FeedEvent::Batch { feed, batch: batch_of(at, Some(change)), game_version: 0 });
+        rig.1.keep(rig.0.now, ZONE, FeedFilter::of([TableId(0)]));
+        for position in [10, 40].into_iter().filter(|position| *position < at) {
+            rig.1.pin(rig.0.now, ZONE, Position(position));
+        }
+        rig.1.supply(ZONE).unwrap().trim(rig.0.now, &world, &mut rig.0.litter);
+        rig.1.limit_pins(30 << 20);
+        oldest.insert(at, rig.span().0);
+    }
+    assert_eq!((oldest[&95], oldest[&125]), (10, 40));
+    assert!(oldest[&160] > 90, "{oldest:?}");
+}

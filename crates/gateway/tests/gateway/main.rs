@@ -12,6 +12,7 @@ mod limits;
 mod logs;
 mod long_work;
 mod losses;
+mod memory;
 mod migrations;
 mod own_writes;
 mod presence;

@@ -75,9 +75,11 @@ impl BookmarkText {
         text
     }
 
-    /// About how much memory it takes, besides the arguments, which it shares.
+    /// About how much memory it takes. It shares the arguments, but may be the last to have them.
     pub fn held_bytes(&self) -> usize {
-        self.pending.len() + self.tail.len() + size_of_val(self.subscriptions.as_slice())
+        let subscriptions =
+            self.subscriptions.as_slice().iter().map(|it| size_of_val(it) + it.args.view().bytes().len());
+        self.pending.len() + self.tail.len() + subscriptions.sum::<usize>()
     }
 }
 

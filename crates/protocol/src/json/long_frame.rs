@@ -20,6 +20,8 @@ pub struct LongFrame {
     pending: Vec<u8>,
     /// Whether some of the first section has been written.
     is_in_section: bool,
+    /// The size of all its packed rows. A section's buffer is freed only when its last op has been written.
+    ops_bytes: usize,
 }
 
 impl LongFrame {
@@ -27,12 +29,18 @@ impl LongFrame {
     pub(super) fn new(
         mut head: Vec<u8>,
         token: BookmarkText,
-        sections: VecDeque<(Section, Option<String>)>,
+        mut sections: VecDeque<(Section, Option<String>)>,
         schema: Arc<Schema>,
     ) -> Self {
         assert_eq!(head.pop(), Some(b'}'), "a frame is an object");
         head.extend(br#","token":""#);
-        Self { schema, token: Some(token), sections, pending: head, is_in_section: false }
+        let mut ops_bytes = 0;
+        for (Section { ops, .. }, _) in &mut sections {
+            // A slice of a packet would keep all of that packet.
+            *ops = Ops(bytes::Bytes::copy_from_slice(&ops.0));
+            ops_bytes += ops.0.len();
+        }
+        Self { schema, token: Some(token), sections, pending: head, is_in_section: false, ops_bytes }
     }
 
     /// Appends the next part of the text, which is valid UTF-8 by itself. Returns whether that was the last.
@@ -72,9 +80,20 @@ impl LongFrame {
         false
     }
 
-    /// The bytes of packed rows and of the token that are left.
+    /// The most memory that it keeps from being freed.
     pub fn held_bytes(&self) -> usize {
-        let ops = self.sections.iter().map(|(section, _)| section.ops.0.len());
-        ops.chain(self.token.as_ref().map(BookmarkText::held_bytes)).sum()
+        self.ops_bytes + self.pending.capacity() + self.token.as_ref().map_or(0, BookmarkText::held_bytes)
     }
+}
+
+/// The bug stress-3.
+#[test]
+fn a_frame_counts_all_its_rows_to_its_end_and_keeps_no_more_of_their_packet() {
+    let packet = bytes::Bytes::from(vec![0; 1 << 20]);
+    let ops = Ops(packet.slice(..100_000));
+    let sections = [(Section { subscription: crate::SubscriptionId(1), fresh: true, ops }, None)].into();
+    let token = BookmarkText::new(super::Bookmark { known: None, floors: Default::default(), token: None });
+    let mut frame = LongFrame::new(b"{}".into(), token, sections, Arc::default());
+    frame.sections[0].0.ops.0.truncate(1);
+    assert!(frame.held_bytes() >= 100_000 && packet.is_unique());
 }

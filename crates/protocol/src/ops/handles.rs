@@ -63,6 +63,11 @@ impl Handles {
         self.frontier.clone_from(&frame.frontier);
     }
 
+    /// The memory that it takes.
+    pub fn held_bytes(&self) -> usize {
+        self.results.iter().map(|(_, names)| names.held_bytes()).sum()
+    }
+
     /// Announces an `abbreviate`.
     #[inline]
     pub fn prefetch(&self, queue: &mut PrefetchQueue) {

@@ -41,6 +41,10 @@ impl Names {
         Self { slots: [Slot::EMPTY; SLOTS_MIN].into(), count: 0 }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(&*self.slots)
+    }
+
     #[inline]
     pub fn prefetch(&self, queue: &mut PrefetchQueue) {
         queue.push(&*self.slots);

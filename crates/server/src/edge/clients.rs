@@ -51,7 +51,7 @@ impl Clients {
     pub fn read(&mut self, now: Moment, wall: Timestamp) -> io::Result<()> {
         if now >= self.next_check {
             self.next_check = now + CHECK_SOCKETS_EVERY;
-            self.sockets.check(now);
+            self.sockets.check(now, |id| self.core.holding(id));
             self.calls.forget_unanswered(now);
         }
         self.sockets.read(now, wall)

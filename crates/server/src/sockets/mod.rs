@@ -49,7 +49,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 use tokio::io::unix::AsyncFd;
 use transport::Transport;
-use zonedb_edge::ConnectionTable;
+use zonedb_edge::{CLIENT_BYTES_MAX, ConnectionTable, Holding, choose_to_drop};
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
@@ -63,8 +63,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const HELLO_PROGRESS_BYTES: usize = SLOWEST_LINK_BYTES_A_SECOND * PATIENCE.as_secs() as usize / 2;
 const EVENTS_A_TURN: usize = 256;
 const ARRIVALS_A_TURN: usize = 64;
-/// Beyond this for all connections together, those that hold the most are dropped.
-const HELD_BYTES_MAX: usize = 512 << 20;
 
 pub enum Input {
     Hello(ConnectionId, IpAddr, Box<Hello>),
@@ -122,6 +120,7 @@ impl std::ops::AddAssign for Counts {
 
 pub struct Sockets {
     connections_max: usize,
+    held_bytes_max: usize,
     poll: AsyncFd<Poll>,
     events: Events,
     more_events: bool,
@@ -158,6 +157,8 @@ struct Connection {
     /// Its end has been announced, so a short read does not mean that there is no more to learn.
     hung_up: bool,
     outbox: Outbox,
+    /// The first check since which its socket has been full, and has taken nothing.
+    idle_since: Option<Moment>,
     pulse: pulse::Pulse,
     in_to_write: bool,
     in_frames_to_write: bool,
@@ -191,6 +192,7 @@ impl Sockets {
         let Inlet { poll, arrivals, connections_max, handshakes } = inlet;
         Ok(Self {
             connections_max,
+            held_bytes_max: CLIENT_BYTES_MAX,
             // SAFETY: a `Poll` owns its descriptor, and this one is never replaced.
             poll: unsafe { AsyncFd::register_with_interest(poll, tokio::io::Interest::READABLE)? },
             events: Events::with_capacity(EVENTS_A_TURN),
@@ -267,7 +269,8 @@ impl Sockets {
         Ok(())
     }
 
-    pub fn check(&mut self, now: Moment) {
+    /// Enforces the deadlines, and the limit on memory. `elsewhere` says what the rest of the thread holds for a client.
+    pub fn check(&mut self, now: Moment, mut elsewhere: impl FnMut(ConnectionId) -> Option<Holding>) {
         while let Some((deadline, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             match self.connections.get(id).filter(|connection| connection.deadline == Some(deadline)) {
                 Some(connection @ Connection { stage: Stage::AwaitingHello, .. }) => {
@@ -286,14 +289,21 @@ impl Sockets {
             }
         }
         self.counts.held_bytes = 0;
+        let mut holdings = Vec::with_capacity(self.connections.count());
         for (id, connection) in self.connections.iter_mut() {
-            self.counts.held_bytes += connection.held_bytes();
+            let (own, other) = (connection.held_bytes(), elsewhere(id));
+            self.counts.held_bytes += own;
+            let (bytes, is_signed_in) = other.map_or((own, false), |it| (own + it.bytes, it.is_signed_in));
+            holdings.push((id, Holding { bytes, is_signed_in, idle: connection.check_idleness(now) }));
             if connection.stage == Stage::Open && connection.pulse.check() {
                 self.inputs.push_back(Input::Blocked(id));
             }
         }
-        if self.counts.held_bytes > HELD_BYTES_MAX {
-            self.shed_memory();
+        for (id, Holding { bytes, idle, .. }) in choose_to_drop(holdings, self.held_bytes_max) {
+            tracing::warn!(bytes, ?idle, "dropping a slow client, to save memory");
+            self.counts.held_bytes -= self.connections.get(id).map_or(0, |it| it.held_bytes());
+            self.counts.dismissed += 1;
+            self.drop_connection(id);
         }
     }
 
@@ -356,20 +366,6 @@ impl Sockets {
         false
     }
 
-    fn shed_memory(&mut self) {
-        let mut holders: Vec<_> =
-            self.connections.iter_mut().map(|(id, holder)| (holder.held_bytes(), id)).collect();
-        holders.sort_unstable();
-        while self.counts.held_bytes > HELD_BYTES_MAX
-            && let Some((bytes, id)) = holders.pop()
-        {
-            tracing::warn!(bytes, "dropping a slow client, to save memory");
-            self.counts.held_bytes -= bytes;
-            self.counts.dismissed += 1;
-            self.drop_connection(id);
-        }
-    }
-
     fn drop_connection(&mut self, id: ConnectionId) {
         if self.connections.remove(id).is_some_and(|connection| connection.stage == Stage::Open) {
             self.inputs.push_back(Input::Gone(id));
@@ -399,6 +395,7 @@ impl Connection {
             reading: Reading::Idle,
             hung_up: false,
             outbox: Outbox::default(),
+            idle_since: None,
             pulse: pulse::Pulse::default(),
             in_to_write: false,
             in_frames_to_write: false,
@@ -412,6 +409,13 @@ impl Connection {
 
     fn is_websocket(&self) -> bool {
         matches!(self.stage, Stage::AwaitingHello | Stage::Open)
+    }
+
+    /// A frame that waits for its turn to be transcoded is not the client's doing.
+    fn check_idleness(&mut self, now: Moment) -> Duration {
+        let is_full = self.outbox.is_blocked() && !self.outbox.needs_turn();
+        self.idle_since = is_full.then(|| self.idle_since.unwrap_or(now));
+        now - self.idle_since.unwrap_or(now)
     }
 
     fn held_bytes(&self) -> usize {

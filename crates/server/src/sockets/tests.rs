@@ -140,3 +140,25 @@ async fn an_answer_goes_past_the_frames_of_others_and_shares_a_write_with_its_ow
     sockets.flush();
     assert_eq!((sockets.counts().writes as usize, sockets.frame_backlog()), (CLIENTS, 0));
 }
+
+/// The bug stress-8.
+#[tokio::test]
+async fn a_client_that_reads_nothing_is_dropped_before_one_for_which_the_thread_holds_more() {
+    let (door, mut sockets) = Door::new(2);
+    let [(_idler, idler), (_reader, reader)] = [(); 2].map(|()| {
+        let client = door.greet(&[], None);
+        (
+            client,
+            run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None }),
+        )
+    });
+    sockets.held_bytes_max = 100 << 20;
+    sockets.send_raw(idler, |out| out.resize(40 << 20, 0));
+    run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
+    sockets.check(Moment(0), |_| None);
+    assert_eq!(sockets.counts().open, 2);
+    let subscriptions = Holding { bytes: 80 << 20, is_signed_in: false, idle: Duration::ZERO };
+    sockets.check(Moment(2_000_000), |id| (id == reader).then_some(subscriptions));
+    assert!(matches!(sockets.next_input(), Some(Input::Gone(id)) if id == idler));
+    assert_eq!(sockets.counts().open, 1);
+}

@@ -179,6 +179,7 @@ impl Sockets {
         let Ok(count) = connection.outbox.write(&mut connection.transport, &mut self.pool) else {
             return self.drop_connection(id);
         };
+        connection.idle_since.take_if(|_| count > 0);
         self.counts.writes += u64::from(count > 0);
         self.counts.sent_bytes += count as u64;
         let blocked = connection.outbox.is_blocked();

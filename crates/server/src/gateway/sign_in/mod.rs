@@ -30,13 +30,12 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
-use zonedb_edge::household;
+use zonedb_edge::{GUEST_PREFIX, household};
 use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
-const GUEST_PREFIX: &str = "guest.";
 const GUEST_CONNECTIONS: usize = 4;
 
 #[derive(clap::Args)]
