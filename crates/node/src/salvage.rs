@@ -39,6 +39,7 @@ struct Disk {
     name: String,
     node: NodeId,
     trust: Trust,
+    is_whole: bool,
 }
 
 /// A whole replica that was not in doubt.
@@ -81,13 +82,13 @@ struct Replayed {
 
 impl Salvage {
     /// Takes what is best on the disk of `node`. All disks must be of one cluster. It fails if this one has committed
-    /// other transactions than an earlier one.
-    pub fn add(&mut self, name: &str, node: NodeId, disk: Recovered) -> Result<(), String> {
+    /// other transactions than an earlier one. A disk whose log is not whole has no witness.
+    pub fn add(&mut self, name: &str, node: NodeId, disk: Recovered, is_whole: bool) -> Result<(), String> {
         let map: Option<Map> = disk.map.as_deref().and_then(|bytes| codec::decode(bytes).ok());
         self.warnings
             .extend((map.is_none() && disk.groups.is_empty()).then(|| format!("{name} holds nothing")));
         self.map = self.map.take().into_iter().chain(map).max_by_key(|map| map.version);
-        self.disks.push(Disk { name: name.to_owned(), node, trust: Trust::restore(&disk) });
+        self.disks.push(Disk { name: name.to_owned(), node, trust: Trust::restore(&disk), is_whole });
         self.waiting.push((self.disks.len() - 1, disk));
         let Some(grid) = self.map.as_ref().map(|map| map.world.grid) else { return Ok(()) };
         for (index, disk) in std::mem::take(&mut self.waiting) {
@@ -192,10 +193,11 @@ impl Salvage {
         grid: Grid,
         disk: RecoveredGroup,
     ) -> Result<(), String> {
-        let Disk { ref name, node, .. } = self.disks[index];
+        let Disk { ref name, node, is_whole, .. } = self.disks[index];
         let (copies, checkpoint) = (self.groups.entry(group).or_default(), disk.checkpoint.clone());
         let stored = Stored::read(group, grid, disk, Default::default(), Moment::default());
-        let undoubted = stored.as_ref().ok().map(|it| &it.durable).filter(|it| it.provenance.doubt.is_none());
+        let undoubted =
+            stored.as_ref().ok().map(|it| &it.durable).filter(|it| is_whole && it.provenance.doubt.is_none());
         let witness = undoubted.map(|it| Witness {
             member: GroupMember { replica: it.id, node },
             disk: index,

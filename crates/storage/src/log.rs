@@ -179,7 +179,14 @@ impl Log {
         // raft-engine caches a block for each thread, by file number, even from one engine to the next.
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
         let recovered = recovered.expect("reading does not panic")?;
+        if log.has_lost_marks() {
+            tracing::warn!("the marks of how far the log was synced are lost, so it may have lost its end");
+        }
         Ok((log, recovered))
+    }
+
+    pub fn has_lost_marks(&self) -> bool {
+        self.is_marked && !self.files.had_mark()
     }
 
     pub fn stage(&mut self, op: DiskOp) -> Result<()> {
@@ -261,9 +268,8 @@ impl Log {
         recovered.trust = self.engine.get(NODE, TRUST).map(Into::into);
         let is_here = |id: Vec<u8>| codec::decode(&id).is_ok_and(|id| self.folder_id.is(id));
         recovered.is_copy = !self.engine.get(NODE, FOLDER_ID).is_none_or(is_here);
-        if self.is_marked && !self.files.had_mark() {
+        if self.has_lost_marks() {
             // Nothing shows where the log should end, so it is worth no more than a copy. A new mark must not hide that.
-            tracing::warn!("the marks of how far the log was synced are lost, so it may have lost its end");
             recovered.is_copy = true;
             self.batch.put(NODE, FOLDER_ID.to_vec(), Vec::new())?;
         }

@@ -27,7 +27,7 @@ pub struct Remains {
     /// The folder's mark, which may be ahead of its map.
     pub cluster_version: zonedb_format::versions::ClusterVersion,
     pub recovered: Recovered,
-    /// Why its log cannot be used. Its checkpoints are then all that is left.
+    /// How its log is damaged. `recovered` may then lack what the node has acknowledged.
     pub damage: Option<String>,
 }
 
@@ -61,10 +61,28 @@ impl Remains {
     fn open(scratch: &Path) -> Result<Self> {
         let folder = Folder::claim(scratch, None, NodeId::default(), ADDRESS)?;
         let (medium, cannot_read) = (folder.medium(), || format!("cannot read {}", scratch.display()));
-        mark::remove(&scratch.join(log::FOLDER)).with_context(cannot_read)?;
-        let (mut recovered, damage) = match Log::open(scratch, &medium) {
-            Err(error) if let Some(why) = as_damage(&error) => (Recovered::default(), Some(why)),
-            other => (other.with_context(cannot_read)?.1, None),
+        let open_log = || match Log::open(scratch, &medium) {
+            Err(error) if let Some(why) = as_damage(&error) => Ok(Err(why)),
+            other => other.map(Ok).with_context(cannot_read),
+        };
+        let (mut recovered, damage) = match open_log()? {
+            Ok((log, recovered)) => (
+                recovered,
+                log.has_lost_marks()
+                    .then(|| "nothing shows how far it was synced, so it may have lost its end".into()),
+            ),
+            // What comes before the end is still worth having, and a copy of a running node may be behind its marks.
+            Err(_) => {
+                mark::remove(&scratch.join(log::FOLDER)).with_context(cannot_read)?;
+                match open_log()? {
+                    Ok((_, recovered)) => {
+                        (recovered, Some("it ends before writes that its node had synced".into()))
+                    }
+                    Err(why) => {
+                        (Recovered::default(), Some(format!("{why}, so only its checkpoints can be used")))
+                    }
+                }
+            }
         };
         Checkpoints::open(scratch, &medium, &mut recovered).with_context(cannot_read)?;
         Ok(Self {

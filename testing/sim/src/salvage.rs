@@ -22,7 +22,7 @@ impl Sim {
         let in_place = self.nodes.iter().map(|node| node.disk.contents()).enumerate();
         let set_aside = self.disaster.iter().flat_map(|disaster| disaster.kept.iter().cloned());
         for (index, contents) in in_place.chain(set_aside) {
-            salvage.add(&format!("disk {index}"), node_id(index), contents.read())?;
+            salvage.add(&format!("disk {index}"), node_id(index), contents.read(), true)?;
         }
         let Salvaged { shards, .. } = salvage.finish(&[])?;
         for log in &self.auditor.logs {

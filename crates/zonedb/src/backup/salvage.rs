@@ -20,10 +20,10 @@ pub fn rebuild(folders: &[PathBuf], empty: &[ShardId]) -> Result<Restored> {
             let (known, other) = first.get_or_insert((cluster, name.clone()));
             ensure!(cluster == *known, "{name} is of cluster {cluster}, but {other} is of cluster {known}");
         }
-        if let Some(why) = damage {
-            eprintln!("warning: the log in {name} is damaged ({why}), so only its checkpoints can be used");
+        if let Some(why) = &damage {
+            eprintln!("warning: the log in {name} is damaged: {why}");
         }
-        salvage.add(&name, node, recovered).map_err(|why| anyhow!(why))?;
+        salvage.add(&name, node, recovered, damage.is_none()).map_err(|why| anyhow!(why))?;
     }
     let Salvaged { mut map, shards, warnings } = salvage.finish(empty).map_err(|why| anyhow!(why))?;
     map.cluster_version = latest.max(map.cluster_version);

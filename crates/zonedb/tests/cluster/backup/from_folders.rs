@@ -412,6 +412,31 @@ async fn a_damaged_folder_is_reported_and_the_others_are_used() {
     assert_eq!(players(&new, 4).await[&1], 120);
 }
 
+/// Bug tools-1. A copy that was interrupted may lack the log's marks as well as its end.
+#[tokio::test]
+async fn a_log_that_has_lost_its_end_is_used_and_reported() {
+    let _turn = take_turn().await;
+    let single = Shape { nodes: 1, replicas: 1, ..shape() };
+    let (mut old, client) = world(single.clone()).await;
+    go_to(&client, 10).await;
+    let early = copy_all(&old, &old.folder().join("copies")).remove(0);
+    go_to(&client, 20).await;
+    let folders = stop(&mut old);
+    for entry in fs::read_dir(early.join("log")).unwrap().map(Result::unwrap) {
+        if entry.path().extension().is_some_and(|it| it == "raftlog") {
+            fs::copy(entry.path(), folders[0].join("log").join(entry.file_name())).unwrap();
+        }
+    }
+    for (lost, cause) in
+        [(&[][..], "it ends before writes"), (&["synced", "synced-2"], "may have lost its end")]
+    {
+        lost.iter().for_each(|mark| fs::remove_file(folders[0].join("log").join(mark)).unwrap());
+        let (new, warnings) = restored(single.clone(), &folders, &[]).await;
+        assert!(warnings.contains(cause) && warnings.contains("replicas of shards 0,1"), "{warnings}");
+        assert_eq!(players(&new, 4).await[&1], 10);
+    }
+}
+
 #[tokio::test]
 async fn folders_of_earlier_formats_are_restored_with_their_rows_timers_call_records_and_game() {
     let _turn = take_turn().await;
