@@ -147,22 +147,21 @@ def expected(cause, held):
     return None, None, {}, []
 
 
-def check(transaction, held, steps, zone_m: int):
+def check(transaction, held, steps, world):
     """The transaction did all that the game says, and nothing else. `held` is the shard before it."""
     cause = transaction["cause"]
     if cause["kind"] == "load":
         return
     logged, outcome, written, sent = expected(cause, held)
+    ends = {"x": world.columns * world.zone_m, "y": world.rows * world.zone_m}
     for row in [row for row, value in written.items() if row[0] == "player" and value]:
-        written[row] = written[row] | {"at": {axis: to_centimetre(exact, zone_m) for axis, exact in written[row]["at"].items()}}
+        written[row] = written[row] | {"at": {axis: to_centimetre(exact, ends[axis]) for axis, exact in written[row]["at"].items()}}
     compare(transaction, held, steps, logged, outcome, written, sent)
 
 
-def to_centimetre(metres: float, zone_m: int) -> float:
-    """A coordinate of a player as it is stored: the nearest centimetre in the same zone, with halves going up."""
-    exact_mm, zone_mm = round(metres * 1000), zone_m * 1000
-    last_in_zone_mm = (exact_mm // zone_mm + 1) * zone_mm - 10
-    return min((exact_mm + 5) // 10 * 10, last_in_zone_mm) / 1000
+def to_centimetre(metres: float, end_m: int) -> float:
+    """A coordinate of a player as it is stored: the nearest centimetre in the world, with halves going up."""
+    return min((round(metres * 1000) + 5) // 10 * 10, end_m * 1000 - 10) / 1000
 
 
 def compare(transaction, held, steps, logged, outcome, written, sent):

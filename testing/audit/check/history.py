@@ -180,7 +180,7 @@ class History:
         if Post.rules(cause):
             self.post.check(transaction, self.shards[shard].held, steps)
         else:
-            driftmere.check(transaction, self.shards[shard].held, steps, self.world.zone_m)
+            driftmere.check(transaction, self.shards[shard].held, steps, self.world)
         for message in transaction.get("sent", []):
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
