@@ -56,7 +56,7 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 |---|---|
 | A follower refuses an entry that is dated far behind | Rejected by reasoning. Catching up needs old entries, and one replica has no follower |
 | Run at once, and hold the proposal until the echo | Not built. It takes the same round trip, and must undo transactions |
-| Hold a request until most of the jury have echoed a later header | Built, but [not yet in the product](leads-7-round-trip.patch). A header asks for an answer at once, at most once a millisecond |
+| Hold a request until most of the jury have echoed a later header | Built. A header asks for an answer at once, at most once a millisecond |
 | Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop when other machines die or are cut off. A node that has been silent for a second is not waited for |
 
 Timers and ticks do not wait. Running one just after a pause by the old time is the same as running it just before.

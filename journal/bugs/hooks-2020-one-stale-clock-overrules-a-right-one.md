@@ -2,7 +2,7 @@
 
 **Status:** fixed within the fault model
 
-[A node now goes only by its own clock](../time.md). A node takes no time from others, and a paused machine stops writing once it hears one juror whose clock is ahead, stepped or not, or a gateway that was not paused. Until then it has no sign of its pause, which is part of the fault model.
+[A node now goes only by its own clock](../time.md). A node takes no time from others, and a paused machine stops writing once it hears one juror whose clock is ahead, stepped or not, or a gateway that was not paused. It asks its jury before it runs a call, and [leads-7](leads-7-paused-machine-dates-calls.md) says what is left.
 In `crates/node/tests/node/clocks.rs`, see `a_paused_machine_learns_of_its_pause_from_a_single_peer`, `a_paused_machine_whose_only_peer_has_stepped_does_not_write_by_its_stale_clock` and `a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_clock`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed

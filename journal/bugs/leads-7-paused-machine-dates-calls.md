@@ -1,6 +1,6 @@
 # leads-7: A paused machine sets timers that fire early
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -11,9 +11,6 @@ An independent tester (a model) paused a machine with a node and a gateway for 2
 The node ran calls by readings of other clocks from before the pause, and its gateway knew no better.
 
 ## Fix
-
-The fix is unfinished, and is kept as [a patch](../leads-7-round-trip.patch). With it the tester's script held, but the cluster test `players_circle_the_corner` timed out in 2 runs of 2 on an overloaded machine.
-That was not traced, so the patch may not be the cause. Its change to the test of a corrected clock is already made, so apply it with `git am -3`. The rest of this file describes the patch.
 
 A request waits until most of the jury, or all of it that answers, have echoed a header that was sent after the request came. An echo brings a reading, which reveals the pause. [The design](../time.md#a-round-trip-before-each-request) has the options.
 

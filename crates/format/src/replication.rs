@@ -42,6 +42,8 @@ pub struct Header {
     pub time: ClockSignal,
     /// The last `ClockSignal::sent` that the sender had from the receiver. So `time` is no older than that.
     pub echo: u32,
+    /// Requests wait for the echo of this header. Cluster version 1 ignores that, and answers with its next heartbeat.
+    pub wants_echo: bool,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
     pub health: Health,
@@ -88,7 +90,8 @@ impl Header {
             u8::from(self.shares)
                 | u8::from(self.is_blocked) << 1
                 | of_clock
-                | u8::from(self.finds_slow) << 4,
+                | u8::from(self.finds_slow) << 4
+                | u8::from(self.wants_echo) << 6,
         );
     }
 
@@ -126,6 +129,7 @@ impl Header {
             shares: flags & 1 != 0,
             is_blocked: flags & 2 != 0,
             finds_slow: flags & 16 != 0,
+            wants_echo: flags & 64 != 0,
         };
         Ok((header, items))
     }

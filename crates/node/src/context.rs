@@ -200,6 +200,12 @@ impl NodeContext {
         }
     }
 
+    /// Before packets are sent.
+    pub fn ask_for_echoes(&mut self) {
+        self.time.ask_for_echoes(|node| self.peers.ask_for_echo(node));
+        self.peers.badge.time = self.time.signal();
+    }
+
     pub fn me(&self) -> NodeId {
         self.config.id
     }

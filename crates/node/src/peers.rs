@@ -71,6 +71,8 @@ struct Link {
     versions: Versions,
     is_time_confirmed: bool,
     echo: u32,
+    /// The next header asks for an answer at once.
+    wants_echo: bool,
     sync_time: Duration,
     /// That of its last header, without the time for which it had nothing to say.
     round_trip: Duration,
@@ -172,6 +174,18 @@ impl Peers {
             link.expects_until = now + SHARED_FOR;
         }
         self.changed |= link.judge(from, now);
+        if header.wants_echo && !std::mem::replace(&mut link.urgent, true) {
+            self.urgent.push(from);
+        }
+    }
+
+    /// Sends `node` a header at the next flush, which it answers at once.
+    pub fn ask_for_echo(&mut self, node: NodeId) {
+        let link = self.links.entry(node).or_default();
+        link.wants_echo = true;
+        if !std::mem::replace(&mut link.urgent, true) {
+            self.urgent.push(node);
+        }
     }
 
     /// `from` is alive, but its heartbeats are held up by a large packet or a long turn.
@@ -400,6 +414,7 @@ impl Link {
         Header {
             time,
             echo: self.echo,
+            wants_echo: std::mem::take(&mut self.wants_echo),
             history,
             incarnation,
             map_version,

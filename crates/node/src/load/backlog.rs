@@ -31,7 +31,7 @@ const CROWD: usize = 16;
 const UNSORTED_MAX: usize = 512;
 /// The same, by their size.
 const UNSORTED_BYTES_MAX: usize = 1 << 20;
-const BYTES_MAX: usize = 64 << 20;
+pub const BYTES_MAX: usize = 64 << 20;
 /// A caller may hold this part of the bytes that are still free, so heavy callers leave room for light ones.
 const ROOM_DIVISOR: usize = 8;
 /// An empty backlog gives its memory back if it has had room for more requests than this.
@@ -274,7 +274,7 @@ impl Queue for CallerQueue {
 }
 
 /// About how much memory a request takes.
-fn size(request: &Request) -> usize {
+pub fn size(request: &Request) -> usize {
     size_of::<Request>()
         + match &request.ask {
             Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),

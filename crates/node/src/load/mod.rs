@@ -10,10 +10,12 @@ mod round_robin;
 pub mod watchdog;
 
 use crate::Node;
+use crate::time::Undated;
 use backlog::{Backlog, Verdict};
 use outgoing::Outgoing;
 use pace::Pace;
 use std::time::Duration;
+use zonedb_format::request::{Ask, Request};
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, QueueTimer, Spans, Timestamp, rare};
@@ -43,6 +45,9 @@ pub trait Driver {
 
 /// A node's queue of requests, its batching interval, and its queue of messages for gateways and operators.
 pub struct LoadControl {
+    /// The requests that wait for a round trip before they join the backlog, and their size.
+    undated: Undated<(Peer, Request)>,
+    undated_bytes: usize,
     backlog: Backlog,
     pace: Pace,
     outgoing: Outgoing,
@@ -56,6 +61,8 @@ impl LoadControl {
     pub fn new(shortest_round: Duration) -> Self {
         let (backlog, outgoing, backlog_timer, outgoing_timer) = Default::default();
         Self {
+            undated: Undated::default(),
+            undated_bytes: 0,
             backlog,
             pace: Pace::new(shortest_round),
             outgoing,
@@ -70,6 +77,27 @@ impl LoadControl {
     pub fn receive(&mut self, node: &mut Node, now: Moment, from: Peer, message: Message) {
         let Some((from, message)) = node.unwrap(now, from, message) else { return };
         let Message::Request(request) = message else { return node.on_unwrapped(now, from, message) };
+        if matches!(request.ask, Ask::Head(_) | Ask::Close(..) | Ask::Locate(_)) {
+            // These bring the game no input, so nothing of it can be dated before its cause.
+            self.enqueue(node, now, from, request);
+        } else if self.undated_bytes < backlog::BYTES_MAX {
+            self.undated_bytes += backlog::size(&request);
+            self.undated.push(node.time(), (from, request));
+        } else {
+            node.turn_away(from, &request);
+        }
+    }
+
+    /// Moves the requests whose round trip has ended to the backlog.
+    fn enqueue_dated(&mut self, node: &mut Node, now: Moment) {
+        while let Some((from, request)) = self.undated.pop(node.time()) {
+            self.undated_bytes -= backlog::size(&request);
+            self.enqueue(node, now, from, request);
+        }
+    }
+
+    #[inline]
+    fn enqueue(&mut self, node: &mut Node, now: Moment, from: Peer, request: Request) {
         if let Some(request) = self.backlog.push(from, request, |it, callers| node.light_time(it, callers)) {
             rare!("node: a request was declined because the backlog was too long");
             node.turn_away(from, &request);
@@ -112,7 +140,7 @@ impl LoadControl {
 
     /// Notes the lengths of the queues. A driver calls it after `receive`, with the time at which it read.
     pub fn time_queues(&mut self, now: Moment) {
-        self.backlog_timer.set_length(now, self.backlog.len());
+        self.backlog_timer.set_length(now, self.undated.len() + self.backlog.len());
         self.outgoing_timer.set_length(now, self.outgoing.len());
     }
 
@@ -134,6 +162,8 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     let round = load.pace.round();
     node.set_round(round);
     let next = node.poll(now, wall);
+    // That may have found the last node silent that they waited for.
+    load.enqueue_dated(node, now);
     driver.carry_out_effects();
 
     let sent_at = driver.now();
@@ -148,10 +178,12 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
 }
 
 fn run_requests(driver: &mut impl Driver) {
-    if driver.parts().0.needs_poll() {
+    let mut now = driver.now();
+    let (node, load) = driver.parts();
+    load.enqueue_dated(node, now);
+    if node.needs_poll() {
         return;
     }
-    let mut now = driver.now();
     let until = now + backlog::SLICE;
     let mut prefetched = 0;
     while now < until && !driver.parts().1.backlog.is_empty() {

@@ -20,6 +20,7 @@ use crate::disk::{CheckpointJob, DiskOp, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::time::{Time, Undated};
 use crate::trust::Trust;
 use bytes::Bytes;
 use rand::Rng;
@@ -30,7 +31,7 @@ use zonedb_format::map::{Atlas, Map};
 use zonedb_format::operator::{Disk, Order, Response, Role, Stall};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::Health;
-use zonedb_format::request::{Ask, Decline, Request};
+use zonedb_format::request::{Ask, Decline, Presence, Request};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::usage::Cost;
@@ -76,6 +77,8 @@ pub struct Node {
     slowness: grey::Slowness,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
+    /// The ends of connections that other nodes have relayed.
+    closings: Undated<Presence>,
     round: Duration,
     last_poll: Moment,
     last_tick: Moment,
@@ -110,6 +113,7 @@ impl Node {
             roll_call,
             slowness: grey::Slowness::default(),
             audience: FastMap::default(),
+            closings: Undated::default(),
             round: Duration::from_millis(1),
             last_poll: now,
             last_tick: now,
@@ -132,6 +136,7 @@ impl Node {
         self.take_first_map(map)
     }
 
+    /// A request runs at once, so a machine that can be paused goes through [`crate::load::LoadControl::receive`].
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
         if let Some((from, message)) = self.unwrap(now, from, message) {
             self.on_unwrapped(now, from, message);
@@ -164,7 +169,12 @@ impl Node {
         self.context.set_time(now);
         if self.context.detours.relay(Peer::Node(node)).is_none() {
             self.context.peers.on_absent(node);
+            self.context.time.on_absent(node);
         }
+    }
+
+    pub(crate) fn time(&mut self) -> &mut Time {
+        &mut self.context.time
     }
 
     /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
@@ -317,6 +327,7 @@ impl Node {
             self.replicas.rouse_all(now);
         }
         self.replicas.ring_alarms(now);
+        self.take_closings();
 
         let entries = self.context.metrics.entries;
         self.route_loopback();
@@ -333,7 +344,8 @@ impl Node {
 
         self.context.game.iter_mut().for_each(|game| game.scheduler.end_poll());
         self.flush();
-        let alarms = [self.replicas.next_alarm(), backfill_at, extract_at].into_iter().flatten();
+        let ask_at = self.context.time.ask_at();
+        let alarms = [self.replicas.next_alarm(), backfill_at, extract_at, ask_at].into_iter().flatten();
         let due = alarms.fold(self.tick_at.min(watch_at), Moment::min);
         if self.context.loopback.is_empty() && !self.needs_poll() { due.max(now) } else { now }
     }
@@ -466,6 +478,7 @@ impl Node {
         if let Some(write) = node.writes.flush(node.now) {
             node.effects.push(Effect::Write(write));
         }
+        node.ask_for_echoes();
         node.peers.flush(&mut node.effects);
         if !node.began_writing.is_empty() {
             let shards = std::mem::take(&mut node.began_writing);

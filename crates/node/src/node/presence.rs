@@ -47,10 +47,16 @@ impl Node {
                 rare!("node: a gateway's report came through another node");
                 let content = Relayed::Ack(self.on_presence_report(report, Some(via)));
                 self.context.send(Peer::Node(via), Message::Relay(Relay { node, gateway, content }));
-                closings.into_iter().for_each(|news| self.take_closing(news));
+                closings.into_iter().for_each(|news| self.closings.push(&mut self.context.time, news));
             }
             Relayed::KicksTaken(kicks) => self.context.gateways.on_kicks_taken(gateway, &kicks),
             Relayed::Ack(_) | Relayed::Kicks(_) => {}
+        }
+    }
+
+    pub(super) fn take_closings(&mut self) {
+        while let Some(news) = self.closings.pop(&self.context.time) {
+            self.take_closing(news);
         }
     }
 

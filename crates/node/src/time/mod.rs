@@ -12,16 +12,21 @@
 //!    Where no clock that agrees has stepped, none need be steady.
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
+//! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
+mod echoes;
 mod jury;
 mod own_clock;
 #[cfg(test)]
 mod tests;
+mod undated;
 
 pub use jury::Home;
+pub use undated::Undated;
 
+use echoes::{Echoes, Serial};
 use jury::{Juror, Quorum, sits};
 use own_clock::{OwnClock, around};
 use std::collections::BTreeSet;
@@ -70,8 +75,9 @@ pub struct Time {
     own: OwnClock,
     /// Its own clock at the start, or when a step last discarded the readings.
     own_at_discard: Offset,
-    /// What `ClockSignal::sent` counts from. It differs from one start to the next, so that no old echo passes for a new one.
-    origin: u32,
+    echoes: Echoes,
+    /// The last header whose echo a request has waited for.
+    wanted: Serial,
     /// The jury's machines, and when the node first had a jury.
     jurors: Vec<Juror>,
     first_seated: Option<Moment>,
@@ -96,7 +102,8 @@ impl Time {
             home,
             own: OwnClock::new(own),
             own_at_discard: own,
-            origin: (wall.0.wrapping_sub(now.0) / 1000) as u32,
+            echoes: Echoes::new((wall.0.wrapping_sub(now.0) / 1000) as u32),
+            wanted: Serial::default(),
             jurors: Vec::new(),
             first_seated: None,
             waived: BTreeSet::new(),
@@ -164,7 +171,24 @@ impl Time {
 
     /// How long ago this node sent the header that `echo` repeats.
     pub fn age_of(&self, echo: u32) -> Duration {
-        Duration::from_millis(self.sent().wrapping_sub(echo).into())
+        self.echoes.age_of(self.now, echo)
+    }
+
+    /// When [`Self::ask_for_echoes`] has something to do.
+    pub fn ask_at(&self) -> Option<Moment> {
+        self.echoes.ask_at(self.wanted)
+    }
+
+    /// Names the nodes to ask for an echo now, if a request has come since they were last asked.
+    pub fn ask_for_echoes(&mut self, ask: impl FnMut(NodeId)) {
+        if self.echoes.ask(self.now, self.wanted) {
+            self.witnesses().filter(|node| !self.echoes.is_silent(*node)).for_each(ask);
+        }
+    }
+
+    /// That node's process has ended, so no request waits for it.
+    pub fn on_absent(&mut self, node: NodeId) {
+        self.echoes.on_absent(node);
     }
 
     /// Takes a header's word on its sender's clock. `echo` is the last `sent` of this node that the sender had by then.
@@ -179,6 +203,7 @@ impl Time {
         if round_trip >= ROUND_TRIP_MAX {
             return;
         }
+        self.echoes.hear(self.now, from, round_trip);
         let (own, offset, standing) =
             (self.own.offset(), Offset::between(self.now, signal.wall), signal.standing);
         let has_stepped = standing == Standing::Stepped;
@@ -248,6 +273,7 @@ impl Time {
                 .retain(|node, reading| reading.agrees_with(self.own.offset()) || sits(&former, *node));
             self.first_seated.get_or_insert(self.now);
         }
+        self.jurors.iter().flat_map(|juror| &juror.nodes).for_each(|node| self.echoes.tick(*node));
         self.ahead.retain(|_, shown| self.now - *shown < AHEAD_FOR);
         self.judge();
         let elapsed = self.now - std::mem::replace(&mut self.last_tick, self.now);
@@ -304,7 +330,21 @@ impl Time {
 
     #[inline]
     fn sent(&self) -> u32 {
-        self.origin.wrapping_add((self.now.0 / 1000) as u32)
+        self.echoes.sent(self.now)
+    }
+
+    /// Returns a header that has yet to be sent, and has the jury asked to echo it.
+    #[inline]
+    fn want_echo(&mut self) -> Serial {
+        self.wanted = self.echoes.next_serial(self.now);
+        self.wanted
+    }
+
+    /// Whether a pause before that header would have shown by now, as far as any node that answers can show it.
+    fn is_echoed(&self, serial: Serial) -> bool {
+        let has_echoed = |node| node == self.home.node || self.echoes.has_echoed(node, serial);
+        jury::agrees(&self.jurors, Quorum::Most, |node| has_echoed(node).then_some(true))
+            || self.witnesses().all(|node| has_echoed(node) || self.echoes.is_silent(node))
     }
 
     fn reading_of(&self, node: NodeId) -> Option<&Reading> {
@@ -328,7 +368,7 @@ impl Time {
 
     /// The monotonic clock may have stood still, so no packet that is on its way has a reading that is known to be recent.
     fn void_round_trips(&mut self) {
-        self.origin = self.origin.wrapping_add(ROUND_TRIP_MAX.as_millis() as u32);
+        self.echoes.age_by(ROUND_TRIP_MAX);
     }
 
     fn discard_agreeing(&mut self) {

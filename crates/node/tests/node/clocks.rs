@@ -8,6 +8,7 @@ use zonedb_format::operator::{Order, Response, Role, StallCause};
 use zonedb_format::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{CallId, Cells, Key, NodeId, RowId, SessionId, TableId, Timestamp};
+use zonedb_node::load::LoadControl;
 
 const NOBODY: [usize; 0] = [];
 const HOUR: Duration = Duration::from_secs(3600);
@@ -15,6 +16,25 @@ const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 fn true_time(rig: &Rig) -> Timestamp {
     Timestamp(1_800_000_000_000_000 + rig.now.0)
+}
+
+/// A new player's first call. Its ticket is the player's key.
+fn call_of(player: u64, born: Timestamp) -> Request {
+    let id = CallId { caller: Key(player), session: SessionId(1), number: 1 };
+    let call = Call {
+        id,
+        row: RowId::new(TableId(0), id.caller),
+        name: "move".into(),
+        args: Cells::default(),
+        after: None,
+        arrival: None,
+        settled_below: 1,
+        born,
+        searched: None,
+        game_version: 1,
+        claims: None,
+    };
+    Request { ticket: player, shard: ZONE, awaiting: None, ask: Ask::Call(call) }
 }
 
 /// A cluster of one zone, which forgets the calls to a key with no row after two seconds.
@@ -55,25 +75,11 @@ impl Forgetful {
 
     fn call(&mut self, born: Timestamp) -> Option<Answer> {
         self.players += 1;
-        let id = CallId { caller: Key(self.players), session: SessionId(1), number: 1 };
-        let call = Call {
-            id,
-            row: RowId::new(TableId(0), id.caller),
-            name: "move".into(),
-            args: Cells::default(),
-            after: None,
-            arrival: None,
-            settled_below: 1,
-            born,
-            searched: None,
-            game_version: 1,
-            claims: None,
-        };
+        let request = call_of(self.players, born);
         let Some(&writer) = self.rig.nodes_that_are(Role::Writer).first() else {
             self.rig.run(ms(200));
             return None;
         };
-        let request = Request { ticket: self.players, shard: ZONE, awaiting: None, ask: Ask::Call(call) };
         let is_reply = |it: &mut Message| matches!(it, Message::Reply(reply) if reply.ticket == self.players);
         let mut result = Some(Err(Decline::Early));
         for _ in 0..20 {
@@ -785,4 +791,58 @@ fn a_node_that_starts_afresh_does_not_make_the_world_accept_a_step() {
         rig.run(ms(4000));
         assert_eq!(beats(&mut rig), 20, "{event}");
     }
+}
+
+/// A cluster whose requests take the path of a real process, and the writer of its first zone.
+fn queueing_on(nodes: u32, replicas: u8) -> (Rig, usize) {
+    let mut rig = Rig::new(Shape { nodes, replicas, columns: 8, ..Shape::default() });
+    rig.players.active = false;
+    rig.hosts.iter_mut().for_each(|host| host.load = Some(LoadControl::new(ms(1))));
+    rig.run(ms(1000));
+    let writer = rig.nodes_that_are(Role::Writer)[0];
+    (rig, writer)
+}
+
+/// Gives a node a call before any other input. Returns how long it takes to run that, or `None` if it declines.
+fn time_to_run_call(rig: &mut Rig, host: usize) -> Option<Duration> {
+    let (request, before, start) = (call_of(rig.now.0, true_time(rig)), rig.metrics(host), rig.now);
+    rig.hosts[host].inbox.insert(0, (GATEWAY, Message::Request(request)));
+    while rig.metrics(host).requests == before.requests {
+        assert!(rig.now - start < ms(1200), "the call is still held");
+        rig.run(ms(1));
+    }
+    (rig.metrics(host).declined == before.declined).then_some(rig.now - start)
+}
+
+/// Bug leads-7. The gateway was paused too, so no ping tells of the pause.
+#[test]
+fn a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes() {
+    for (nodes, replicas, down) in [(2, 1, 0), (3, 1, 0), (3, 1, 1), (3, 3, 0), (3, 3, 1), (5, 1, 3)] {
+        let (mut rig, writer) = queueing_on(nodes, replicas);
+        (1..=down).for_each(|next| rig.hosts[(writer + next) % nodes as usize].crash());
+        rig.run(ms(2000));
+        let took = time_to_run_call(&mut rig, writer);
+        assert!(took.is_some_and(|it| it <= ms(4)), "a call waits for more than a round trip: {took:?}");
+        pause(&mut rig, &[writer], 12);
+        assert_eq!(time_to_run_call(&mut rig, writer), None, "{nodes} {replicas} {down}");
+    }
+}
+
+#[test]
+fn a_node_whose_jurors_have_all_died_holds_its_calls_only_for_the_first_second() {
+    let (mut rig, writer) = queueing_on(3, 1);
+    (1..3).for_each(|next| rig.hosts[(writer + next) % 3].crash());
+    assert!(time_to_run_call(&mut rig, writer).is_some());
+    assert_eq!(time_to_run_call(&mut rig, writer), Some(ms(1)));
+}
+
+/// What is open of leads-7. The node has the same input as in the test above.
+#[test]
+#[should_panic(expected = "it ran the call")]
+fn a_paused_machine_that_wakes_cut_off_from_all_others_runs_no_call() {
+    let (mut rig, writer) = queueing_on(3, 1);
+    pause(&mut rig, &[writer], 12);
+    rig.hosts[writer].deaf = true;
+    rig.hosts[writer].inbox.clear();
+    assert_eq!(time_to_run_call(&mut rig, writer), None, "it ran the call");
 }

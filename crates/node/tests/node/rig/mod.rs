@@ -244,6 +244,7 @@ impl Rig {
             sync_time: Duration::ZERO,
             finds_slow: false,
             echo: 0,
+            wants_echo: false,
             clock,
         }
         .write(&mut packet);
