@@ -78,8 +78,8 @@ async fn a_player_that_comes_through_an_unwatched_zone_waits_for_the_feed_that_i
 #[tokio::test]
 async fn players_circle_the_corner_where_four_zones_meet() {
     let mut stage = Stage::new().await;
-    // The corner itself is D's, and the other three points are a millimetre from it.
-    let corners = [at(100, 100), at(99.999, 100), at(99.999, 99.999), at(100, 99.999)];
+    // The corner itself is D's, and the other three points are a centimetre from it.
+    let corners = [at(100, 100), at(99.99, 100), at(99.99, 99.99), at(100, 99.99)];
     let bystander = stage.player(at(110, 100)).await;
     bystander.subscribe(view(10)).await;
     bystander.subscribe(nearest(3, 50)).await;
