@@ -6,7 +6,7 @@
 use crate::declare::{Declared, FIELDS_LIMIT};
 use crate::migrate::absent;
 use std::cell::LazyCell;
-use zonedb_model::schema::{Evolution, Extension, Field, Migration, Revision, Schema, Table};
+use zonedb_model::schema::{Evolution, Extension, Field, Migration, Revision, Schema, Table, Type};
 use zonedb_model::{Cells, ColumnId, ColumnSet, TableId};
 
 /// Checks the names and former names of a game's tables, or of a table's columns.
@@ -100,13 +100,38 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
 }
 
 /// Gives a column's present type to the migrations that set it, and to those that read what they set. A row that has
-/// failed because its value did not fit can then be mended by widening the column.
+/// failed because its value did not fit can then be mended by widening the column. A migration keeps a type whose
+/// values would look different to its code.
 fn widen_in_migrations(column: &Field, revisions: &mut [Revision]) {
     let since = revisions.iter().rposition(|it| it.resets.view().columns().contains(column.id)).unwrap_or(0);
     let migrations = revisions[since..].iter_mut().flat_map(|revision| &mut revision.migration);
     let fields = migrations.flat_map(|it| [&mut it.before, &mut it.after]).skip(1).flatten();
-    for field in fields.filter(|field| field.id == column.id) {
+    for field in fields.filter(|field| field.id == column.id && has_same_form(&field.kind, &column.kind)) {
         (field.kind, field.optional) = (column.kind.clone(), column.optional);
+    }
+}
+
+/// Whether the game sees each value of `old` just as it does under the type `new`, which has replaced it.
+fn has_same_form(old: &Type, new: &Type) -> bool {
+    let are_alike = |old: &[Field], new: &[Field]| {
+        let is_alike = |(old, new): (&Field, &Field)| {
+            (old.id, &old.name, &old.default) == (new.id, &new.name, &new.default)
+                && has_same_form(&old.kind, &new.kind)
+        };
+        old.len() == new.len() && old.iter().zip(new).all(is_alike)
+    };
+    match (old, new) {
+        (Type::List(old), Type::List(new)) => has_same_form(old, new),
+        (Type::Struct(old), Type::Struct(new)) => are_alike(&old.fields, &new.fields),
+        (Type::Enum(old), Type::Enum(new)) => {
+            old.is_plain() == new.is_plain()
+                && old
+                    .variants
+                    .iter()
+                    .all(|old| new.variant(old.id).is_some_and(|new| are_alike(&old.fields, &new.fields)))
+        }
+        (Type::Int { .. }, Type::Int { .. } | Type::Float) => true,
+        _ => old == new,
     }
 }
 

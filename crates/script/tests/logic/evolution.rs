@@ -189,3 +189,27 @@ fn what_would_lose_or_confuse_values_is_refused() {
     }
     publish(&with(both, "").replace("export const kind", "const kind"), Some(&old), &["kind"]).unwrap();
 }
+
+/// Bug logics-1.
+#[test]
+fn a_migration_keeps_a_type_whose_values_would_look_different_after_a_later_publish() {
+    let [one, two] = ["one", "two"].map(|name| format!("export const {name} = migrate(pet, () => ({{}}));"));
+    let changes = [
+        ("t.enum('mage', 'thief')", "t.enum({ mage: {}, thief: {}, bard: { song: t.u8() } })", true),
+        ("t.struct({ hp: t.u8() })", "t.struct({ hp: t.u8(), mana: t.u8().default(1) })", true),
+        ("t.struct({ hp: t.u8() })", "t.struct({ hp: t.u32() })", false),
+    ];
+    for (old, new, is_kept) in changes {
+        let game = |kind: &str, migrations: &[&str], previous: Option<&Game>| {
+            publish(&(pet(&format!("role: {kind}")) + &migrations.concat()), previous, &[]).unwrap()
+        };
+        let first = game(old, &[&one], Some(&game(old, &[], None)));
+        let second = game(old, &[&one, &two], Some(&first));
+        let third = game(new, &[&one, &two], Some(&second));
+        let [before, after] = [&second, &third].map(|game| {
+            let revisions = game.schema.evolutions().flat_map(|evolution| &evolution.revisions);
+            revisions.flat_map(|it| &it.migration).find(|it| it.name == "two").unwrap().before.clone()
+        });
+        assert_eq!(before == after, is_kept, "{new}");
+    }
+}
