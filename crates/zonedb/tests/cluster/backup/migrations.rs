@@ -233,3 +233,34 @@ async fn rows_that_a_bad_publish_deleted_come_back_only_with_its_migration() {
     assert_eq!(rows(&live, "player").await, [1, 2, 3].map(|id| json!({ "id": id, "gold": 700 })));
     assert_eq!(rows(&live, "price").await, [json!({ "id": 1, "gold": 300 })]);
 }
+
+/// The bug logics-7 is open.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "copper was loaded as gold")]
+async fn an_exported_value_is_not_loaded_into_a_column_that_has_taken_its_columns_name() {
+    let source = |columns: &str| {
+        format!(
+            "import {{ t, table }} from 'zonedb'; export const player = table({{ id: t.key(), {columns} }});"
+        )
+    };
+    let game =
+        Some(zonedb_script::compile(&Sources::single(&source("gold: t.u32().default(0)")), None).unwrap());
+    let cluster = Cluster::start(Shape { game, ..Shape::default() }).await;
+    let write = |name, text: String| std::fs::write(cluster.folder().join(name), text).unwrap();
+    write("first.jsonl", json!({ "table": "player", "row": { "id": 1, "gold": 5000 } }).to_string());
+    stdout(cluster.cli(&["load", "first.jsonl"]).await);
+    stdout(cluster.cli(&["export", "before"]).await);
+    for columns in
+        ["copper: t.u32().default(0).was('gold')", "copper: t.u32().default(0), gold: t.u32().default(0)"]
+    {
+        write("index.ts", source(columns));
+        stdout(cluster.cli(&["publish"]).await);
+    }
+    let mut line: Json =
+        serde_json::from_slice(&std::fs::read(cluster.folder().join("before/player.jsonl")).unwrap())
+            .unwrap();
+    line["row"]["id"] = json!(2);
+    write("twin.jsonl", line.to_string());
+    cluster.cli(&["load", "twin.jsonl"]).await;
+    assert!(rows(&cluster, "player").await.iter().all(|row| row["gold"] == 0), "copper was loaded as gold");
+}
