@@ -82,7 +82,11 @@ class Connection:
                 self.calls.sent(self.name, self.session, message, time_s)
 
     def check_opening(self, message):
-        """The first message is a welcome or a goodbye, and only a goodbye may come after refusals of calls."""
+        """The first message is a welcome or a goodbye, and only a goodbye may come after refusals of calls.
+
+        In binary, heartbeats may come before those."""
+        if message["type"] == "heartbeat" and message.get("is_binary"):
+            return
         if message["type"] == "answer" and message["outcome"] == "refused":
             self.was_refused_early = True
         elif message["type"] not in ("welcome", "goodbye"):

@@ -161,7 +161,7 @@ class Binary:
                 message = answer(reader)
                 self.last_answer = {key: message.get(key, old) for key, old in self.last_answer.items()}
             case 2:
-                message = {"type": "heartbeat"}
+                message = {"type": "heartbeat", "is_binary": True}
             case 3:
                 message = {"type": "welcome", "caller": reader.uint(), "credential": reader.maybe(reader.string)}
                 self.history, _grid = reader.uint(), (reader.uint(), reader.uint(), reader.int())
