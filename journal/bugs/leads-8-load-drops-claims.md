@@ -22,4 +22,4 @@ Release 0.2 stored only the key, so no program can tell whose its rows are. `zon
 
 ## Cost
 
-A load keeps its claims in memory, and takes a transaction for each. A load that is refused for one claim leaves those that it has made. Release 0.3 cannot load lines that have claims.
+A load keeps its claims in memory, and takes a transaction for each. Release 0.3 cannot load lines that have claims.

@@ -65,7 +65,8 @@ pub fn each_key(table: &Table, key: Option<Key>, cells: &Cells, mut visit: impl 
     keys_in_fields(&table.columns, cells, &mut visit);
 }
 
-fn keys_in_fields(fields: &[Field], cells: &Cells, visit: &mut dyn FnMut(Key)) {
+/// Visits every key in these fields, minted or not.
+pub fn keys_in_fields(fields: &[Field], cells: &Cells, visit: &mut dyn FnMut(Key)) {
     for field in fields {
         if let Type::Key | Type::Place { .. } | Type::Struct(_) | Type::Enum(_) = field.kind.item() {
             keys_in_value(&field.kind, &field.read(cells), visit);

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt_with};
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Expander, Frame, ServerMessage, json};
+use zonedb_server::gateway::OPERATOR_CLAIM;
 use zonedb_server::printing::{json_line, one_line};
 use zonedb_server::signals::Stop;
 
@@ -83,7 +84,7 @@ impl Player {
                     );
                 }
                 // A gateway looks for a claim of the whole name before it takes that for a path.
-                let mut claims = json!({ self.jwt_roles_claim: self.role });
+                let mut claims = json!({ self.jwt_roles_claim: self.role, OPERATOR_CLAIM: true });
                 for (name, values) in [("aud", self.jwt_audience), ("iss", self.jwt_issuer)] {
                     values.first().into_iter().for_each(|value| claims[name] = json!(value));
                 }

@@ -10,7 +10,9 @@ mod links;
 mod metrics;
 mod sign_in;
 
-pub use sign_in::{Args as SignInArgs, SignIn, admit_unsigned, is_oversized_number, key_of_subject};
+pub use sign_in::{
+    Args as SignInArgs, OPERATOR_CLAIM, SignIn, admit_unsigned, is_oversized_number, key_of_subject,
+};
 
 use crate::access::{Access, ticket_secret};
 use crate::clock::Clock;

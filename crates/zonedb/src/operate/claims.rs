@@ -2,21 +2,25 @@
 //!
 //! A row's line has the claims to its key, so they stay with any lines that are picked out. The claims to keys without
 //! rows have a file of their own. They matter too: a row may name such a key, and its claim may be why another subject
-//! has its second key.
+//! has its second key. A claim keeps all other accounts out for good, so a load makes only those that its rows need.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
-use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS};
-use zonedb_model::{Grid, Key};
+use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction};
+use zonedb_model::minting::keys_in_fields;
+use zonedb_model::schema::Table;
+use zonedb_model::{Grid, Key, NewRow};
 use zonedb_operator::Operator;
 use zonedb_shard::Shard;
 
 /// In an export's folder. No table's file has this ending.
 pub const CLAIMS_WITHOUT_ROWS: &str = "claims.ndjson";
+/// What a failure has left, once claims are being made.
+pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may have been claimed";
 const CLAIMS_AT_ONCE: usize = 256;
 
 /// Whose one key is.
@@ -57,7 +61,11 @@ pub struct Line {
 }
 
 #[derive(Clone, Default)]
-pub struct Claims(BTreeMap<Key, Claim>);
+pub struct Claims {
+    by_key: BTreeMap<Key, Claim>,
+    /// The subjects' keys that the exported rows of a load name in their columns.
+    named: BTreeSet<Key>,
+}
 
 impl Claims {
     /// Guests' claims are left out, since a guest's credential names its key.
@@ -69,9 +77,9 @@ impl Claims {
                 match kind {
                     // Only a home has claims. The others have copies.
                     _ if grid.home(key) != zone => {}
-                    ClaimKind::Account => claims.0.entry(key).or_default().account = owner,
+                    ClaimKind::Account => claims.by_key.entry(key).or_default().account = owner,
                     ClaimKind::Subject if HASHED_KEYS.contains(&key.0) => {
-                        claims.0.entry(key).or_default().subject = owner
+                        claims.by_key.entry(key).or_default().subject = owner
                     }
                     ClaimKind::Subject => {}
                 }
@@ -96,11 +104,11 @@ impl Claims {
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.by_key.len()
     }
 
     pub fn get(&self, key: Key) -> Option<Claim> {
-        self.0.get(&key).copied()
+        self.by_key.get(&key).copied()
     }
 
     pub fn add(&mut self, key: Key, claim: Claim) -> Result<()> {
@@ -108,7 +116,7 @@ impl Claims {
             key.0 < HASHED_KEYS.end && (claim.subject.is_none() || HASHED_KEYS.contains(&key.0)),
             "this claim cannot be to the key {key}: leave `claim` out if you have changed the key"
         );
-        let known = self.0.entry(key).or_default();
+        let known = self.by_key.entry(key).or_default();
         for (known, new) in [(&mut known.subject, claim.subject), (&mut known.account, claim.account)] {
             ensure!(
                 new.is_none_or(|new| *known.get_or_insert(new) == new),
@@ -120,37 +128,90 @@ impl Claims {
 
     /// The lines for all keys but these.
     pub fn lines_without(&self, keys: impl Iterator<Item = Key>) -> Vec<Line> {
-        let mut rest = self.0.clone();
+        let mut rest = self.by_key.clone();
         keys.for_each(|key| _ = rest.remove(&key));
         rest.into_iter().map(|(key, claim)| Line { key, claim }).collect()
     }
 
-    /// Adds the claims that an export has left beside this file of rows.
-    pub fn add_beside(&mut self, file: &Path) -> Result<()> {
-        let path = file.with_file_name(CLAIMS_WITHOUT_ROWS);
-        let mut add_all = || {
-            let bytes = if path.try_exists()? { std::fs::read(&path)? } else { Vec::new() };
-            let mut lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<Line>();
-            lines.try_for_each(|line| line.map(|Line { key, claim }| self.add(key, claim))?)
-        };
-        add_all().with_context(|| format!("cannot read {}", path.display()))
+    /// Notes the keys that an exported row names, for `add_beside`.
+    pub fn note_named(&mut self, table: &Table, row: &NewRow) {
+        keys_in_fields(&table.columns, &row.cells, &mut |key| {
+            self.named.extend((key.0 < HASHED_KEYS.end).then_some(key))
+        });
     }
 
-    /// Makes them in a world. It fails if another account already has one of the keys there, and may be repeated.
+    /// All the claims in a file such as `CLAIMS_WITHOUT_ROWS`.
+    pub fn of_file(path: &Path) -> Result<Self> {
+        let mut claims = Self::default();
+        let mut add_all = || {
+            let bytes = std::fs::read(path)?;
+            let mut lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<Line>();
+            lines.try_for_each(|line| line.map(|Line { key, claim }| claims.add(key, claim))?)
+        };
+        add_all().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(claims)
+    }
+
+    /// Adds those of the claims beside this file that its rows need.
+    pub fn add_beside(&mut self, file: &Path) -> Result<()> {
+        let path = file.with_file_name(CLAIMS_WITHOUT_ROWS);
+        if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+            return Ok(());
+        }
+        // Any hashed key may be a second key, and nothing says of which first. A subject's claim keeps no issuer out.
+        let has_hashed = self.by_key.keys().chain(&self.named).any(|key| HASHED_KEYS.contains(&key.0));
+        for (key, claim) in Self::of_file(&path)?.by_key {
+            if self.named.contains(&key) {
+                self.add(key, claim)?;
+            } else if has_hashed && claim.subject.is_some() {
+                self.add(key, Claim { account: None, ..claim })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if another account has one of the keys in this world. It changes nothing.
+    pub async fn check(&self, operator: &Operator) -> Result<()> {
+        self.ask_all(operator, |_, _| RegistryAction::Read).await.map(drop)
+    }
+
+    /// Makes them, after `check`, and may be repeated. A key that has rows and no account here is left to its player.
     pub async fn make(&self, operator: &Operator) -> Result<()> {
+        let claim = |kind, owner| match kind {
+            ClaimKind::Subject => RegistryAction::Claim(owner),
+            ClaimKind::Account => RegistryAction::ClaimUnused(owner),
+        };
+        let left = self.ask_all(operator, claim).await.context(ONLY_CLAIMED)?;
+        if left > 0 {
+            eprintln!(
+                "{left} of the keys already have rows in this world, and no account. Each goes to the first issuer \
+                 whose user signs in under it."
+            );
+        }
+        Ok(())
+    }
+
+    /// Asks each claim's home, and fails if the key is another's. Returns how many are nobody's.
+    async fn ask_all(
+        &self,
+        operator: &Operator,
+        action: fn(ClaimKind, Fingerprint) -> RegistryAction,
+    ) -> Result<usize> {
         let map = &operator.map().await?;
-        let each = self.0.iter().flat_map(|(&key, claim)| {
+        let each = self.by_key.iter().flat_map(|(&key, claim)| {
             let kinds = [(ClaimKind::Subject, claim.subject), (ClaimKind::Account, claim.account)];
             kinds.into_iter().filter_map(move |(kind, owner)| Some((key, kind, owner?.0)))
         });
-        let make = async |(key, kind, owner)| {
+        let ask = async |(key, kind, owner)| {
+            let found = operator.ask_registry(map, key, kind, action(kind, owner)).await?;
             ensure!(
-                operator.claim(map, key, kind, owner).await?,
+                found.is_none_or(|found| found == owner),
                 "another account has signed in to this world under the key {key}, and would get what is not its own. \
                  Load before players sign in, or leave out the lines with that key"
             );
-            Ok(())
+            Ok(usize::from(found.is_none()))
         };
-        stream::iter(each).map(Ok).try_for_each_concurrent(CLAIMS_AT_ONCE, make).await
+        let answers = stream::iter(each).map(ask).buffer_unordered(CLAIMS_AT_ONCE);
+        answers.try_fold(0, async |sum, count| Ok(sum + count)).await
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
-use super::claims::{Claim, Claims};
+use super::claims::{CLAIMS_WITHOUT_ROWS, Claim, Claims, ONLY_CLAIMED};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -25,8 +25,9 @@ const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
 A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
 Leave a key out to have one minted. An owned row without a key comes right after its owner.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
-migration, so it refuses an exported row that has had other migrations than its table. It claims each key for the
-account that had it, by the lines and by claims.ndjson beside the file, and refuses if another account has the key here.
+migration, so it refuses an exported row that has had other migrations than its table. It claims each key that the
+rows have or name for the account that had it, by the lines and by claims.ndjson beside the file, and refuses if another
+account has the key here. To move a whole world, load claims.ndjson itself too, which claims all the keys without rows.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -67,8 +68,13 @@ pub async fn run(args: Args) -> Result<()> {
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
-    if args.subjects {
-        let claims = Claims::of_subjects(args.dialect.decode(input)).context(UNCHANGED)?;
+    if args.subjects || file_name.is_some_and(|name| name == CLAIMS_WITHOUT_ROWS) {
+        let claims = match args.subjects {
+            true => Claims::of_subjects(args.dialect.decode(input)),
+            false => Claims::of_file(&args.file),
+        };
+        let claims = claims.context(UNCHANGED)?;
+        claims.check(&operator).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
         println!("{} subjects have their keys.", claims.count());
         return Ok(());
@@ -96,9 +102,14 @@ pub async fn run(args: Args) -> Result<()> {
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
         }
+        claims.check(&operator).await.context(UNCHANGED)?;
         // No row may be there before its claim.
-        claims.make(&operator).await.context(UNCHANGED)?;
-        operator.begin_load(&load).await.context(UNCHANGED)?;
+        claims.make(&operator).await?;
+        operator.begin_load(&load).await.context(if claims.count() > 0 {
+            ONLY_CLAIMED
+        } else {
+            UNCHANGED
+        })?;
         super::commands::record(&operator, "load", &args.file.display().to_string()).await;
         spinner.set_message("Loading");
         operator.finish_load(&load).await.map_err(|error| {
@@ -185,5 +196,8 @@ fn row(
     };
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
     row.key.zip(claim).map_or(Ok(()), |(key, claim)| claims.add(key, claim))?;
+    if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {
+        claims.note_named(table, &row);
+    }
     Ok((row, cluster.map(|cluster| Source { cluster, ancestors, minters })))
 }

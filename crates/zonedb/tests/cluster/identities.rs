@@ -14,6 +14,7 @@ use zonedb_protocol::ErrorCode;
 pub const TWINS: [&str; 2] = ["user-779666315433242", "user-334809062743675"];
 pub const SHARED_KEY: Key = Key(2_931_283_407_166_915);
 const WHOAMI: &str = "export const whoami = call(player, {}, (ctx) => ctx.caller);";
+const PLAQUE: &str = "export const plaque = table({ id: t.key(), by: t.list(t.key()) });";
 const NEW_SECRET: &str = "the second signing secret of a test";
 
 pub fn jwt(subject: &str) -> String {
@@ -152,7 +153,9 @@ fn jwt_of(issuer: &str, subject: &str) -> String {
 
 /// A world whose gateway takes the issuers `a` and `b`.
 async fn with_two_issuers() -> Cluster {
-    let mut cluster = Cluster::start_out_of_turn(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    let game = Some(crate::harness::driftmere_with(PLAQUE));
+    let mut cluster =
+        Cluster::start_out_of_turn(Shape { game, nodes: 1, replicas: 1, ..Shape::default() }).await;
     cluster.gateways[0].args.extend(["--jwt-issuer", "a", "--jwt-issuer", "b"].map(String::from));
     restart(&mut cluster.gateways[0]).await;
     cluster
@@ -177,6 +180,9 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
 
     let loaded = new.cli(&["load", &file]).await;
     assert!(loaded.status.success(), "{loaded:?}");
+    assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", TWINS[1])).await, Err(ErrorCode::Forbidden));
+    let rest = old.folder().join("rows/claims.ndjson").display().to_string();
+    assert!(new.cli(&["load", &rest]).await.status.success());
     for (subject, key) in keys {
         assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", subject)).await, Err(ErrorCode::Forbidden));
         assert_eq!(sign_in(&new.gateways[0], &jwt_of("a", subject)).await, Ok(key));
@@ -185,6 +191,60 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
     assert_eq!(sign_in(&taken.gateways[0], &jwt_of("b", "7")).await, Ok(Key(7)));
     let refusal = String::from_utf8(taken.cli(&["load", &file]).await.stderr).unwrap();
     assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
+}
+
+/// The bug keys-1. The rows name 7 and 8. Only 8 has a row in the live world, and nothing names 9 or ada.
+#[tokio::test]
+async fn a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_rows_here() {
+    let _turn = crate::harness::take_turn().await;
+    let (staging, live) = tokio::join!(with_two_issuers(), with_two_issuers());
+    for subject in ["7", "8", "9", "ada"] {
+        sign_in(&staging.gateways[0], &jwt_of("a", subject)).await.unwrap();
+    }
+    for (world, row) in [(&staging, json!({ "id": 1, "by": [7, 8] })), (&live, json!({ "id": 8, "by": [] }))]
+    {
+        std::fs::write(world.folder().join("own"), json!({ "table": "plaque", "row": row }).to_string())
+            .unwrap();
+        let loaded = world.cli(&["load", "own"]).await;
+        assert!(loaded.status.success(), "{loaded:?}");
+    }
+    assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
+    let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
+    assert!(live.cli(&["load", &file]).await.status.success());
+    assert_eq!(sign_in(&live.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
+    for subject in ["8", "9", "ada"] {
+        assert!(sign_in(&live.gateways[0], &jwt_of("b", subject)).await.is_ok(), "{subject}");
+    }
+}
+
+/// The bug keys-5.
+#[tokio::test]
+async fn a_load_that_is_refused_for_one_claim_makes_none() {
+    let _turn = crate::harness::take_turn().await;
+    let world = with_two_issuers().await;
+    sign_in(&world.gateways[0], &jwt_of("b", "12")).await.unwrap();
+    let claim = json!({ "account": "f".repeat(32) });
+    let line = |id| json!({ "table": "plaque", "row": { "id": id, "by": [] }, "claim": claim }).to_string();
+    std::fs::write(world.folder().join("rows"), Vec::from_iter((1..=12).map(line)).join("\n")).unwrap();
+    let refusal = String::from_utf8(world.cli(&["load", "rows"]).await.stderr).unwrap();
+    assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
+    for id in 1..=12 {
+        assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", &id.to_string())).await, Ok(Key(id)));
+    }
+}
+
+/// The bug keys-4.
+#[tokio::test]
+async fn an_operator_acts_as_any_issuers_player_and_claims_it_for_none() {
+    let _turn = crate::harness::take_turn().await;
+    let world = with_two_issuers().await;
+    for subject in ["7", "ada", "7", "ada"] {
+        let looked =
+            world.cli(&["subscribe", "inventory", "--once", "--as", subject, "--jwt-issuer", "a"]).await;
+        assert!(looked.status.success(), "{looked:?}");
+        assert!(sign_in(&world.gateways[0], &jwt_of("b", subject)).await.is_ok(), "{subject}");
+        assert_eq!(sign_in(&world.gateways[0], &jwt_of("a", subject)).await, Err(ErrorCode::Forbidden));
+    }
 }
 
 #[tokio::test]

@@ -23,6 +23,9 @@ const CLAIMS_BYTES_MAX: usize = 16 << 10;
 /// These claims are one string with spaces between its items, by RFC 8693 and by Microsoft's usage.
 const SCOPE_CLAIMS: [&str; 2] = ["scope", "scp"];
 
+/// True in a token by which an operator acts as a player. That is no issuer's user, so it claims no key for one.
+pub const OPERATOR_CLAIM: &str = "zonedb_operator";
+
 pub struct Verifier {
     key_set: Option<KeySet>,
     audiences: Vec<String>,
@@ -156,7 +159,8 @@ impl Verifier {
         for (id, key, provided) in candidates {
             if let Some(claims) = decode(token, header.alg, key)? {
                 self.check_audience(&claims)?;
-                let account = self.check_issuer(&claims, provided)?;
+                let is_operators = shared && claims.others.get(OPERATOR_CLAIM) == Some(&Value::Bool(true));
+                let account = self.check_issuer(&claims, provided)?.filter(|_| !is_operators);
                 return Ok(Verified { claims, key: id, account });
             }
         }

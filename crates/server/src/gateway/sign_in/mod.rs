@@ -13,7 +13,7 @@ mod provided_keys;
 mod provider_tests;
 mod subjects;
 
-pub use jwt::Validity;
+pub use jwt::{OPERATOR_CLAIM, Validity};
 pub use subjects::{is_oversized_number, key_of_subject};
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
