@@ -43,7 +43,7 @@ Asking the home's surviving replicas would need no copies, but there may be none
 ## What it costs
 
 A sign-in at a gateway that does not know the subject takes one round trip more, and the first takes a commit. Each account has three entries of 24 bytes, on each of three replicas, and a guest has one. They are never deleted.
-Subjects that are numbers pay nothing.
+Numbers without an issuer pay nothing.
 
 A waiting client is not yet a connection, so that nothing in the gateway (rates, kicks, leases, the closing of a session's earlier connection) ever sees a key that may be another's.
 
@@ -59,7 +59,7 @@ A subject is unique only within its issuer, and two issuers' users `1001` were o
 | **A second claim at the key's home, and refuse another account** | Kept |
 
 The claim is an ordinary entry, under the key with bit 62 set, so nodes and backups of release 0.3 keep it. It has the same copies, and an edge's record of an admission stands in for it too.
-A number used to need no zone to sign in. To keep that, a gateway with one issuer lets an account in after 0.5 s without an answer, unless a copy names another. Tokens of the operator's own keys have no issuer unless one is asked for, since tools and backends use those to act as any player.
+A number used to need no zone to sign in. To keep that, a gateway with one issuer at first let an account in after 0.5 s without an answer, unless a copy named another. That let strangers in (keys-2), so every account now waits for its claim or a copy. Tokens of the operator's own keys have no issuer unless one is asked for, since tools and backends use those to act as any player.
 
 ## Exports
 

@@ -14,12 +14,12 @@ The key and its claim came from `sub` alone, which is unique only within an issu
 
 The key's home also records the first account, that is issuer and subject, and another is refused. `--jwt-issuer-alias` says that two issuers have the same users ([the design](../subject-keys.md#issuers)).
 
-Two cases are left. Release 0.3 recorded no issuer, so each of its keys goes to the first account that signs in after the upgrade. And if the only issuer has been replaced by another, the new one's user is let in while the key's home and both zones with copies are stopped.
+One case is left. Release 0.3 recorded no issuer, so each of its keys goes to the first account that signs in after the upgrade.
 
 ## Test
 
-`a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`, where a test that is expected to fail shows the second case, and `an_export_and_a_load_leave_each_key_with_its_account` in `crates/zonedb/tests/cluster/identities.rs`.
+`a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`, and `an_export_and_a_load_leave_each_key_with_its_account` in `crates/zonedb/tests/cluster/identities.rs`.
 
 ## Cost
 
-An account with an issuer has three more entries in the registry. Its first sign-in takes one more commit, and its first at each gateway thread one more round trip. With several issuers, a number's first sign-in needs its key's home. With one, it waits 0.5 s for a home that is stopped. An operator who renames an issuer must give the alias.
+An account with an issuer has three more entries in the registry. Its first sign-in takes one more commit, and its first at each gateway thread one more round trip. A number's first sign-in needs its key's home. An operator who renames an issuer must give the alias.

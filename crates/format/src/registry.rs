@@ -69,8 +69,6 @@ pub struct Claimant {
 pub struct Account {
     /// Stands for the issuer together with the subject.
     pub fingerprint: Fingerprint,
-    /// Whether the gateway also takes the JWTs of another issuer.
-    pub has_rivals: bool,
 }
 
 /// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.

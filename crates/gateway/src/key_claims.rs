@@ -27,8 +27,6 @@ const SLOT: u32 = u32::MAX - 1;
 const COPIES: usize = 2;
 /// A healthy home has answered by then.
 pub const READ_COPIES_AFTER: Duration = Duration::from_millis(100);
-/// The only issuer's accounts go on without their claims after this long, so that they need no more zones than their subjects do.
-const ONLY_ISSUER_WAITS: Duration = Duration::from_millis(500);
 /// Beyond this many, the known claims are forgotten. That only costs their subjects one more request.
 const KNOWN_MAX: usize = 1 << 16;
 
@@ -66,8 +64,6 @@ struct Waiting {
     since: Moment,
     /// A new guest claims nothing until the gateway may sign its credential.
     is_held: bool,
-    /// Whether another issuer may have an account of this key: the gateway takes several, or a copy is not this account's.
-    has_rivals: bool,
     is_claiming: bool,
     has_read_copies: bool,
 }
@@ -156,7 +152,6 @@ impl KeyClaims {
             None => (ClaimKind::Account, caller.account().expect("it needs some claim").fingerprint),
         };
         let waiting = Waiting {
-            has_rivals: caller.account().is_some_and(|account| account.has_rivals),
             caller,
             is_guest,
             key,
@@ -247,12 +242,8 @@ impl KeyClaims {
         let mut late = Vec::new();
         for (&ticket, waiting) in self.waiting.iter_mut().filter(|(_, waiting)| !waiting.is_held) {
             let age = cx.now - waiting.since;
-            if waiting.kind == ClaimKind::Account && !waiting.has_rivals && age > ONLY_ISSUER_WAITS {
-                late.push((ticket, Ok(waiting.key)));
-                continue;
-            }
             if age > WELCOME_WAIT_MAX {
-                late.push((ticket, Err(key_unconfirmed())));
+                late.push(ticket);
                 continue;
             }
             if !waiting.is_claiming {
@@ -267,8 +258,8 @@ impl KeyClaims {
                 });
             }
         }
-        for (ticket, key) in late {
-            self.settle(cx, ticket, key);
+        for ticket in late {
+            self.settle(cx, ticket, Err(key_unconfirmed()));
         }
     }
 
@@ -289,7 +280,6 @@ impl KeyClaims {
             (RegistryAction::Read, Some(Some(found))) if found == copy => {
                 self.on_confirmed(cx, router, ticket, key)
             }
-            (RegistryAction::Read, Some(Some(_))) => waiting.has_rivals |= kind == ClaimKind::Account,
             (RegistryAction::Read | RegistryAction::Set(_), _) => {}
             (_, None) => waiting.is_claiming = false,
             (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {

@@ -99,39 +99,49 @@ fn the_last_step_of_a_rotation_corrects_a_record_that_a_straggler_has_put_back()
 #[test]
 fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
     let hashed = Claimant { fingerprint: Fingerprint([3; 16]), second_key: None };
-    for (claimant, has_rivals) in [(None, true), (None, false), (Some(hashed), true), (Some(hashed), false)] {
+    for claimant in [None, Some(hashed)] {
         let mut world = Registries::default();
         for (stopped, refusal) in [(vec![], ErrorCode::Forbidden), (vec![3], ErrorCode::Unavailable)] {
             world.stopped = stopped;
             let mut rig = world.gateway(&[]);
             for (fingerprint, verdict) in [(OURS, Ok(())), (THEIRS, Err(refusal)), (OURS, Ok(()))] {
-                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint, has_rivals }));
+                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint }));
                 assert_eq!(world.sign_in(&mut rig), verdict);
             }
         }
     }
 }
 
+/// The bug keys-2. Zones without copies prove nothing, since a loaded or restored world has none.
 #[test]
-fn a_number_needs_no_zone_for_its_first_sign_in_unless_there_are_several_issuers() {
-    for (has_rivals, verdict) in [(false, Ok(())), (true, Err(ErrorCode::Unavailable))] {
-        let mut world = Registries::default();
-        world.stopped = vec![0, 1, 2, 3];
-        let mut rig = world.gateway(&[]);
-        rig.account = Some(Account { fingerprint: OURS, has_rivals });
-        assert_eq!(world.sign_in(&mut rig), verdict);
+fn an_account_without_a_copy_of_its_claim_waits_for_its_home() {
+    let mut world = Registries::default();
+    let mut rig = world.gateway(&[]);
+    rig.account = Some(Account { fingerprint: OURS });
+    for stopped in [vec![0, 1, 2, 3], vec![3]] {
+        world.stopped = stopped;
+        assert_eq!(world.sign_in(&mut rig), Err(ErrorCode::Unavailable));
     }
+    world.stopped.clear();
+    assert_eq!(world.sign_in(&mut rig), Ok(()));
 }
 
-/// What is left of apps-3: the gateway cannot tell this from the test above.
 #[test]
-#[should_panic(expected = "was let in")]
+fn a_number_without_an_issuer_needs_no_zone_for_its_first_sign_in() {
+    let mut world = Registries::default();
+    world.stopped = vec![0, 1, 2, 3];
+    let mut rig = world.gateway(&[]);
+    assert_eq!(world.sign_in(&mut rig), Ok(()));
+}
+
+/// The bug apps-3.
+#[test]
 fn the_user_of_an_issuer_that_has_replaced_another_is_kept_out_while_a_claim_and_both_its_copies_are_stopped()
 {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    rig.account = Some(Account { fingerprint: OURS, has_rivals: false });
+    rig.account = Some(Account { fingerprint: OURS });
     world.sign_in(&mut rig).unwrap();
-    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS, has_rivals: false }));
+    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS }));
     assert!(world.sign_in(&mut rig).is_err(), "the other issuer's user was let in");
 }

@@ -196,14 +196,12 @@ impl Verifier {
         provided: Option<&ProvidedKey>,
     ) -> Result<Option<Account>, Error> {
         let named = claims.others.get("iss").unwrap_or(&Value::Null);
-        let account = |issuer, has_rivals| Account {
-            fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub),
-            has_rivals,
-        };
+        let account =
+            |issuer| Account { fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub) };
         let allowed = match (&self.issuers[..], provided) {
             ([], None) => return Ok(None),
             ([], Some(ProvidedKey { issuer: None, .. })) => {
-                return Ok(named.as_str().map(|it| account(it, false)));
+                return Ok(named.as_str().map(account));
             }
             ([], Some(key)) => key.issuer.as_slice(),
             (issuers, _) => issuers,
@@ -216,8 +214,7 @@ impl Verifier {
                 "the JWT is from another issuer: its `iss` is {named}, and --jwt-issuer is {issuers:?}"
             )));
         };
-        let has_rivals = allowed.iter().any(|other| self.unaliased(other) != self.unaliased(issuer));
-        Ok(Some(account(issuer, has_rivals)))
+        Ok(Some(account(issuer)))
     }
 
     /// The name under which the registry knows an issuer's accounts.

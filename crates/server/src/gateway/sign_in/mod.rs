@@ -608,14 +608,14 @@ mod tests {
     fn an_account_is_its_subject_and_its_issuer_under_any_of_that_issuers_names() {
         let account = |flags: &str, issuer: &str| {
             let claims = json!({ "sub": "7", "exp": 100, "iss": issuer, "tid": issuer });
-            admit_jwt(flags, claims, 1).unwrap().account.map(|it| (it.fingerprint, it.has_rivals))
+            admit_jwt(flags, claims, 1).unwrap().account.map(|it| it.fingerprint)
         };
-        let (own, _) = account("--jwt-issuer a", "a").unwrap();
-        assert_eq!(account("--jwt-issuer a --jwt-issuer https://a/", "https://a/"), Some((own, false)));
-        assert_eq!(account("--jwt-issuer a --jwt-issuer b --jwt-issuer-alias b=a", "b"), Some((own, false)));
+        let own = account("--jwt-issuer a", "a").unwrap();
+        assert_eq!(account("--jwt-issuer a --jwt-issuer https://a/", "https://a/"), Some(own));
+        assert_eq!(account("--jwt-issuer a --jwt-issuer b --jwt-issuer-alias b=a", "b"), Some(own));
         for flags in ["--jwt-issuer a --jwt-issuer b", "--jwt-issuer {tenantid}"] {
-            assert_eq!(account(flags, "a"), Some((own, true)));
-            assert_ne!(account(flags, "b").unwrap().0, own);
+            assert_eq!(account(flags, "a"), Some(own));
+            assert_ne!(account(flags, "b").unwrap(), own);
         }
         assert_eq!(account("", "a"), None);
     }
