@@ -506,7 +506,8 @@ fn nodes_whose_clocks_step_while_most_others_go_down_wait_for_them() {
 /// Bugs hooks-1680, hooks-2021 and hooks-2022. The node cannot tell its miscount from a stale clock on the other machine.
 #[test]
 fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_only_once_it_is_corrected() {
-    for (nodes, replicas, wrong) in [(2, 1, 0), (2, 1, 1), (3, 1, 0), (3, 1, 1), (3, 3, 1)] {
+    let shapes = [(2, 1, 0, true), (2, 1, 1, true), (3, 1, 0, false), (3, 1, 1, true), (3, 3, 1, true)];
+    for (nodes, replicas, wrong, waits) in shapes {
         let mut rig = ticking_on(nodes, replicas);
         rig.hosts[2..].iter_mut().for_each(|host| host.crash());
         suspend(&mut rig, &[wrong], 6);
@@ -517,8 +518,11 @@ fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_only_once_i
         rig.hosts[wrong].clock_error -= HOUR;
         (2..nodes).for_each(|host| rig.restart(host as usize));
         // Every other clock has restarted, and shares the step if it hears the corrected one first (disks-3).
-        write_on_time(&mut rig, 2000);
-        rig.running().into_iter().for_each(|host| _ = rig.order(host, Order::AcceptTime));
+        if waits {
+            accept_shared_step(&mut rig);
+        } else {
+            assert_eq!(write_on_time(&mut rig, 2000), rig.running(), "the correction has not healed it");
+        }
         write_on_time(&mut rig, 4000);
         assert_that_all_zones_tick(&mut rig);
     }

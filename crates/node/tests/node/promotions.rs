@@ -368,8 +368,7 @@ fn a_shard_comes_back_from_a_power_cut_that_erased_all_news_of_a_moves_end() {
         let (mut rig, voters) = cut_power_after_a_move();
         wiped.into_iter().for_each(|which| rig.hosts[voters[which]].disk = Recovered::default());
         (0..4).for_each(|node| rig.restart(node));
-        rig.write_off_lost_disks();
-        rig.finish();
+        rig.finish_without_disk_of(wiped.map(|which| voters[which]));
     }
 }
 

@@ -62,8 +62,7 @@ fn storm(seed: u64) {
     (rig.loss, rig.jitter) = (0.0, ms(0));
     rig.run(ms(3500));
     (0..nodes as usize).for_each(|node| heal(&mut rig, node));
-    rig.write_off_lost_disks();
-    rig.finish();
+    rig.finish_without_disk_of(mending);
 }
 
 /// `STORMS=100..200` tries other seeds.

@@ -441,10 +441,21 @@ impl Rig {
     /// Gives the nodes time to report a wait for doubted disks, and runs `zonedb stop-waiting` if their reports advise it.
     pub fn write_off_lost_disks(&mut self) {
         self.run(ms(8000));
+        let without = Vec::from_iter(self.advice().flatten());
+        if !without.is_empty() {
+            self.stop_waiting(&without);
+        }
+    }
+
+    /// The nodes that each stalled replica advises an operator to write off.
+    fn advice(&self) -> impl Iterator<Item = Vec<NodeId>> {
         let stalls = self.hosts.iter().flat_map(|host| &host.node).flat_map(|node| node.stalls());
-        let without = Vec::from_iter(stalls.filter_map(|(_, it)| it.cause.nodes_to_write_off()).flatten());
-        for node in self.running().into_iter().filter(|_| !without.is_empty()) {
-            self.order(node, Order::Override { without: without.clone() });
+        stalls.filter_map(|(_, it)| it.cause.nodes_to_write_off())
+    }
+
+    fn stop_waiting(&mut self, without: &[NodeId]) {
+        for node in self.running() {
+            self.order(node, Order::Override { without: without.to_vec() });
         }
     }
 
@@ -465,8 +476,20 @@ impl Rig {
 
     /// Every call is answered, every replica that runs is level, and each answer is in the one history.
     #[track_caller]
-    pub fn finish(mut self) {
-        self.until("all are ready", ms(20_000), Self::is_ready);
+    pub fn finish(self) {
+        self.finish_without_disk_of(None);
+    }
+
+    /// Like [`Rig::finish`], in the same time. It runs `zonedb stop-waiting` only if a report advises that for `lost` alone.
+    #[track_caller]
+    pub fn finish_without_disk_of(mut self, lost: Option<usize>) {
+        let mut lost = lost.map(|node| vec![NodeId(node as u32)]);
+        self.until("all are ready", ms(20_000), |rig| {
+            if let Some(without) = lost.take_if(|lost| rig.advice().any(|named| named == *lost)) {
+                rig.stop_waiting(&without);
+            }
+            rig.is_ready()
+        });
         let before = self.players.acknowledged.len();
         self.until("calls go on", ms(20_000), |rig| rig.players.acknowledged.len() > before + 100);
         self.players.active = false;
