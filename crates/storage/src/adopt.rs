@@ -37,12 +37,15 @@ pub fn adopt(path: &Path, address: &str, adoption: Adoption) -> Result<NodeId> {
     rewrite::settle(path).with_context(cannot_read)?;
     let word = match adoption {
         Adoption::Alone => trust::adopt,
-        Adoption::WithAll => {
-            mark::remove(&path.join(log::FOLDER)).with_context(cannot_read)?;
-            trust::adopt_with_all
-        }
+        Adoption::WithAll => trust::adopt_with_all,
     };
-    let (mut log, recovered) = match Log::open(path, &folder.medium()) {
+    let mut opened = Log::open(path, &folder.medium());
+    // A copy of a running node may be behind its marks.
+    if adoption == Adoption::WithAll && opened.as_ref().is_err_and(|error| as_damage(error).is_some()) {
+        mark::remove(&path.join(log::FOLDER)).with_context(cannot_read)?;
+        opened = Log::open(path, &folder.medium());
+    }
+    let (mut log, recovered) = match opened {
         Err(error) if let Some(why) = as_damage(&error) => {
             bail!("{name} cannot be adopted, because its log is damaged ({why})")
         }

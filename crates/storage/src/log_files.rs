@@ -62,7 +62,11 @@ impl LogFiles {
         let stored = manifest::verify(folder, medium.owner())?.unwrap_or_default();
         let mut lengths = stored.lengths.clone();
         let marks = mark::read(folder, medium.owner())?;
-        if let Some((_, (name, marked))) = marks.iter().filter(|(seal, _)| Some(*seal) == stored.seal).max() {
+        let latest = marks.intact.iter().filter(|(seal, _)| Some(*seal) == stored.seal).max();
+        // A mark is written only once its batch is synced, so no crash tears both. A run that has yet to write a mark may
+        // still have the torn one of an earlier run.
+        let may_be_torn = !(marks.has_unreadable && latest.is_some());
+        if let Some((_, (name, marked))) = latest {
             lengths.entry(name.clone()).and_modify(|length| *length = (*marked).max(*length));
         }
         lengths.extend(stored.emptied.clone());
@@ -73,7 +77,13 @@ impl LogFiles {
         manifest::clear_unlisted(folder, medium, &stored.lengths)?;
         for kind in [APPENDED, COPIED] {
             if let Some((name, length)) = lengths.iter_mut().rfind(|(name, _)| name.ends_with(kind)) {
-                *length = tail::settle(&folder.join(name), medium, *length, stored.seal)?;
+                *length = tail::settle(
+                    &folder.join(name),
+                    medium,
+                    *length,
+                    stored.seal,
+                    may_be_torn || kind == COPIED,
+                )?;
             }
         }
         let durable = lengths.into_iter().map(|(name, length)| (name, Arc::new(length.into()))).collect();
@@ -81,7 +91,7 @@ impl LogFiles {
             medium: medium.clone(),
             folder: folder.to_owned(),
             seal: tail::new_seal(),
-            had_mark: !marks.is_empty(),
+            had_mark: !marks.intact.is_empty(),
             synced_end: Mutex::default(),
             file_count: (stored.lengths.len() as u64).into(),
             listing: Mutex::new(Listing { stored, durable }),

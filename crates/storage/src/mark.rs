@@ -54,13 +54,21 @@ impl Marker {
     }
 }
 
-/// The intact marks in `folder`, each with the seal of its run.
-pub fn read(folder: &Path, owner: Owner) -> io::Result<Vec<(Seal, End)>> {
-    let mut marks = Vec::new();
+#[derive(Default)]
+pub struct Marks {
+    /// Each has the seal of its run.
+    pub intact: Vec<(Seal, End)>,
+    /// One of the files is there, but is torn or damaged.
+    pub has_unreadable: bool,
+}
+
+pub fn read(folder: &Path, owner: Owner) -> io::Result<Marks> {
+    let mut marks = Marks::default();
     for path in SLOTS.map(|slot| folder.join(slot)) {
-        let file = if_found(fs::read(&path))?.unwrap_or_default();
+        let Some(file) = if_found(fs::read(&path))? else { continue };
         let stored = owner.accept(&path, &file).ok().and_then(|body| codec::decode::<Stored>(body).ok());
-        marks.extend(stored.map(|(seal, name, length)| (seal, (name, u64::from_le_bytes(length)))));
+        marks.has_unreadable |= stored.is_none();
+        marks.intact.extend(stored.map(|(seal, name, length)| (seal, (name, u64::from_le_bytes(length)))));
     }
     Ok(marks)
 }

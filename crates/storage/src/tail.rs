@@ -34,8 +34,14 @@ pub fn new_seal() -> Seal {
 }
 
 /// Cuts what is torn off the file, of which `synced` bytes are known to be durable. Makes the rest durable, and returns
-/// its length.
-pub fn settle(path: &Path, medium: &Medium, synced: u64, seal: Option<Seal>) -> io::Result<u64> {
+/// its length. Unless it `may_be_torn`, an end that cannot be read is damage.
+pub fn settle(
+    path: &Path,
+    medium: &Medium,
+    synced: u64,
+    seal: Option<Seal>,
+    may_be_torn: bool,
+) -> io::Result<u64> {
     let (name, whole) = (path.file_name().unwrap_or_default().to_string_lossy(), fs::read(path)?);
     let (file, synced) = (File::new(&name, whole.get(LABEL_BYTES..).unwrap_or_default()), synced as usize);
     if synced > file.bytes.len() || synced > 0 && file.first == 0 {
@@ -51,6 +57,11 @@ pub fn settle(path: &Path, medium: &Medium, synced: u64, seal: Option<Seal>) -> 
         return Err(damage(format!("{name} cannot be read past byte {end}, though later batches follow")));
     }
     if file.bytes[end..].iter().any(|byte| *byte != 0) {
+        if !may_be_torn {
+            return Err(damage(format!(
+                "{name} cannot be read past byte {end}, and nor can a mark of its end"
+            )));
+        }
         tracing::warn!("{name} ends in a write that was not finished: cutting it off at byte {end}");
     }
     if file.bytes.len() > synced {

@@ -494,6 +494,69 @@ fn a_log_that_has_lost_both_marks_is_doubted_until_its_node_has_stored_that() {
     }
 }
 
+/// Damages one mark of a crashed node, and makes a `change` in the last batch. Returns the node, and what a start finds.
+fn with_a_damaged_mark(slot: &str, change: fn(&mut [u8])) -> (StandIn, Recovered) {
+    let (mut node, file, starts) = with_small_batches();
+    node.stop();
+    edit(&node.data().join("log").join(slot), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    edit(&file, |bytes| change(&mut bytes[starts[3]..]));
+    let found = node.open();
+    (node, found)
+}
+
+fn assert_is_noticed_beside_a_damaged_mark(change: fn(&mut [u8])) {
+    for slot in crate::mark::SLOTS {
+        let (node, _) = with_a_damaged_mark(slot, change);
+        assert!(node.data().join("corrupt").exists(), "the last batch was dropped in silence");
+    }
+}
+
+/// Bug marks-3.
+#[test]
+fn a_damaged_mark_does_not_hide_a_damaged_last_batch() {
+    assert_is_noticed_beside_a_damaged_mark(|batch| batch[3] ^= 1);
+    assert_is_noticed_beside_a_damaged_mark(|batch| batch[20] ^= 1);
+}
+
+/// What is open of bug marks-3. The disk is just as if only its older mark had been damaged, one batch earlier.
+#[test]
+#[should_panic(expected = "dropped in silence")]
+fn a_damaged_mark_does_not_hide_a_last_batch_that_has_left_no_trace() {
+    assert_is_noticed_beside_a_damaged_mark(|batch| batch.fill(0));
+}
+
+#[test]
+fn a_damaged_mark_alone_costs_nothing() {
+    for slot in crate::mark::SLOTS {
+        let (node, found) = with_a_damaged_mark(slot, |_| {});
+        assert!(holds(&found, node.state()) && !found.is_copy);
+    }
+}
+
+/// Bug marks-5. An adoption that succeeds writes new marks, so this one is refused after it has opened the log.
+#[test]
+fn adopting_all_folders_leaves_a_sound_log_its_marks() {
+    let (mut node, ..) = with_small_batches();
+    node.stop();
+    let marks = || crate::mark::SLOTS.map(|slot| fs::read(node.data().join("log").join(slot)).ok());
+    let before = marks();
+    let refusal = crate::adopt(&node.data(), node.address, crate::Adoption::WithAll).unwrap_err();
+    assert!(refusal.to_string().contains("no cluster's log"), "{refusal:#}");
+    assert_eq!(marks(), before);
+}
+
+#[test]
+fn adopting_all_folders_opens_a_copy_that_is_behind_its_marks() {
+    let (mut node, file, _) = with_small_batches();
+    node.write(vec![DiskOp::Map("map".into())]);
+    let (copied, earlier, op) = (fs::read(&file).unwrap(), node.state().clone(), node.draw_append(BUSY, 20));
+    node.write(vec![op]);
+    node.stop();
+    edit(&file, |bytes| *bytes = copied);
+    crate::adopt(&node.data(), node.address, crate::Adoption::WithAll).unwrap();
+    assert!(holds(&node.open(), &earlier));
+}
+
 #[test]
 fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
     let (mut node, file, starts) = with_small_batches();
