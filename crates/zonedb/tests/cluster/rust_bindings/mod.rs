@@ -160,7 +160,11 @@ async fn rows_leave_by_their_old_names_when_a_publish_ends_their_query_and_renam
     let (cluster, game) = start().await;
     eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
     let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
-    let listen = move |change| _ = sender.send(change);
+    // The step's event goes to another zone, where it may come before or after the snapshot.
+    let listen = move |change| match change {
+        Ok(EveryoneChange::Stomp(_)) => {}
+        change => _ = sender.send(change),
+    };
     let _everyone = game.everyone_with(EveryoneArgs::default(), listen).await.unwrap();
     crate::types::publish(&cluster, &with_walkers_renamed().replace("everyone", "everybody")).await;
     let row = EveryoneWalkerRow { id: Key(1), at: Point::default(), steps: 1 };
