@@ -1,7 +1,7 @@
 # Bugs
 
 Each bug that was found in commit `501c02f` or later has a file in [bugs/](bugs), which says how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier-bugs.md) lists those that were fixed before that commit, and [the known issues](../docs/known-issues.md) lists the open ones for users.
+Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier-bugs.md) lists those that were fixed before that commit, and [the known issues](../README.md#known-issues) lists the open ones for users.
 
 ## Lost data
 
@@ -52,6 +52,38 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-16](bugs/backup-16-old-game-does-not-load.md) | Some games of release 0.1 never ran after the upgrade | fixed |
 | [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | fixed |
 | [storage-311](bugs/storage-311-stale-page-of-a-replaced-log.md) | A torn write that shows a page of a replaced log sets the whole log aside | fixed |
+| [upgrades-4](bugs/upgrades-4-spent-migration-skipped.md) | A publish drops a column without running the migration that was to save its values | fixed |
+| [upgrades-1](bugs/upgrades-1-migration-with-a-regex.md) | A migration with a constant `/g` regular expression stores wrong values in the rows that a run reaches first | fixed |
+| [leads-4](bugs/leads-4-dropped-tables-timers.md) | A dropped table's timers delete the rows of its successor | fixed |
+| [trades-1](bugs/trades-1-full-row-loses-a-reply-and-a-timer.md) | Other players fill a row, and its reply, its returned message and its timer fail for good | fixed |
+| [trades-6](bugs/trades-6-others-use-up-a-timer.md) | Other players take a timer beyond a run's limits with no large search, and it is lost | fixed |
+| [runs-1](bugs/runs-1-paged-search-loses-a-reply-and-a-timer.md) | Others' rows fail a reply and a timer for good, if their searches have a `limit` | fixed |
+| [upgrades-6](bugs/upgrades-6-migrating-reads-use-up-a-timer.md) | A timer is lost if migrating the rows that it reads uses up its time | fixed |
+| [leads-3](bugs/leads-3-dropped-column-uses-up-a-timer.md) | A timer is lost, because its run pays for a dropped column's bytes | fixed |
+| [door-1](bugs/door-1-signing-secret-dropped.md) | A running gateway drops the secret that has signed every guest, if any other secret stays in the list | fixed |
+| [apps-1](bugs/apps-1-passing-refusal-loses-a-guest.md) | The runbook that keeps guests after a leaked signing secret loses those who come while it is followed | fixed |
+| [keys-1](bugs/keys-1-loaded-scenery-locks-players-out.md) | Loading scenery from a staging world locks live players out for good | fixed |
+| [keys-4](bugs/keys-4-looking-as-a-player-locks-it-out.md) | Looking at a player's view with `--as` locks that player out for good | fixed |
+| [logics-1](bugs/logics-1-later-publish-changes-what-a-migration-reads.md) | A later publish changes what an unfinished migration reads, and a dropped column's values are lost | fixed |
+| [logics-2](bugs/logics-2-new-publish-fails-on-old-nodes.md) | Before `finalize`, the new `publish` makes a game that fails on the old nodes, and timers are lost | fixed |
+| [tools-2](bugs/tools-2-undefined-inside-a-struct.md) | `undefined` inside a struct gets past a migration's guard, and the dropped column is lost | fixed |
+| [disks-7](bugs/disks-7-reported-rollback-ignored.md) | With one replica, a node ignores a rollback that its running peers report, and loses calls | fixed |
+| [leads-5](bugs/leads-5-share-is-applied-twice.md) | A share is applied twice, and undoes a later one that was confirmed | fixed |
+| [apps-8](bugs/apps-8-csharp-guest-not-stored.md) | The C# client plays on as a guest that it could not store, and never tries again | fixed |
+| [disks-1](bugs/disks-1-damaged-end-of-a-log.md) | A flipped bit on one disk, and the loss of a second, lose committed calls in silence | fixed |
+| [disks-2](bugs/disks-2-nearly-full-peer-forgets.md) | A peer whose disk is nearly full forgets a rollback that it has heard of, and calls are lost | fixed |
+| [disks-11](bugs/disks-11-start-does-not-ask.md) | With three replicas, a start does not ask a running peer that knows of its rollback, and calls are lost | fixed |
+| [trades-3](bugs/trades-3-sound-below-its-floor.md) | A replica that has been told of later entries vouches for an empty one, and calls are lost | fixed |
+| [leads-2](bugs/leads-2-adopt-clears-an-old-folder.md) | `adopt` clears a folder that a peer knows to be old, and calls are lost | fixed |
+| [backups-2](bugs/backups-2-replaced-replica-is-a-witness.md) | `restore --from-folders` counts a replaced replica, and loses confirmed calls without a warning | fixed |
+| [trades-2](bugs/trades-2-former-folder-is-a-witness.md) | `restore --from-folders` counts a replaced node's former folder, and loses calls with no warning | fixed |
+| [leads-6](bugs/leads-6-backup-misses-a-shard-that-went-back.md) | A backup misses that one shard has gone back, and expires its only copy of the calls (x-timeline-floor) | fixed |
+| [apps-2](bugs/apps-2-unchecked-gateway-signs.md) | A gateway without the signing secret makes guests while shard 0 is stopped, and they are lost | fixed |
+| [marks-3](bugs/marks-3-damaged-mark-hides-a-damaged-batch.md) | A damaged mark hides a damaged last write | partly fixed |
+| [marks-4](bugs/marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md) | `adopt` clears a snapshot from before the upgrade | open |
+| [tools-1](bugs/tools-1-restore-takes-a-cut-log-for-whole.md) | `restore --from-folders` takes a log with a damaged end for a whole one | fixed |
+| [tools-10](bugs/tools-10-removed-follow-up-leaves-no-dead-letter.md) | An exchange whose follow-up was removed loses its value, and leaves no dead letter | fixed |
+| [x-witnessed-clone](bugs/x-witnessed-clone-stop-counts-twice.md) | A clone used a witnessed stop, and calls were lost | fixed |
 
 ## Wrong answers
 
@@ -141,6 +173,62 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | fixed |
 | [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | fixed |
 | [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | fixed |
+| [streams-1](bugs/streams-1-resume-skips-a-zone.md) | A client that resumes within the retention silently misses a zone's changes and events | fixed |
+| [libraries-1](bugs/libraries-1-subscribe-hides-a-replaced-result.md) | `zonedb subscribe` says nothing when a publish replaces its result | fixed |
+| [libraries-2](bugs/libraries-2-rows-leave-under-the-next-games-names.md) | A Rust program never hears its rows leave, if the publish that ends its query also drops or renames their table | fixed |
+| [libraries-7](bugs/libraries-7-react-is-ready-without-its-rows.md) | React renders a "ready" result without any of its rows, when a frame and the news of a renamed table arrive together | fixed |
+| [leads-20](bugs/leads-20-old-bindings-read-a-renamed-table-as-empty.md) | Old Rust bindings read a renamed table as empty, and a renamed optional column as `None` | fixed |
+| [leads-21](bugs/leads-21-resumed-after-missing-events.md) | "resumed, with nothing missed" after five events were missed | fixed |
+| [studio-10](bugs/studio-10-loaded-rows-miss-their-migration.md) | Rows that the runbook brings back after a bad publish never get its migration | fixed |
+| [large-1](bugs/large-1-exchange-overtakes-a-large-owner.md) | An exchange overtakes the large owner that it has moved, and its reply fails after both sides have paid | fixed |
+| [large-2](bugs/large-2-deleted-owners-row-exists-already.md) | A deleted owner's row "exists already", so a reply cannot make the player anew | fixed |
+| [large-3](bugs/large-3-large-owner-vanishes-from-nearby.md) | A large or detained row vanishes from `ctx.nearby` while it is in transit | fixed |
+| [runs-6](bugs/runs-6-tick-runs-twice-after-a-shorter-interval.md) | A tick takes effect twice in one period, after a publish shortens its interval | fixed |
+| [outside-1](bugs/outside-1-closure-sees-a-later-turn.md) | A closure in a loop sees a later turn's variable, after `continue` or a caught error | fixed |
+| [outside-2](bugs/outside-2-equal-strings-are-unequal.md) | `==` is false for two equal strings | fixed |
+| [outside-3](bugs/outside-3-date-west-of-utc-is-misread.md) | A time west of UTC is read 12 hours early, or in the year 800 | fixed |
+| [outside-4](bugs/outside-4-requires-run-in-alphabetical-order.md) | A package's `require`s run in alphabetical order, also those that it never reaches | fixed |
+| [outside-5](bugs/outside-5-namespace-lacks-a-packages-exports.md) | `import * as` of a CommonJS package lacks its exports | fixed |
+| [outside-6, leads-13](bugs/outside-6-require-gets-the-wrong-file.md) | A `require` gets an ES module in place of the CommonJS file | fixed |
+| [outside-7](bugs/outside-7-typescript-namespace-has-wrong-values.md) | A TypeScript namespace has wrong values, and the compiler's warning is dropped | fixed |
+| [runs-2](bugs/runs-2-between-on-an-enum.md) | `ctx.between` on an enum finds the wrong rows | fixed |
+| [studio-6](bugs/studio-6-precision-makes-a-border-a-wall.md) | With a precision, a zone's border is a one-way wall for small steps | fixed |
+| [leads-14](bugs/leads-14-own-errors-are-frozen.md) | A run's own errors and functions count as frozen | fixed |
+| [leads-15](bugs/leads-15-column-is-read-under-another-name.md) | A column is read under another name | fixed |
+| [runs-5](bugs/runs-5-state-outlives-a-run-through-a-class-head.md) | State outlives a run through a `this` in a class's computed key | fixed |
+| [backups-3](bugs/backups-3-stray-quote-swallows-rows.md) | A stray quote in a spreadsheet swallows rows, and `share` deletes them | fixed |
+| [backups-9](bugs/backups-9-member-named-twice.md) | Two JSON rows that have run together are read as one, and the first is deleted | fixed |
+| [backups-12](bugs/backups-12-before-publish-skips-a-timeline.md) | `--before-publish` skips a timeline, and restores the world as it was before a restart | fixed |
+| [backups-1](bugs/backups-1-staging-and-live-mint-the-same-keys.md) | After one load from a staging copy, both worlds mint the same keys, and loads no longer notice | partly fixed |
+| [backups-7](bugs/backups-7-loaded-keys-are-not-guarded.md) | A world that was filled from an export takes a stranger's rows under the same keys | fixed |
+| [backups-4](bugs/backups-4-note-becomes-a-row.md) | A line with only a note becomes a row, or refuses the file | fixed |
+| [leads-10](bugs/leads-10-encoding-garbles-json.md) | `--encoding` garbles a JSON file of the same share | fixed |
+| [leads-11](bugs/leads-11-short-line-shifts-values.md) | A CSV line with too few cells is accepted | fixed |
+| [backups-10](bugs/backups-10-followed-log-lacks-the-shared-shard.md) | A followed log lacks the shared shard if that is added later | fixed |
+| [console-2](bugs/console-2-the-console-shows-a-struct-that-has.md) | The console shows a struct that has an `x` wrongly | open |
+| [trades-10, console-4](bugs/trades-10-wolfmarch-expelled-member-lets-itself-back-in.md) | In Wolfmarch, an expelled member lets itself back in | open |
+| [trades-4](bugs/trades-4-guide-admits-a-member-who-never-reads.md) | In the guild guide, an admitted member never reads the chat | open |
+| [trades-11](bugs/trades-11-wolfmarch-first-players-get-no-items.md) | In Wolfmarch, a player who connects before the first share never gets its starting items | open |
+| [apps-6](bugs/apps-6-text-is-taken-for-bytes.md) | After text is retyped as bytes, old Rust bindings and HTTP callers write and read wrong values | fixed |
+| [core-1, tools-12](bugs/core-1-renamed-tick-pays-twice.md) | Renaming a daily tick pays everybody twice in one day | fixed |
+| [logics-4](bugs/logics-4-late-require-escapes-the-checks.md) | A file that is required inside a function escapes the publish's checks | fixed |
+| [logics-6](bugs/logics-6-upgrade-rounds-rows-out-of-their-zone.md) | The upgrade rounds a published game's rows out of their zone | open |
+| [logics-7](bugs/logics-7-loaded-rows-miss-a-rename.md) | An exported row is loaded into the column that has taken its column's name | open |
+| [logics-8](bugs/logics-8-tick-of-another-kind-and-interval-pays-twice.md) | A tick pays twice in a period if both its kind and its interval change | open |
+| [tools-3](bugs/tools-3-loaded-world-mints-a-named-key.md) | A world that was moved by export and load generates a key again that its rows still name | fixed |
+| [tools-6](bugs/tools-6-export-deletes-unmigrated-rows.md) | `export --tables` deletes another table's `unmigrated.ndjson` | fixed |
+| [record-3](bugs/record-3-view-skips-a-late-zone.md) | A zone that joins a view late loses its changes and events, without bound | fixed |
+| [upgrades-3](bugs/upgrades-3-call-twice-after-its-table-returns.md) | A call runs twice if its table was dropped and declared again | fixed |
+| [trades-8](bugs/trades-8-repeating-timer-fires-twice.md) | A repeating timer fires twice for one time after a failover, so a daily reward is paid twice | fixed |
+| [console-1](bugs/console-1-the-console-says-healthy-while-nobody-can.md) | The console says "healthy" while nobody can play | open |
+| [disks-3](bugs/disks-3-fresh-node-accepts-a-jump.md) | After all clocks have jumped, one node that starts afresh makes the world write by the wrong time | fixed |
+| [disks-13](bugs/disks-13-containers-vote-twice.md) | Containers on one machine count its clock twice, so one wrong clock is confirmed | fixed |
+| [disks-14](bugs/disks-14-one-node-speaks-for-its-rack.md) | Where `--machine` names a rack, two wrong clocks of nine are confirmed | fixed |
+| [leads-7](bugs/leads-7-paused-machine-dates-calls.md) | A paused machine sets timers that fire early (hooks-2020) | partly fixed |
+| [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | open |
+| [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
+| [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | open |
+| [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | open |
 
 ## Security
 
@@ -182,6 +270,17 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
 | [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
 | [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
+| [leads-1](bugs/leads-1-queries-read-unmigrated-values.md) | While a column is retyped, a query's filter shows secret rows to everybody (W23) | partly fixed |
+| [leads-8](bugs/leads-8-load-drops-claims.md) | A subject signs in as another's character after a load or an upgrade (W22) | fixed for exports |
+| [stress-3](bugs/stress-3-uncounted-memory.md) | JSON clients that stop near a frame's end escape the edge's memory limit | fixed |
+| [door-5](bugs/door-5-players-text-in-commands.md) | `zonedb status` prints a player's text raw, with line breaks and terminal escapes | fixed |
+| [apps-3](bugs/apps-3-issuers-share-a-character.md) | Accounts of two issuers share one character | partly fixed |
+| [x-token-positions](bugs/x-token-positions-client-alters-its-token.md) | A client can alter its token's positions | fixed |
+| [record-1](bugs/record-1-expelled-member-reads-on-over-a-slow-link.md) | An expelled member reads on, and misses its new guild's events, for as long as one link is slow | fixed |
+| [record-2](bugs/record-2-expelled-member-reads-on-after-a-pause.md) | The same happens after a gateway is paused | fixed |
+| [record-7](bugs/record-7-new-member-reads-earlier-lines.md) | A new member gets events from before it joined, and a leaving member loses those from before it left | fixed |
+| [door-6](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock is behind commits calls over HTTP with an expired JWT | fixed |
+| [keys-2](bugs/keys-2-stranger-gets-in-during-a-failover.md) | During a failover, another issuer's user gets into a claimed character | fixed |
 
 ## Hangs and slow recovery
 
@@ -247,6 +346,34 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | fixed within the fault model |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
 | [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
+| [disks-5](bugs/disks-5-full-disk-never-drops-its-expired-log.md) | Nearly full disks never drop a log that has expired, so the world stops for good | open |
+| [disks-15](bugs/disks-15-corrections-add-up.md) | Small corrections of a clock add up to a step, and stop a world on one machine | fixed |
+| [leads-28](bugs/leads-28-restore-waits-for-a-game-that-cannot-load.md) | `restore` waits in silence for a game that cannot load | open |
+| [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | open |
+| [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | open |
+| [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | open |
+| [console-3](bugs/console-3-a-double-click-on-kill-its-writer.md) | A double click on "Kill its writer" kills two nodes of three | open |
+| [core-5](bugs/core-5-detained-row-stops-searches.md) | One detained player stops a whole zone's indexed searches after a migration | fixed |
+| [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | partly fixed |
+| [core-7](bugs/core-7-waiting-reply-holds-up-another-exchange.md) | A swamped reply holds up another player's exchange for a minute | fixed |
+| [cuts-5](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md) | One row whose migration fails freezes all queries of everybody near it, and they lose events | open |
+| [logics-3](bugs/logics-3-upgraded-game-chokes-on-dead-letters.md) | After the upgrade, a game that ran well chokes on dead letters | open |
+| [tools-5](bugs/tools-5-backup-stops-when-all-nodes-move.md) | After "Move nodes", the backup stops until somebody restarts the agent | open |
+| [disks-6](bugs/disks-6-replica-stays-on-a-disk-that-keeps-failing.md) | A replica is never moved off a node whose writes keep failing | open |
+| [leads-17](bugs/leads-17-drain-to-a-slow-disk-never-ends.md) | With one replica, a drain to a slow disk does not end | open |
+| [leads-18](bugs/leads-18-unreadable-disk-keeps-a-node-from-stopping.md) | A node whose reads fail does not obey SIGTERM | open |
+| [disks-12](bugs/disks-12-gateway-keeps-its-link-to-a-replaced-node.md) | A gateway keeps talking to a replaced node's old process, and refuses its zones' calls | open |
+| [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | open |
+| [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | open |
+| [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | open |
+| [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | open |
+| [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | open |
+| [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | open |
+| [disks-8](bugs/disks-8-hung-disk-makes-a-restart-stop-the-world.md) | While one disk has hung, an orderly restart of another node stops all their shards | open |
+| [leads-9](bugs/leads-9-failed-write-stops-the-world.md) | A moment of failed writes stops the world, while another node is away | open |
+| [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | open |
+| [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | open |
+| [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | open |
 
 ## Other broken promises
 
@@ -288,6 +415,85 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
 | [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
 | [calls-2442](bugs/calls-2442-http-call-is-closed-before-its-504.md) | A call over HTTP whose exchange took 30 s was closed without its 504 | fixed |
+| [record-4](bugs/record-4-publish-loses-events-of-unchanged-queries.md) | A publish loses the events of queries that it does not change | open |
+| [stress-7](bugs/stress-7-one-transaction-fails-small-subscriptions.md) | One transaction of small updates ends subscriptions as "too large" | open |
+| [upgrades-7](bugs/upgrades-7-corrected-migration-held-to-old-types.md) | A failed migration cannot be corrected by widening the type that was too narrow | fixed |
+| [studio-11](bugs/studio-11-last-good-source-is-accepted-over-migrated-rows.md) | The last good source is accepted over rows that the bad version has migrated | open |
+| [studio-4](bugs/studio-4-test-passes-a-refused-publish.md) | `zonedb test` passes a publish that a cluster refuses | fixed |
+| [upgrades-5](bugs/upgrades-5-published-game-breaks-at-the-upgrade.md) | A game that is already published breaks at the upgrade, and its timers are used up | fixed |
+| [upgrades-2](bugs/upgrades-2-ordered-message-does-not-wait-for-a-migration.md) | An ordered message to a row whose migration has failed does not wait | fixed |
+| [runs-3](bugs/runs-3-column-named-size-uses-up-the-steps.md) | A column named `size` makes `indexOf` on three rows use up a run's steps | fixed |
+| [runs-4](bugs/runs-4-each-search-walks-all-writes.md) | Each search walks all the rows that the run has written | fixed |
+| [trades-5](bugs/trades-5-returned-never-runs-without-a-row.md) | A handler's `.returned()` is never run if its sender has no row | fixed |
+| [trades-9](bugs/trades-9-returned-cannot-use-a-generated-key.md) | A request's `.returned()` cannot create its row if the key was generated | fixed, by correcting the manual and the error |
+| [large-4](bugs/large-4-zones-tick-is-too-large-for-ever.md) | A zone's tick is rejected for its size in every period, because of what others have given | fixed |
+| [leads-30](bugs/leads-30-events-count-as-messages.md) | Events for another zone count as messages | fixed |
+| [misc-2](bugs/misc-2-half-an-emoji-is-not-a-string.md) | Half an emoji is rejected with "must be a string" | open |
+| [backups-6](bugs/backups-6-export-outgrows-a-row.md) | An export cannot be loaded once a struct has gained a field | open |
+| [backups-11](bugs/backups-11-sheet-of-owned-rows-is-refused.md) | A sheet of owned rows without keys is always refused | open |
+| [leads-12](bugs/leads-12-second-load-of-dev-stdin.md) | A second `load /dev/stdin < FILE` makes nothing, and exits with 0 | fixed |
+| [leads-25](bugs/leads-25-empty-cell-is-refused-after-a-publish.md) | An empty cell is refused once a string's default has been removed | open |
+| [leads-26](bugs/leads-26-share-check-passes-what-share-refuses.md) | `share --check` passes a key that `share` refuses | fixed |
+| [studio-8](bugs/studio-8-dead-letter-hides-which-argument-is-which.md) | A dead letter does not say which argument is which | open |
+| [studio-9](bugs/studio-9-log-lacks-the-old-value-of-an-added-column.md) | `zonedb log` lacks the old value of a column that a publish has added | open |
+| [libraries-4](bugs/libraries-4-empty-first-token.md) | A token function that gives nothing at first makes a new guest, whom no storage keeps | fixed |
+| [door-3](bugs/door-3-second-ban-by-publishing.md) | The runbook's ban by publishing `onAdmit` works only the first time | fixed |
+| [misc-1](bugs/misc-1-ban-needs-an-audience.md) | The runbook's ban is refused if the gateways have an audience | fixed |
+| [stress-8](bugs/stress-8-readers-dropped-for-idlers.md) | Guests that read nothing get a reading player dropped, every time | fixed |
+| [stress-5](bugs/stress-5-pins-without-a-size.md) | One guest that does not read makes a gateway keep six times the history | fixed |
+| [stress-6](bugs/stress-6-overload-leaves-clients-far-behind.md) | A small script for edges-21 | open |
+| [stress-2](bugs/stress-2-wave-of-snapshots-drops-fast-readers.md) | Players who read at full speed are dropped as slow (edges-13 is back) | open |
+| [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | open |
+| [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | open |
+| [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
+| [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | open |
+| [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | open |
+| [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | open |
+| [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | open |
+| [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | open |
+| [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
+| [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
+| [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | open |
+| [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | open |
+| [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | open |
+| [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | open |
+| [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | open |
+| [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | open |
+| [keys-5](bugs/keys-5-refused-load-keeps-claims.md) | A refused load keeps its claims, which lock users out | fixed |
+| [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | open |
+| [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | open |
+| [marks-5](bugs/marks-5-dev-deletes-the-marks.md) | Every restart of `zonedb dev` deletes the marks and warns of their loss | fixed |
+| [tools-4](bugs/tools-4-export-cannot-be-loaded-beside-a-start-hook.md) | The export of a game with a start hook cannot be loaded into a new world | open |
+| [tools-11](bugs/tools-11-drain-undoes-an-undo.md) | A waiting `drain MACHINE` undoes a confirmed `drain --undo` | open |
+| [disks-10](bugs/disks-10-join-takes-no-detour.md) | A new node cannot join while its link to the directory's writer is cut | open |
+| [leads-16](bugs/leads-16-drain-counts-a-dead-machine.md) | A drain counts a dead machine as live | open |
+| [backups-5](bugs/backups-5-corrected-clock-forks-the-backup.md) | Setting the agent's clock back forks the backup at an earlier restart | open |
+| [record-5](bugs/record-5-short-hole-in-a-backup-is-no-gap.md) | Holes of up to 10 s in a backup are not reported | open |
+| [door-2](bugs/door-2-gateway-without-the-providers-key-throws-players-out.md) | A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections | open |
+| [studio-2](bugs/studio-2-damage-found-at-a-start-is-not-reported.md) | Damage that a node finds at its start reaches no metric, alert or status | open |
+| [studio-3](bugs/studio-3-hung-disk-raises-no-alert.md) | A hung disk raises no alert, and its node stays ready | open |
+| [apps-7](bugs/apps-7-edge-with-a-fast-clock-refuses-json-calls.md) | An edge whose clock is ahead gets all JSON calls without `born` refused | open |
+| [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | After a partition, a query by owner misses a gift's insert, with no reset (seed 440102321) | fixed |
+| [disks-4](bugs/disks-4-writer-without-majority-takes-calls.md) | A writer whose only live follower is waiting takes calls that it must refuse | open |
+| [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | open |
+| [record-6](bugs/record-6-resent-call-is-refused-although-it-ran.md) | A call that has committed is refused when it is sent again | open |
+| [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | open |
+| [tools-8](bugs/tools-8-survivor-takes-over-the-nodes-of-a-restore.md) | A surviving old node takes over the new nodes of a restore | open |
+| [checks-3100](bugs/checks-3100-audit-rejects-early-heartbeats.md) | The audit rejects the heartbeats that a busy gateway sends before its welcome | fixed |
+| [x-early-disconnect](bugs/x-early-disconnect.md) | `onDisconnect` may run for a player who is still connected | open |
+| [x-secrets](bugs/x-secrets.md) | A leaked secret cannot be contained | open |
+| [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | open |
+| [x-history-lost](bugs/x-history-lost.md) | A zone that has lost transactions stops until the world is restored | open |
+| [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | open |
+| [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | open |
+| [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
+| [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
+| [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
+| [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
+| [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | open |
+| [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | open |
+| [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | open |
+| [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
 
 ## The project's own checks
 

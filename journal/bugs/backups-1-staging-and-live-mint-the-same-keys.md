@@ -1,6 +1,6 @@
 # backups-1: After one load from a staging copy, both worlds minted the same keys, and loads did not notice
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 

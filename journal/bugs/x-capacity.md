@@ -1,0 +1,17 @@
+# x-capacity: `capacity.toml` has broken promises that nobody traced
+
+**Status:** open
+
+## How it showed
+
+A reviewer of the repository and its history (a model) listed it. `capacity.toml` broke promises in 4 of 6 runs, at 14a22e4b and 64c28956. The output did not keep which, and those commits had a wrong frame that has since been fixed (`journal/capacity-runs.md`). The final runs had at most 0.45 of its scale.
+
+The promises concerned: Unknown; probably L1 and S5, possibly R1.
+
+## What is left to try
+
+Three full-size runs of ff2859ff on a quiet machine broke no promise.
+
+## Test
+
+None shows it.
