@@ -8,7 +8,7 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 
 - **Class:** PROMISE. **Takes:** plain use.
 - **Promise:** S4 and S6.
-- **Cause:** closings by `Ask::Head` form no lull. The design foresaw this and asked that it be listed, but neither `known-issues.md` nor `upgrade.md` has it.
+- **Cause:** closings by `Ask::Head` form no lull.
 - **Last release:** no. It is a regression of 5513f5ed.
 
 ## Test

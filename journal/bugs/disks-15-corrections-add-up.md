@@ -1,6 +1,6 @@
 # disks-15: Small corrections of a clock add up to a step
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 

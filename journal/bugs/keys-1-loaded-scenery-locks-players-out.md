@@ -1,6 +1,6 @@
 # keys-1: Loading scenery from a staging world locks live players out
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # keys-5: A refused load keeps its claims
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 

@@ -8,7 +8,7 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 
 **Class:** HANG. **Takes:** more (a power cut, and one machine that boots 8 s fast, had jumped before, or was dead for a day).
 
-**Promise:** issue 57, "one power cut of all machines must still heal with no operator". guarantees.md has a wait only if *most* clocks jump. With `--long-away` no clock is ever wrong (an accepted jump stands for the 26 hours).
+**Promise:** One power cut of all machines must heal with no operator. guarantees.md has a wait only if *most* clocks jump. With `--long-away` no clock is ever wrong (an accepted jump stands for the 26 hours).
 
 **Cause:** in `Time::judge`, an `Unknown` clock calls `share_step` if any one juror that agrees is `Stepped`. After a power cut all are `Unknown`, so one node outvotes two whose stored times are plausible, and they store the step. `accept-time` ends it.
 A step that only means "off for over a day" (`Expected::After`) is shared too, though the others' stored times refute it. A boot that is 60 s *slow* and is corrected heals.

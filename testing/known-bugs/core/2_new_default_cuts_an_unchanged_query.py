@@ -9,8 +9,8 @@ The query's source, its columns and the rows that it matches are all as before.
 
 import sys
 
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, event, query, t, table } from "zonedb";

@@ -8,8 +8,8 @@ Each call that has waited behind another sleeps for 40 ms at the gateway before 
 
 from collections import Counter
 
-from kit import CONTROL, Client, World
 from launcher import Stage, judge, now, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, t, table } from "zonedb";

@@ -6,8 +6,8 @@ Five queries each follow the keys in one list. One transaction moves 1,000 keys 
 --control: it moves them from the first list to the last.
 """
 
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, query, t, table } from "zonedb";

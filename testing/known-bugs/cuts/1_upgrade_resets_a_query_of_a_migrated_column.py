@@ -9,8 +9,8 @@ the gateways are upgraded one at a time. Its second query, of numbered events, r
 
 import time
 
-from kit import CONTROL, Client, World, in_background, last_release
 from launcher import Stage, eventually, is_ready, judge, require
+from world_kit import CONTROL, Client, World, in_background, last_release
 
 GAME = """
 import { call, event, migrate, query, t, table } from "zonedb";

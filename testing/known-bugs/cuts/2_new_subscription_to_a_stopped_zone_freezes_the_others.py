@@ -10,8 +10,8 @@ zone has been quiet since. The world has one replica a shard, only so that one k
 import time
 
 from definition import home_zone
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, now, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, query, t, table } from "zonedb";

@@ -6,8 +6,8 @@
 
 import time
 
-from kit import CONTROL, Client, World, last_release
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World, last_release
 
 GAME = """
 import { call, query, t, table } from "zonedb";

@@ -9,8 +9,8 @@ While the client is away, the list that one of its queries follows is replaced s
 import socket
 import time
 
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, event, migrate, query, t, table } from "zonedb";

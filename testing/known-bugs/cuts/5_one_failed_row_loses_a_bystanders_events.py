@@ -6,8 +6,8 @@
 
 import time
 
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, event, migrate, query, t, table } from "zonedb";

@@ -9,8 +9,8 @@ undo, so the request has no `.returned()`. Each dodge is now a dead letter. At 6
 
 import time
 
-from kit import CONTROL, Client, World, last_release
 from launcher import Stage, judge, now, require
+from world_kit import CONTROL, Client, World, last_release
 
 GAME = """
 import { call, everyRow, request, t, table } from "zonedb";

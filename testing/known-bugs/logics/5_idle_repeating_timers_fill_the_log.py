@@ -6,8 +6,8 @@
 
 import time
 
-from kit import CONTROL, Client, World
 from launcher import Stage, judge
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, handler, t, table } from "zonedb";

@@ -9,8 +9,8 @@ The last release promised to round to "the nearest multiple in the same zone". T
 
 import time
 
-from kit import CONTROL, World, last_release
 from launcher import Stage, judge
+from world_kit import CONTROL, World, last_release
 
 GAME = """
 import { everyZone, t, table } from "zonedb";

@@ -7,8 +7,8 @@ the runbook "Undo a bad publish", with its copper as gold.
 --control: a migration comes with the change, so the load is refused.
 """
 
-from kit import CONTROL, Client, World
 from launcher import Stage, judge, require
+from world_kit import CONTROL, Client, World
 
 
 def game(columns, more=""):

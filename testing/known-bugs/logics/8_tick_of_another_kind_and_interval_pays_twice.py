@@ -7,8 +7,8 @@
 
 import sys
 
-from kit import CONTROL, Client, World
 from launcher import Stage, eventually, judge, require
+from world_kit import CONTROL, Client, World
 
 GAME = """
 import { call, everyRow, everyZone, t, table } from "zonedb";

@@ -4,8 +4,8 @@
 --control: the same bytes are in 60 files, not 600.
 """
 
-from kit import CONTROL, World
 from launcher import Stage, judge, require
+from world_kit import CONTROL, World
 
 HEAD = 'import { call, t, table } from "zonedb"; export const player = table({ id: t.key() });'
 FILES = 60 if CONTROL else 600

@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 
-from kit import CONTROL, Cluster
+from disk_kit import CONTROL, Cluster
 from launcher import Stage, eventually, is_listening, judge, require
 
 ERROR = 0 if CONTROL else 8

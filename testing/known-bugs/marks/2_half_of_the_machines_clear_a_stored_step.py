@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 
-from kit import CONTROL, TIMER_GAME, Cluster, look_at_the_time
+from disk_kit import CONTROL, TIMER_GAME, Cluster, look_at_the_time
 from launcher import Stage, eventually, is_listening, judge, require
 
 JUMP = 20 * 3600

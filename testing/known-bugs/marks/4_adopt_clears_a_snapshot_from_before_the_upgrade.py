@@ -12,7 +12,7 @@ import shutil
 import signal
 import time
 
-from kit import CONTROL, Cluster, number_in
+from disk_kit import CONTROL, Cluster, number_in
 from launcher import Stage, eventually, judge, require
 
 
