@@ -183,6 +183,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [large-1](bugs/large-1-exchange-overtakes-a-large-owner.md) | An exchange overtakes the large owner that it has moved, and its reply fails after both sides have paid | fixed |
 | [large-2](bugs/large-2-deleted-owners-row-exists-already.md) | A deleted owner's row "exists already", so a reply cannot make the player anew | fixed |
 | [large-3](bugs/large-3-large-owner-vanishes-from-nearby.md) | A large or detained row vanishes from `ctx.nearby` while it is in transit | fixed |
+| [large-5](bugs/large-5-restored-row-stays-at-its-owners-home.md) | After a restore that reconciles a loss, a row stays at its owner's home | fixed |
 | [runs-6](bugs/runs-6-tick-runs-twice-after-a-shorter-interval.md) | A tick takes effect twice in one period, after a publish shortens its interval | fixed |
 | [outside-1](bugs/outside-1-closure-sees-a-later-turn.md) | A closure in a loop sees a later turn's variable, after `continue` or a caught error | fixed |
 | [outside-2](bugs/outside-2-equal-strings-are-unequal.md) | `==` is false for two equal strings | fixed |

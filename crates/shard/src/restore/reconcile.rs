@@ -352,9 +352,17 @@ fn chase_owners(state: &mut State) {
                 _ => None,
             }
         }));
+    // An owner that only another shard withholds here has no deferred task here to take its rows along.
+    let mut only_awaited = FastSet::from_iter(state.system_state.withheld.keys().copied());
+    for deferred_task in state.system_state.deferred_tasks.after(Seq(0)) {
+        if let DeferredTask::Followed { owner, .. } = **deferred_task {
+            only_awaited.remove(&owner);
+        }
+    }
+    let leaves_rows = |owner| deleted.contains(&owner) || only_awaited.contains(&owner);
     let is_stray = |(id, cells): &(&RowId, &Cells)| {
         owner_of(cells).is_some_and(|owner| {
-            state.route(owner).is_some() && (deleted.contains(&owner) || !state.is_withheld(**id))
+            state.route(owner).is_some() && (leaves_rows(owner) || !state.is_withheld(**id))
         })
     };
     let strays = Vec::from_iter(state.rows.iter().filter(is_stray).map(|(id, _)| *id));
