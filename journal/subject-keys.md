@@ -65,7 +65,15 @@ A number used to need no zone to sign in. To keep that, a gateway with one issue
 
 A file of claims alone would be left behind by whoever loads one table or pipes some lines, so each row's line carries the claims to its key. That is not enough: if the first of two colliding subjects has no row, the second would get its first key in the new world and miss its rows.
 The claims without rows therefore have a file, which a load reads from beside its own. It does not end in `.jsonl`, so that those files stay tables. Lines from a pipe come without it.
-A load at first made all of that file, which locked live players out (keys-1). It now takes the accounts of only the keys that its rows name.
+A load at first made all of that file, which locked live players out (keys-1). It now takes the accounts of only the keys that its rows name, and asks whether to keep them. The other options were not built:
+
+| Option | Why not |
+|---|---|
+| Keep them if the world is empty | A world is also empty when it gets a staging world's scenery before its launch |
+| Let a loaded claim yield if the gateway does not take its issuer | Another gateway may take it (keys-2) |
+| A command that removes any claim | Gateways, edges and the copies rely on a claim for good, so two accounts would share the key |
+
+A load's claim is instead marked as reserved, by an entry with bit 61 set, and the first claim by its owner removes the mark in a commit. Until then no gateway has learnt of it, so it can be released.
 
 The record of the signing secret is not exported. It would stop the gateways of a staging world that loads a few live rows.
 

@@ -1,6 +1,6 @@
 # apps-3: Accounts of two issuers share one character
 
-**Status:** partly fixed
+**Status:** partly fixed, and no fix of the rest is possible
 
 ## How it showed
 
@@ -14,11 +14,15 @@ The key and its claim came from `sub` alone, which is unique only within an issu
 
 The key's home also records the first account, that is issuer and subject, and another is refused. `--jwt-issuer-alias` says that two issuers have the same users ([the design](../subject-keys.md#issuers)).
 
-One case is left. Release 0.3 recorded no issuer, so each of its keys goes to the first account that signs in after the upgrade.
+Release 0.3 recorded no issuer, so the operator must say whose its keys are. `--jwt-original-issuer` gives every key that has rows and no account to one issuer. `zonedb load --subjects FILE --issuer ISS` says it for each subject, and works before the nodes are upgraded.
+
+Without either, such a key still goes to the first account that signs in. A world in which one issuer's user `1001` made the rows has the same bytes as one in which the other's did, so no rule can admit the owner and refuse the stranger.
+Refusing both would lock out every player of a world with two issuers at its upgrade, even if no subject is shared. It would also miss the usual case, in which each gateway takes one issuer and knows of no other.
 
 ## Test
 
-`a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`, and `an_export_and_a_load_leave_each_key_with_its_account` in `crates/zonedb/tests/cluster/identities.rs`.
+`a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`. `an_export_and_a_load_leave_each_key_with_its_account` and `a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_named` in `crates/zonedb/tests/cluster/identities.rs`.
+`a_key_without_an_account_is_kept_from_a_stranger_although_no_issuer_is_named` there shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # keys-1: Loading scenery from a staging world locks live players out
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,18 @@ An independent tester of the fixes to access and backups (a model) loaded one tr
 
 ## Cause
 
-A load of any exported file made every claim in `claims.ndjson`.
+A load of any exported file made every claim in `claims.ndjson`. It took the other world's issuers for this one's, which nothing tells it: an empty world may be the new home of those accounts, or be given a staging world's scenery before its launch.
 
 ## Fix
 
-A load claims accounts only for the keys that its rows have or name. It never claims one for a key that already has rows in this world, and says how many such keys it has left. Subjects' claims keep no issuer out, and are all made if the rows have or name a hashed key, which may be a second key.
+A load considers accounts only for the keys that its rows have or name. If this world does not know one of them, the load is refused until `--accounts keep` or `--accounts drop` says what is meant. `--accounts release` undoes a mistaken `keep` ([the design](../subject-keys.md#exports)).
+
+`keep` never claims a key that already has rows in this world, and says how many such keys it has left. Subjects' claims keep no issuer out, and are all made if the rows have or name a hashed key, which may be a second key.
 
 ## Test
 
-`a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_rows_here` in `crates/zonedb/tests/cluster/identities.rs`.
+`a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_rows_here` and `a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_that` in `crates/zonedb/tests/cluster/identities.rs`.
 
 ## Cost
 
-To move the accounts that no row names, the operator loads `claims.ndjson` itself. A key that a loaded row has or names is still claimed against this world's future users, and no command removes a claim.
+Moving a world whose players have an issuer needs `--accounts keep`. To move the accounts that no row names, the operator loads `claims.ndjson` itself.

@@ -3,6 +3,8 @@
 //! A key is too short to tell all subjects apart, so its home records the fingerprint of the first one that asks for it.
 //! That claim never moves and never changes, so whoever has learnt of one may rely on it for the rest of the history.
 //! Two issuers may have the same subject, so the home records the first account that asks for the key in the same way.
+//!
+//! An operator's claim is only *reserved* until a gateway has asked for it. Nobody relies on it yet, so it can be released.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,6 +16,12 @@ pub const HASHED_KEYS: Range<u64> = 2 << 50..3 << 50;
 pub const GUEST_KEYS: Range<u64> = 3 << 50..4 << 50;
 /// No row's key has this bit.
 const ACCOUNT_BIT: u64 = 1 << 62;
+const RESERVATION_BIT: u64 = 1 << 61;
+
+/// The entry that is there for as long as the claim in this entry is only reserved.
+pub fn reservation_of(entry: Key) -> Key {
+    Key(entry.0 | RESERVATION_BIT)
+}
 
 /// What a claim to a key tells apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +77,8 @@ pub struct Claimant {
 pub struct Account {
     /// Stands for the issuer together with the subject.
     pub fingerprint: Fingerprint,
+    /// Whether it may take a key that has rows and no account.
+    pub may_inherit: bool,
 }
 
 /// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.
@@ -88,4 +98,12 @@ pub enum RegistryAction {
     ClaimUnused(Fingerprint),
     /// It replaces what is there, and so is never sent to a claimed key's home.
     Set(Fingerprint),
+    /// Like `Claim`, but the claim is only reserved until its owner claims it too. From [`ClusterVersion::SECOND`].
+    ///
+    /// [`ClusterVersion::SECOND`]: crate::versions::ClusterVersion::SECOND
+    Reserve(Fingerprint),
+    /// The same for `ClaimUnused`, and from the same version.
+    ReserveUnused(Fingerprint),
+    /// Removes this claim if it is only reserved. From the same version.
+    Release(Fingerprint),
 }

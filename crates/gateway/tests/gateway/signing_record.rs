@@ -40,6 +40,7 @@ impl Registries {
                     _ = self.entries.entry(place).or_insert(new)
                 }
                 RegistryAction::Set(new) => _ = self.entries.insert(place, new),
+                other => panic!("only an operator asks for {other:?}"),
             }
             let found = self.entries.get(&place).map_or(Value::Null, |it| Value::Bytes(it.0.into()));
             Ok(Answer::Done {

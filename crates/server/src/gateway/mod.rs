@@ -11,7 +11,8 @@ mod metrics;
 mod sign_in;
 
 pub use sign_in::{
-    Args as SignInArgs, OPERATOR_CLAIM, SignIn, admit_unsigned, is_oversized_number, key_of_subject,
+    Args as SignInArgs, OPERATOR_CLAIM, SignIn, account_fingerprint, admit_unsigned, is_oversized_number,
+    key_of_subject,
 };
 
 use crate::access::{Access, ticket_secret};

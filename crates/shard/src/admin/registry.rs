@@ -3,26 +3,39 @@
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
-use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::RegistryAction::{
+    Claim, ClaimUnused, Read, Release, Reserve, ReserveUnused, Set,
+};
+use zonedb_format::registry::{Fingerprint, RegistryRequest, reservation_of};
 use zonedb_format::request::{Answer, Outcome};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, RowId, Value};
 
 pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRequest) -> Held {
-    let (key, old) = (request.key, tx.state.system_state.registry.get(&request.key).copied());
-    let new = match request.action {
-        // Only a commit shows that no later writer has replaced it.
-        RegistryAction::Read => return tx.answer(Cause::Upkeep, outcome(old)),
-        RegistryAction::Claim(claimant) => old.or(Some(claimant)),
-        RegistryAction::ClaimUnused(claimant) => old.or((!has_rows(&tx, schema, key)).then_some(claimant)),
-        RegistryAction::Set(fingerprint) => Some(fingerprint),
+    let (key, registry) = (request.key, &tx.state.system_state.registry);
+    let [old, old_reservation] = [key, reservation_of(key)].map(|entry| registry.get(&entry).copied());
+    let (new, reservation) = match request.action {
+        ClaimUnused(_) | ReserveUnused(_) if old.is_none() && has_rows(&tx, schema, key) => (None, None),
+        Claim(owner) | ClaimUnused(owner) if old.is_none_or(|old| old == owner) => (Some(owner), None),
+        Reserve(owner) | ReserveUnused(owner) if old.is_none() => (Some(owner), Some(owner)),
+        Release(owner) if old_reservation == Some(owner) => (None, None),
+        Set(fingerprint) => (Some(fingerprint), None),
+        Read | Claim(_) | ClaimUnused(_) | Reserve(_) | ReserveUnused(_) | Release(_) => {
+            (old, old_reservation)
+        }
     };
-    if new == old {
+    // For the others, only a commit shows that no later writer has changed the entry.
+    let is_final = !matches!(request.action, Read | Release(_)) && reservation.is_none();
+    if is_final && (new, reservation) == (old, old_reservation) {
         let (shard, position) = (tx.state.id, tx.state.position);
         return tx.reply(Ok(Answer::Done { shard, position, outcome: outcome(old) }));
     }
-    tx.note(SystemChange::Registered(key, new));
+    for (entry, old, new) in [(key, old, new), (reservation_of(key), old_reservation, reservation)] {
+        if new != old {
+            tx.note(SystemChange::Registered(entry, new));
+        }
+    }
     tx.answer(Cause::Upkeep, outcome(new))
 }
 

@@ -1,7 +1,7 @@
 //! Claims of keys.
 
 use crate::world::{SHARDS, World, key_at, reloaded};
-use zonedb_format::registry::RegistryAction::{self, Claim, ClaimUnused, Read};
+use zonedb_format::registry::RegistryAction::{self, Claim, ClaimUnused, Read, Release, Reserve};
 use zonedb_format::registry::{Fingerprint, RegistryRequest};
 use zonedb_format::request::{Answer, Ask, Outcome, Request};
 use zonedb_model::Key;
@@ -46,4 +46,23 @@ fn a_key_with_a_row_from_before_the_registry_is_its_subjects_and_no_new_guests()
         assert_eq!(owner(&mut world, key, Claim(FIRST)), Some(FIRST));
     }
     assert_eq!(owner(&mut world, key_at(SHARDS[0], 99), ClaimUnused(SECOND)), Some(SECOND));
+}
+
+/// The bug keys-5. A gateway relies for good on a claim that it has made, so only one that none has made can go.
+#[test]
+fn a_reserved_key_can_be_released_until_its_owner_has_claimed_it() {
+    let (mut world, key) = (World::default(), key_at(SHARDS[0], 0));
+    let steps = [
+        (Reserve(FIRST), Some(FIRST)),
+        (Claim(SECOND), Some(FIRST)),
+        (Release(SECOND), Some(FIRST)),
+        (Release(FIRST), None),
+        (Reserve(SECOND), Some(SECOND)),
+        (Claim(SECOND), Some(SECOND)),
+        (Reserve(SECOND), Some(SECOND)),
+        (Release(SECOND), Some(SECOND)),
+    ];
+    for (action, expected) in steps {
+        assert_eq!(owner(&mut world, key, action), expected, "after {action:?}");
+    }
 }

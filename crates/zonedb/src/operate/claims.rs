@@ -2,7 +2,8 @@
 //!
 //! A row's line has the claims to its key, so they stay with any lines that are picked out. The claims to keys without
 //! rows have a file of their own. They matter too: a row may name such a key, and its claim may be why another subject
-//! has its second key. A claim keeps all other accounts out for good, so a load makes only those that its rows need.
+//! has its second key. A claim keeps all other accounts out, so a load makes only those that its rows need, and only the
+//! operator can say whether the other world's accounts are this one's too.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -10,18 +11,32 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
-use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction};
+use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction, reservation_of};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::minting::keys_in_fields;
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, Key, NewRow};
 use zonedb_operator::Operator;
+use zonedb_server::gateway::{account_fingerprint, key_of_subject};
 use zonedb_shard::Shard;
 
 /// In an export's folder. No table's file has this ending.
 pub const CLAIMS_WITHOUT_ROWS: &str = "claims.ndjson";
 /// What a failure has left, once claims are being made.
-pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may have been claimed";
+pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may be reserved for the file's accounts. Run this again \
+    to finish, or with --accounts release to undo that";
 const CLAIMS_AT_ONCE: usize = 256;
+
+/// What becomes of the accounts that a file names.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Accounts {
+    /// They sign in to this world too. Their keys are reserved for them, and other issuers' users are kept out of those.
+    Keep,
+    /// This world has other issuers. Its own user with the same `sub` gets each key, and any rows under it.
+    Drop,
+    /// Make no rows, but undo `keep` for the accounts that have not signed in since.
+    Release,
+}
 
 /// Whose one key is.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +80,8 @@ pub struct Claims {
     by_key: BTreeMap<Key, Claim>,
     /// The subjects' keys that the exported rows of a load name in their columns.
     named: BTreeSet<Key>,
+    /// Whether the operator says that the rows which this world has under these keys are those accounts'.
+    own_existing_rows: bool,
 }
 
 impl Claims {
@@ -75,6 +92,7 @@ impl Claims {
             for (entry, fingerprint) in shard.registry() {
                 let ((kind, key), owner) = (ClaimKind::of_entry(entry), Some(Hex(fingerprint)));
                 match kind {
+                    _ if entry == reservation_of(entry) => {}
                     // Only a home has claims. The others have copies.
                     _ if grid.home(key) != zone => {}
                     ClaimKind::Account => claims.by_key.entry(key).or_default().account = owner,
@@ -89,14 +107,14 @@ impl Claims {
     }
 
     /// The claims of the subjects in a text, which has one on each line, to their first keys.
-    pub fn of_subjects(text: impl BufRead) -> Result<Self> {
-        let mut claims = Self::default();
+    pub fn of_subjects(text: impl BufRead, issuer: Option<&str>) -> Result<Self> {
+        let mut claims = Self { own_existing_rows: true, ..Self::default() };
         for (number, subject) in (1..).zip(text.lines()) {
             let subject = subject.with_context(|| format!("line {number}"))?;
-            if let (key, Some(claimant)) = zonedb_server::gateway::key_of_subject(&subject)
-                && !subject.is_empty()
-            {
-                let claim = Claim { subject: Some(Hex(claimant.fingerprint)), account: None };
+            let (key, claimant) = key_of_subject(&subject);
+            let account = issuer.map(|issuer| Hex(account_fingerprint(issuer, &subject)));
+            let claim = Claim { subject: claimant.map(|it| Hex(it.fingerprint)), account };
+            if !subject.is_empty() && claim != Claim::default() {
                 claims.add(key, claim).with_context(|| format!("line {number}"))?;
             }
         }
@@ -170,16 +188,47 @@ impl Claims {
         Ok(())
     }
 
-    /// Fails if another account has one of the keys in this world. It changes nothing.
-    pub async fn check(&self, operator: &Operator) -> Result<()> {
-        self.ask_all(operator, |_, _| RegistryAction::Read).await.map(drop)
+    /// Fails if another account has one of the keys in this world, or if `accounts` must be given. It changes nothing there.
+    pub async fn check(&mut self, operator: &Operator, accounts: Option<Accounts>) -> Result<()> {
+        if accounts == Some(Accounts::Drop) {
+            self.by_key.values_mut().for_each(|claim| claim.account = None);
+            self.by_key.retain(|_, claim| claim.subject.is_some());
+        }
+        let unknown = self.ask_all(operator, |_, _| RegistryAction::Read).await?;
+        ensure!(
+            unknown == 0 || accounts.is_some(),
+            "these rows have or name the keys of {unknown} accounts that this world does not know. If it has the same \
+             issuers as the exported world, give --accounts keep. If it has others, give --accounts drop, and its own \
+             users get those keys"
+        );
+        Ok(())
+    }
+
+    /// Gives up the accounts' keys that are only reserved. Returns how many of their keys are then nobody's, and of how many.
+    pub async fn release(&self, operator: &Operator) -> Result<(usize, usize)> {
+        let map = &operator.map().await?;
+        ensure!(
+            map.cluster_version >= ClusterVersion::SECOND,
+            "keys can be released only after `zonedb finalize`"
+        );
+        let each =
+            Vec::from_iter(self.by_key.iter().filter_map(|(&key, claim)| Some((key, claim.account?.0))));
+        let release = async |(key, owner)| {
+            let found =
+                operator.ask_registry(map, key, ClaimKind::Account, RegistryAction::Release(owner)).await?;
+            Ok(usize::from(found.is_none()))
+        };
+        Ok((sum(each.iter().copied().map(release)).await?, each.len()))
     }
 
     /// Makes them, after `check`, and may be repeated. A key that has rows and no account here is left to its player.
     pub async fn make(&self, operator: &Operator) -> Result<()> {
-        let claim = |kind, owner| match kind {
-            ClaimKind::Subject => RegistryAction::Claim(owner),
-            ClaimKind::Account => RegistryAction::ClaimUnused(owner),
+        let can_reserve = operator.map().await?.cluster_version >= ClusterVersion::SECOND;
+        let claim = |kind, owner| match (kind, can_reserve, self.own_existing_rows) {
+            (ClaimKind::Subject, ..) | (ClaimKind::Account, false, true) => RegistryAction::Claim(owner),
+            (ClaimKind::Account, false, false) => RegistryAction::ClaimUnused(owner),
+            (ClaimKind::Account, true, true) => RegistryAction::Reserve(owner),
+            (ClaimKind::Account, true, false) => RegistryAction::ReserveUnused(owner),
         };
         let left = self.ask_all(operator, claim).await.context(ONLY_CLAIMED)?;
         if left > 0 {
@@ -191,11 +240,11 @@ impl Claims {
         Ok(())
     }
 
-    /// Asks each claim's home, and fails if the key is another's. Returns how many are nobody's.
+    /// Asks each claim's home, and fails if the key is another's. Returns how many of the accounts' keys are nobody's.
     async fn ask_all(
         &self,
         operator: &Operator,
-        action: fn(ClaimKind, Fingerprint) -> RegistryAction,
+        action: impl Fn(ClaimKind, Fingerprint) -> RegistryAction,
     ) -> Result<usize> {
         let map = &operator.map().await?;
         let each = self.by_key.iter().flat_map(|(&key, claim)| {
@@ -207,11 +256,16 @@ impl Claims {
             ensure!(
                 found.is_none_or(|found| found == owner),
                 "another account has signed in to this world under the key {key}, and would get what is not its own. \
-                 Load before players sign in, or leave out the lines with that key"
+                 Load before players sign in, or leave out the lines with that key. If it is meant to get them, \
+                 give --accounts drop"
             );
-            Ok(usize::from(found.is_none()))
+            Ok(usize::from(kind == ClaimKind::Account && found.is_none()))
         };
-        let answers = stream::iter(each).map(ask).buffer_unordered(CLAIMS_AT_ONCE);
-        answers.try_fold(0, async |sum, count| Ok(sum + count)).await
+        sum(each.map(ask)).await
     }
+}
+
+async fn sum(counts: impl Iterator<Item = impl Future<Output = Result<usize>>>) -> Result<usize> {
+    let counts = stream::iter(counts).buffer_unordered(CLAIMS_AT_ONCE);
+    counts.try_fold(0, async |sum, count| Ok(sum + count)).await
 }

@@ -2,7 +2,7 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
-use super::claims::{CLAIMS_WITHOUT_ROWS, Claim, Claims, ONLY_CLAIMED};
+use super::claims::{Accounts, CLAIMS_WITHOUT_ROWS, Claim, Claims, ONLY_CLAIMED};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -15,7 +15,7 @@ use std::time::Duration;
 use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
-use zonedb_operator::{Error, ParsedRow};
+use zonedb_operator::{Error, Operator, ParsedRow};
 use zonedb_protocol::json;
 use zonedb_server::access::Access;
 
@@ -25,9 +25,9 @@ const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
 A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
 Leave a key out to have one minted. An owned row without a key comes right after its owner.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
-migration, so it refuses an exported row that has had other migrations than its table. It claims each key that the
-rows have or name for the account that had it, by the lines and by claims.ndjson beside the file, and refuses if another
-account has the key here. To move a whole world, load claims.ndjson itself too, which claims all the keys without rows.
+migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
+of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
+To move a whole world, load claims.ndjson itself too, which claims all the keys without rows.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -50,6 +50,12 @@ pub struct Args {
     /// Make no rows, but claim keys: each line is the `sub` of a player whose rows have come without a claim.
     #[arg(long, conflicts_with_all = ["job", "ignore_migrations"])]
     subjects: bool,
+    /// With --subjects: whose users they are. No other issuer's user then gets their keys. For an alias NEW=OLD, give OLD.
+    #[arg(long, requires = "subjects", value_name = "ISS", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    issuer: Option<String>,
+    /// What becomes of the accounts whose keys the exported rows have or name.
+    #[arg(long, value_enum)]
+    accounts: Option<Accounts>,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -70,11 +76,14 @@ pub async fn run(args: Args) -> Result<()> {
     let map = operator.latest_map().await?;
     if args.subjects || file_name.is_some_and(|name| name == CLAIMS_WITHOUT_ROWS) {
         let claims = match args.subjects {
-            true => Claims::of_subjects(args.dialect.decode(input)),
+            true => Claims::of_subjects(args.dialect.decode(input), args.issuer.as_deref()),
             false => Claims::of_file(&args.file),
         };
-        let claims = claims.context(UNCHANGED)?;
-        claims.check(&operator).await.context(UNCHANGED)?;
+        let mut claims = claims.context(UNCHANGED)?;
+        if args.accounts == Some(Accounts::Release) {
+            return release(&claims, &operator).await;
+        }
+        claims.check(&operator, args.accounts.or(Some(Accounts::Keep))).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
         println!("{} subjects have their keys.", claims.count());
         return Ok(());
@@ -95,6 +104,14 @@ pub async fn run(args: Args) -> Result<()> {
             }
             None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, &mut claims)),
         };
+    if args.accounts == Some(Accounts::Release) {
+        for (line, row) in rows {
+            row.map_err(|why| anyhow!("line {line}: {why}"))?;
+        }
+        file_name.map_or(Ok(()), |_| claims.add_beside(&args.file))?;
+        spinner.finish_and_clear();
+        return release(&claims, &operator).await;
+    }
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
@@ -102,7 +119,7 @@ pub async fn run(args: Args) -> Result<()> {
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
         }
-        claims.check(&operator).await.context(UNCHANGED)?;
+        claims.check(&operator, args.accounts).await.context(UNCHANGED)?;
         // No row may be there before its claim.
         claims.make(&operator).await?;
         operator.begin_load(&load).await.context(if claims.count() > 0 {
@@ -124,6 +141,12 @@ pub async fn run(args: Args) -> Result<()> {
             "Earlier runs of the job `{job}` had made {earlier} of its rows. To load them again, give another --job."
         );
     }
+    Ok(())
+}
+
+async fn release(claims: &Claims, operator: &Operator) -> Result<()> {
+    let (free, all) = claims.release(operator).await?;
+    println!("{free} of {all} keys are free for any issuer's user.");
     Ok(())
 }
 

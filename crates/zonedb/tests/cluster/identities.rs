@@ -178,7 +178,7 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
     assert!(old.cli(&["export", "rows"]).await.status.success());
     let file = old.folder().join("rows/player.jsonl").display().to_string();
 
-    let loaded = new.cli(&["load", &file]).await;
+    let loaded = new.cli(&["load", &file, "--accounts", "keep"]).await;
     assert!(loaded.status.success(), "{loaded:?}");
     assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", TWINS[1])).await, Err(ErrorCode::Forbidden));
     let rest = old.folder().join("rows/claims.ndjson").display().to_string();
@@ -189,7 +189,7 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
     }
 
     assert_eq!(sign_in(&taken.gateways[0], &jwt_of("b", "7")).await, Ok(Key(7)));
-    let refusal = String::from_utf8(taken.cli(&["load", &file]).await.stderr).unwrap();
+    let refusal = String::from_utf8(taken.cli(&["load", &file, "--accounts", "keep"]).await.stderr).unwrap();
     assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
 }
 
@@ -201,20 +201,79 @@ async fn a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_ro
     for subject in ["7", "8", "9", "ada"] {
         sign_in(&staging.gateways[0], &jwt_of("a", subject)).await.unwrap();
     }
-    for (world, row) in [(&staging, json!({ "id": 1, "by": [7, 8] })), (&live, json!({ "id": 8, "by": [] }))]
-    {
-        std::fs::write(world.folder().join("own"), json!({ "table": "plaque", "row": row }).to_string())
-            .unwrap();
-        let loaded = world.cli(&["load", "own"]).await;
-        assert!(loaded.status.success(), "{loaded:?}");
-    }
+    load_plaques(&staging, &[json!({ "id": 1, "by": [7, 8] })]).await;
+    load_plaques(&live, &[json!({ "id": 8, "by": [] })]).await;
     assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
     let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
-    assert!(live.cli(&["load", &file]).await.status.success());
+    assert!(live.cli(&["load", &file, "--accounts", "keep"]).await.status.success());
     assert_eq!(sign_in(&live.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
     for subject in ["8", "9", "ada"] {
         assert!(sign_in(&live.gateways[0], &jwt_of("b", subject)).await.is_ok(), "{subject}");
     }
+}
+
+/// The bugs keys-1 and keys-5. One row has the key 7 and names 8 and 9, which are the staging issuer's.
+#[tokio::test]
+async fn a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_that() {
+    let _turn = crate::harness::take_turn().await;
+    let (staging, live, mistaken) = tokio::join!(with_two_issuers(), with_two_issuers(), with_two_issuers());
+    for subject in ["7", "8", "9"] {
+        sign_in(&staging.gateways[0], &jwt_of("a", subject)).await.unwrap();
+    }
+    load_plaques(&staging, &[json!({ "id": 7, "by": [8, 9] })]).await;
+    assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
+    let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
+
+    let refusal = String::from_utf8(live.cli(&["load", &file]).await.stderr).unwrap();
+    assert!(
+        refusal.contains("nothing was loaded: these rows have or name the keys of 3 accounts"),
+        "{refusal}"
+    );
+    assert_eq!(live.cli(&["load", &file, "--accounts", "drop"]).await.stdout, b"Loaded 1 rows.\n");
+    assert!(mistaken.cli(&["load", &file, "--accounts", "keep"]).await.status.success());
+    assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
+    assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("a", "9")).await, Ok(Key(9)));
+    let released = mistaken.cli(&["load", &file, "--accounts", "release"]).await;
+    assert!(released.stdout.starts_with(b"2 of 3 keys are free"), "{released:?}");
+    for (world, id) in [(&live, 7), (&live, 8), (&live, 9), (&mistaken, 7), (&mistaken, 8)] {
+        assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", &id.to_string())).await, Ok(Key(id)));
+    }
+    assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("b", "9")).await, Err(ErrorCode::Forbidden));
+}
+
+async fn load_plaques(world: &Cluster, rows: &[serde_json::Value]) {
+    let lines = rows.iter().map(|row| format!("{}\n", json!({ "table": "plaque", "row": row })));
+    std::fs::write(world.folder().join("own"), String::from_iter(lines)).unwrap();
+    let loaded = world.cli(&["load", "own"]).await;
+    assert!(loaded.status.success(), "{loaded:?}");
+}
+
+/// The bug apps-3. The keys 7 and 8 have rows and no account, like those of release 0.3.
+#[tokio::test]
+async fn a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_named() {
+    let _turn = crate::harness::take_turn().await;
+    let mut world = with_two_issuers().await;
+    load_plaques(&world, &[7, 8].map(|id| json!({ "id": id, "by": [] }))).await;
+    std::fs::write(world.folder().join("subjects"), "8\n").unwrap();
+    assert!(world.cli(&["load", "--subjects", "subjects", "--issuer", "https://b/"]).await.status.success());
+    world.gateways[0].set("--jwt-original-issuer", "a");
+    restart(&mut world.gateways[0]).await;
+    for (id, stranger, owner) in [(7, "b", "a"), (8, "a", "b")] {
+        let of = |issuer| jwt_of(issuer, &id.to_string());
+        assert_eq!(sign_in(&world.gateways[0], &of(stranger)).await, Err(ErrorCode::Forbidden));
+        assert_eq!(sign_in(&world.gateways[0], &of(owner)).await, Ok(Key(id)));
+    }
+    assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", "9")).await, Ok(Key(9)));
+}
+
+/// What is left of apps-3.
+#[tokio::test]
+#[should_panic = "the stranger was let in"]
+async fn a_key_without_an_account_is_kept_from_a_stranger_although_no_issuer_is_named() {
+    let _turn = crate::harness::take_turn().await;
+    let world = with_two_issuers().await;
+    load_plaques(&world, &[json!({ "id": 7, "by": [] })]).await;
+    assert!(sign_in(&world.gateways[0], &jwt_of("b", "7")).await.is_err(), "the stranger was let in");
 }
 
 /// The bug keys-5.
@@ -226,7 +285,7 @@ async fn a_load_that_is_refused_for_one_claim_makes_none() {
     let claim = json!({ "account": "f".repeat(32) });
     let line = |id| json!({ "table": "plaque", "row": { "id": id, "by": [] }, "claim": claim }).to_string();
     std::fs::write(world.folder().join("rows"), Vec::from_iter((1..=12).map(line)).join("\n")).unwrap();
-    let refusal = String::from_utf8(world.cli(&["load", "rows"]).await.stderr).unwrap();
+    let refusal = String::from_utf8(world.cli(&["load", "rows", "--accounts", "keep"]).await.stderr).unwrap();
     assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
     for id in 1..=12 {
         assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", &id.to_string())).await, Ok(Key(id)));

@@ -4,7 +4,7 @@
 use super::key_set::KeySet;
 use super::keys::{KeyId, Keys};
 use super::provided_keys::{ProvidedKey, TENANT};
-use super::subjects::account_fingerprint;
+use super::subjects::{account_fingerprint, plain_issuer};
 use super::{Args, unauthorized};
 use anyhow::{Result, ensure};
 use jsonwebtoken::errors::ErrorKind;
@@ -32,6 +32,7 @@ pub struct Verifier {
     issuers: Vec<String>,
     /// Each issuer that has the same users as another, with that other.
     aliases: Vec<(String, String)>,
+    original_issuer: Option<String>,
 }
 
 /// The claims that a gateway relies on. A malformed one makes the whole token invalid.
@@ -135,7 +136,8 @@ impl Verifier {
         }
         let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
         let key_set = args.jwt_key_set.clone().map(follow).transpose()?;
-        Ok(Self { key_set, audiences: args.jwt_audience.clone(), issuers: args.jwt_issuer.clone(), aliases })
+        let (audiences, issuers) = (args.jwt_audience.clone(), args.jwt_issuer.clone());
+        Ok(Self { key_set, audiences, issuers, aliases, original_issuer: args.jwt_original_issuer.clone() })
     }
 
     /// How often the provider's key set has been fetched, and the keys that it listed the last time.
@@ -196,8 +198,11 @@ impl Verifier {
         provided: Option<&ProvidedKey>,
     ) -> Result<Option<Account>, Error> {
         let named = claims.others.get("iss").unwrap_or(&Value::Null);
-        let account =
-            |issuer| Account { fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub) };
+        let account = |issuer| {
+            let (issuer, original) = (self.unaliased(issuer), self.original_issuer.as_deref());
+            let may_inherit = original.is_none_or(|original| self.unaliased(original) == issuer);
+            Account { fingerprint: account_fingerprint(issuer, &claims.sub), may_inherit }
+        };
         let allowed = match (&self.issuers[..], provided) {
             ([], None) => return Ok(None),
             ([], Some(ProvidedKey { issuer: None, .. })) => {
@@ -222,11 +227,6 @@ impl Verifier {
         let alias = self.aliases.iter().find(|(alias, _)| plain_issuer(alias) == plain_issuer(issuer));
         plain_issuer(alias.map_or(issuer, |(_, issuer)| issuer))
     }
-}
-
-/// An issuer is the same with and without `https://` and a last slash. Google, for one, spells its name in two ways.
-fn plain_issuer(issuer: &str) -> &str {
-    issuer.trim_start_matches("https://").trim_end_matches('/')
 }
 
 /// Whether a claim, which is a string or a list of strings, has one of `wanted`.

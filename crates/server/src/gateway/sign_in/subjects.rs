@@ -26,9 +26,14 @@ pub fn key_of_subject(subject: &str) -> (Key, Option<Claimant>) {
     (key(0), Some(Claimant { fingerprint: fingerprint(hash.as_ref()), second_key: Some(key(1)) }))
 }
 
+/// An issuer is the same with and without `https://` and a last slash. Google, for one, spells its name in two ways.
+pub fn plain_issuer(issuer: &str) -> &str {
+    issuer.trim_start_matches("https://").trim_end_matches('/')
+}
+
 /// A subject is unique only within its issuer.
 pub fn account_fingerprint(issuer: &str, subject: &str) -> Fingerprint {
-    fingerprint(digest(&SHA256, &codec::encode(&(issuer, subject))).as_ref())
+    fingerprint(digest(&SHA256, &codec::encode(&(plain_issuer(issuer), subject))).as_ref())
 }
 
 fn fingerprint(hash: &[u8]) -> Fingerprint {
