@@ -62,7 +62,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-3](bugs/leads-3-dropped-column-uses-up-a-timer.md) | A timer is lost, because its run pays for a dropped column's bytes | fixed |
 | [door-1](bugs/door-1-signing-secret-dropped.md) | A running gateway drops the secret that has signed every guest, if any other secret stays in the list | fixed |
 | [apps-1](bugs/apps-1-passing-refusal-loses-a-guest.md) | The runbook that keeps guests after a leaked signing secret loses those who come while it is followed | fixed |
-| [keys-1](bugs/keys-1-loaded-scenery-locks-players-out.md) | Loading scenery from a staging world locks live players out for good | partly fixed |
+| [keys-1](bugs/keys-1-loaded-scenery-locks-players-out.md) | Loading scenery from a staging world locks live players out for good | fixed |
 | [keys-4](bugs/keys-4-looking-as-a-player-locks-it-out.md) | Looking at a player's view with `--as` locks that player out for good | fixed |
 | [logics-1](bugs/logics-1-later-publish-changes-what-a-migration-reads.md) | A later publish changes what an unfinished migration reads, and a dropped column's values are lost | fixed |
 | [logics-2](bugs/logics-2-new-publish-fails-on-old-nodes.md) | Before `finalize`, the new `publish` makes a game that fails on the old nodes, and timers are lost | fixed |
@@ -460,7 +460,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | open |
 | [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | open |
 | [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | open |
-| [keys-5](bugs/keys-5-refused-load-keeps-claims.md) | A refused load keeps its claims, which lock users out | partly fixed |
+| [keys-5](bugs/keys-5-refused-load-keeps-claims.md) | A refused load keeps its claims, which lock users out | fixed |
 | [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | open |
 | [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | open |
 | [marks-5](bugs/marks-5-dev-deletes-the-marks.md) | Every restart of `zonedb dev` deletes the marks and warns of their loss | fixed |
