@@ -7,7 +7,8 @@ export const player = table({
   id: t.key(),
   at: t.position().precision(0.01),
   hp: t.u8().default(100),
-  gold: t.u32().default(1000),
+  // No sum of gold can overflow this, so a refund never fails.
+  gold: t.int(0).default(1000),
   payload: t.bytes().default([]),
 });
 export const npc = table({ id: t.key(), at: t.position(), hp: t.u8(), payload: t.bytes() });

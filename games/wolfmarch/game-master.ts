@@ -5,8 +5,10 @@ import { me } from "./common.js";
 import { itemKind, player } from "./tables.js";
 
 export const door = onAdmit(player, (ctx) => {
-  const reason = ctx.get(player, ctx.key)?.bannedFor;
-  if (reason != null) ctx.reject(`banned: ${reason}`);
+  const known = ctx.get(player, ctx.key);
+  if (known?.bannedFor != null) ctx.reject(`banned: ${known.bannedFor}`);
+  // A new player's items come from the catalogue, which is empty until the first `zonedb share`.
+  if (!known && !ctx.all(itemKind).length) ctx.reject("the world is not open yet");
 });
 
 // The ban and the kick are one transaction, so no connection slips between them.

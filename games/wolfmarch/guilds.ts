@@ -18,6 +18,8 @@ export const guild = table({
   name: t.string(),
   members: t.list(t.key()),
   lines: t.int(0).default(0),
+  // Who was lately expelled, and when the last invitation that was made before that ends.
+  expelled: t.list(t.struct({ who: t.key(), until: t.float() })).default([]),
 });
 export const line = table({
   id: t.key(),
@@ -33,6 +35,7 @@ export const invitation = table({
   name: t.string(),
   from: t.key().default(0),
   madeAt: t.float().default(0),
+  until: t.float().default(0),
 });
 
 const here = (ctx: Context) => ctx.get(guild, ctx.key) ?? ctx.reject("there is no such guild");
@@ -91,6 +94,7 @@ export const invited = handler({ name: t.string(), until: t.float() }, (ctx, { n
     name,
     from: ctx.caller,
     madeAt: ctx.now,
+    until,
   });
   ctx.setTimer(invitation, key, expire, until - ctx.now);
 }).returned(() => {}); // There is no such player.
@@ -100,6 +104,8 @@ export const expire = handler({}, (ctx) => ctx.delete(invitation, ctx.key));
 export const expel = call(guild, member, (ctx, { who }) => {
   mustLead(ctx);
   if (!here(ctx).members.includes(who)) ctx.reject("that player is not a member");
+  const others = here(ctx).expelled.filter((old) => old.who !== who && old.until > ctx.now);
+  ctx.update(guild, ctx.key, { expelled: [...others, { who, until: ctx.now + INVITATIONS_LAST }] });
   setMember(ctx, who, false);
 }).addressedTo("guild");
 
@@ -108,11 +114,14 @@ export const enrol = call(player, { invitation: t.key() }, (ctx, { invitation: k
   const card = ctx.get(invitation, key);
   if (card?.at.owner !== ctx.key) return ctx.reject("there is no such invitation");
   ctx.delete(invitation, key);
-  ctx.ask(guild, card.guild, admit);
+  ctx.ask(guild, card.guild, admit, { until: card.until });
 });
 
-export const admit = request({}, (ctx) => {
-  const { members } = here(ctx);
+// The guild judges the invitation, since the player can use one before it hears of its expulsion.
+export const admit = request({ until: t.float().default(0) }, (ctx, { until }) => {
+  const { members, expelled } = here(ctx);
+  if (until <= ctx.now || expelled.some((old) => old.who === ctx.caller && until <= old.until))
+    ctx.reject("that invitation no longer holds");
   if (members.includes(ctx.caller)) ctx.reject("you are a member already");
   if (members.length >= MEMBERS_MAX) ctx.reject("the guild is full");
   setMember(ctx, ctx.caller, true);
@@ -139,7 +148,7 @@ export const post = request({ name: t.string(), text: t.string() }, (ctx, { name
 export const hall = query({}, (q) => {
   const mine = q.row(player, q.caller).guild;
   return [
-    q.from(guild.without("lines")).keys(mine),
+    q.from(guild.without("lines", "expelled")).keys(mine),
     q.from(player.with("name", "online")).keys(q.row(guild, mine).members),
     q.from(invitation).ownedBy(player, q.caller),
   ];

@@ -165,6 +165,34 @@ test("only a guild's members read its chat, and only while they are members", MA
   assert.equal([heard, chat.rows("line").size, hall.rows("player").size], [["welcome"], 0, 0]);
 });
 
+test("an expulsion ends the invitations that were made before it", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const hall = bob.db.subscribe("hall");
+  const cards = () => [...hall.rows("invitation").keys()];
+  const guild = (await ada.db.call("found", { name: "Night Watch" })).value as number;
+  const toBob = { guild, who: bob.db.me };
+  await Promise.all([ada.db.call("invite", toBob), ada.db.call("invite", toBob)]);
+  await world.until(() => cards().length === 2);
+  const [first, second] = cards();
+  await bob.db.call("enrol", { invitation: first });
+  await ada.db.call("expel", toBob);
+  await assert.rejects(bob.db.call("enrol", { invitation: second }), "no longer holds");
+
+  await world.until(() => !cards().length);
+  await ada.db.call("invite", toBob);
+  await bob.db.call("enrol", { invitation: await world.until(() => cards()[0]) });
+  await world.until(() => bob.row().guild === guild);
+});
+
+test("nobody enters before the catalogue has the starting items", MARCH, async (world) => {
+  const itemKind = world.rows("itemKind");
+  world.share({ itemKind: [] });
+  await assert.rejects(world.connect("Ada"), "not open yet");
+  world.share({ itemKind });
+  const ada = await enter(world, "Ada");
+  assert.equal([ada.items(KNIFE).length, ada.items(LANTERN).length], [1, 1]);
+});
+
 test("one player can leave behind neither large offers nor guilds without members", MARCH, async (world) => {
   const [ada, bob] = await neighbours(world);
   const goods = (count: number) => ({ gold: 0, items: Array(count).fill({ id: 1, kind: KNIFE }) });

@@ -1,6 +1,6 @@
 # trades-10, console-4: In Wolfmarch, an expelled member lets itself back in
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -16,6 +16,14 @@ An independent tester of trades and exchanges (a model) found it on real process
 
 **Fix.** Let `enrol` delete all the player's invitations to that guild, or let the guild's row hold who is invited.
 
+## Fix
+
+The guild judges each invitation, since a player can use one before it hears of its expulsion. An invitation has the time at which it ends, by the guild's clock, and the guild remembers each expulsion for as long as earlier invitations last. This is also console-4.
+
 ## Test
 
-`testing/known-bugs/trades/10_wolfmarch_expelled_member_lets_itself_back_in.py` is expected to fail.
+"an expulsion ends the invitations that were made before it" in `games/wolfmarch/index.test.ts` fails without the fix.
+
+## Cost
+
+`guild` and `invitation` each have a new column. Invitations from the minute before this version is published are refused.

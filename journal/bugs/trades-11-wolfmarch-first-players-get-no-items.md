@@ -1,6 +1,6 @@
 # trades-11: In Wolfmarch, a player who connects before the first share never gets its starting items
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -17,6 +17,14 @@ Under `zonedb dev`, guests who kept trying to connect while it started had the s
 
 **Fix.** Turn a player away whose `onConnect` has read shared tables that were never filled. Or let the game hand out the items once there are some.
 
+## Fix
+
+`onAdmit` turns a new player away while the catalogue is empty. The engine is unchanged, since an empty shared table can be what a game intends.
+
 ## Test
 
-`testing/known-bugs/trades/11_wolfmarch_first_players_get_no_items.py` is expected to fail.
+"nobody enters before the catalogue has the starting items" in `games/wolfmarch/index.test.ts` fails without the fix.
+
+## Cost
+
+A player who comes before the first share must connect again.

@@ -1,6 +1,6 @@
 # trades-4: In the guild guide, an admitted member never reads the chat
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -19,6 +19,16 @@ It showed in 4 of 4 runs, and in none of 4 controls with the two calls swapped. 
 
 **Fix.** Do as Wolfmarch does: take the admission and send the old guild a resignation, also in `found`. Add a `.returned()` that takes the member off the list.
 
+## Fix
+
+A player who has no row, or is in another guild, rejects the admission, and `.returned()` takes it off the list. That also tells the player, so the last ordered message always agrees with the list. `found` refuses a member, a member may leave, and the sizes of a guild and of a line are limited.
+
+Taking every admission, as Wolfmarch does, was not chosen. The guide has no invitations, so any stranger could then pull a player out of its guild.
+
 ## Test
 
-`testing/known-bugs/trades/4_guide_admits_a_member_who_never_reads.py` is expected to fail.
+"a guild and a player agree on whether the player is a member" in `clients/typescript/test/ordered-guides.test.ts` fails without the fix.
+
+## Cost
+
+A player must leave one guild before another can admit it.

@@ -1,6 +1,6 @@
 # trades-7: In Driftmere, another player's coin makes a refund overflow
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -16,6 +16,14 @@ An independent tester of trades and exchanges (a model) found it on real process
 
 **Fix.** Widen both to `t.int(0)`, as the trade guide does.
 
+## Fix
+
+Driftmere's `gold` and the tutorial's `glow` are `t.int(0)`. An amount that is given stays a `t.u32()`.
+
 ## Test
 
-`testing/known-bugs/trades/7_driftmere_refund_overflows.py` is expected to fail.
+`a_refund_fits_a_purse_that_others_have_filled_meanwhile` in `crates/script/tests/logic/driftmere.rs` fails without the fix.
+
+## Cost
+
+None. Widening a column needs no migration.

@@ -47,6 +47,39 @@ test("a guild's chat and roster follow membership", async (t) => {
   await becomes(() => [seenByZoe.members, seenByAbe], [["Zoe"], { lines: [], members: [] }]);
 });
 
+test("a guild and a player agree on whether the player is a member", async (t) => {
+  const [dev, { showGuild }] = await follow(t, "guild");
+  const [zoe, abe, cy] = [await dev.player(), await dev.player(), await dev.player()];
+  const rosters: string[][] = [];
+  for (const [index, db] of [zoe, abe, cy].entries())
+    showGuild(db, (view: any) => (rosters[index] = view.members));
+  await zoe.call("join", { name: "Zoe", at: { x: 1, y: 1 } });
+  await abe.call("join", { name: "Abe", at: { x: abe.grid.zoneSize + 1, y: 1 } });
+  const [first, second] = [(await zoe.call("found")).value, (await abe.call("found")).value];
+  const isStruckOff = (guild: unknown) =>
+    until("the guild has taken Cy off its list", () =>
+      cy.call("say", { guild, text: "hello?" }).then(
+        () => false,
+        (error) => /only members/.test(error.message),
+      ),
+    );
+
+  await abe.call("setMember", { guild: second, who: cy.me, member: true });
+  await isStruckOff(second);
+  await cy.call("join", { name: "Cy", at: { x: 1, y: cy.grid.zoneSize + 1 } });
+  await zoe.call("setMember", { guild: first, who: cy.me, member: true });
+  await becomes(() => rosters, [["Cy", "Zoe"], ["Abe"], ["Cy", "Zoe"]]);
+
+  await abe.call("setMember", { guild: second, who: cy.me, member: true });
+  await isStruckOff(second);
+  await assert.rejects(cy.call("found"), /leave your guild first/);
+  await cy.call("setMember", { guild: first, who: cy.me, member: false });
+  await becomes(() => rosters, [["Zoe"], ["Abe"], []]);
+  await assert.rejects(cy.call("setMember", { guild: second, who: cy.me, member: true }), /only the leader/);
+  await abe.call("setMember", { guild: second, who: cy.me, member: true });
+  await becomes(() => rosters, [["Zoe"], ["Abe", "Cy"], ["Abe", "Cy"]]);
+});
+
 test("a leaderboard and a market stay at their first rows", async (t) => {
   const [dev, { showLeaders }] = await follow(t, "leaderboard");
   const watcher = await dev.player();

@@ -86,6 +86,18 @@ test("two players name themselves, trade, use the market, share a guild and figh
   await line(ada, "chat", "Bob: Wolves to the east!").waitFor();
   await line(ada, "bag", "Knife").waitFor();
 
+  // A double click says a line once, and its answer leaves the next line's draft alone.
+  await bob.fill("#say input", "Once");
+  await bob.locator("#say").evaluate((form: HTMLFormElement) => {
+    form.requestSubmit();
+    form.requestSubmit();
+    form.querySelector("input")!.value = "A draft";
+  });
+  await line(bob, "chat", "Once").waitFor();
+  await bob.click("#say button");
+  await line(ada, "chat", "A draft").waitFor();
+  assert.equal(await ada.locator("#chat li", { hasText: "Once" }).count(), 1);
+
   for (const started = Date.now(); (await ada.textContent("#kills")) === "0"; await ada.waitForTimeout(400)) {
     assert.ok(Date.now() - started < 120_000, "gave up waiting until a wolf is slain");
     const { x, y } = await ada.evaluate(aimAtWolf);

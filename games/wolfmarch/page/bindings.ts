@@ -8,6 +8,8 @@ export type OfferGivesItems = { id: zonedb.Key; kind: zonedb.Key };
 
 export type Goods = { gold: number; items: OfferGivesItems[] };
 
+export type GuildExpelled = { who: zonedb.Key; until: number };
+
 export interface Tables {
   itemKind: { id: zonedb.Key; name: string; damage: number; source: ItemKindSource };
   player: { id: zonedb.Key; at: zonedb.Point; goal: zonedb.Point | null; name: string | null; online: boolean; hp: number; gold: number; kills: number; struckAt: number; guild: zonedb.Key | null; bannedFor: string | null };
@@ -17,9 +19,9 @@ export interface Tables {
   offer: { id: zonedb.Key; at: zonedb.Owned; from: zonedb.Key; name: string; gives: Goods; wants: Goods; madeAt: number };
   stall: { id: zonedb.Key };
   listing: { id: zonedb.Key; at: zonedb.Owned; price: number; seller: zonedb.Key; name: string };
-  guild: { id: zonedb.Key; name: string; members: zonedb.Key[]; lines: number };
+  guild: { id: zonedb.Key; name: string; members: zonedb.Key[]; lines: number; expelled: GuildExpelled[] };
   line: { id: zonedb.Key; at: zonedb.Owned; number: number; name: string; text: string };
-  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string; from: zonedb.Key; madeAt: number };
+  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string; from: zonedb.Key; madeAt: number; until: number };
 }
 
 export interface Events {
@@ -92,7 +94,7 @@ export type Game = {
     hall: {
       args: {};
       tables: {
-        guild: Omit<Tables["guild"], "lines">;
+        guild: Omit<Tables["guild"], "lines" | "expelled">;
         player: Omit<Tables["player"], "at" | "goal" | "hp" | "gold" | "kills" | "struckAt" | "guild" | "bannedFor">;
         invitation: Tables["invitation"];
       };

@@ -42,7 +42,14 @@ function onSubmit(id: string, act: (text: string) => Promise<unknown>): void {
   form.onsubmit = (event) => {
     event.preventDefault();
     const input = form.querySelector("input")!;
-    act(input.value).then(() => form.reset(), notice);
+    const text = input.value;
+    if (!text) return;
+    // The text is taken at once, so a double click finds none. It comes back on a failure, unless there is a new draft.
+    input.value = "";
+    act(text).catch((error) => {
+      input.value ||= text;
+      notice(error);
+    });
   };
 }
 

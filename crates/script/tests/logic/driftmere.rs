@@ -63,6 +63,17 @@ fn gold_is_conserved() {
 }
 
 #[test]
+fn a_refund_fits_a_purse_that_others_have_filled_meanwhile() {
+    let (mut world, most) = (world(), i64::from(u32::MAX));
+    let purse = |gold| Cells::numbered([at(0), Value::Int(100), Value::Int(gold)]);
+    world.zone.rows.insert(player(1), purse(most));
+    world.call("give", [Value::Int(2), Value::Int(most)]).unwrap();
+    world.zone.rows.insert(player(1), purse(1));
+    assert!(!world.deliver());
+    assert_eq!(world.int(player(1), GOLD), most + 1);
+}
+
+#[test]
 fn a_blow_lands_within_range_here_or_elsewhere() {
     let mut world = world();
     let attack = |world: &mut World, range| {
