@@ -1,6 +1,6 @@
 # studio-7: After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester who worked as a studio would (a model) found it on real pr
 - **Elsewhere:** `games/wolfmarch/README.md` has the same command.
 - **Direction:** Keep a named game's world in that game's folder, or add `--data` to both documents. Say "is running" only of a game that was published.
 
+## Fix
+
+`zonedb dev` says that it is running a game only if that game was published. The documents run each example in its own folder, where it has its own world.
+
 ## Test
 
-`testing/known-bugs/studio/7_dev_says_that_it_runs_a_game_which_it_refused.py` is expected to fail.
+`saving_the_same_text_tries_a_failed_publish_again` in `crates/zonedb/tests/cluster/dev.rs` fails without the fix.
+
+## Cost
+
+None.

@@ -5,7 +5,7 @@ using ZoneDb;
 namespace Fireflies
 {
     /// <summary>
-    /// Run `zonedb dev games/fireflies`, put this on an object in an empty scene, and press Play.
+    /// Run `zonedb dev` in games/fireflies, put this on an object in an empty scene, and press Play.
     /// Each player is a sphere, and yours flies in a circle.
     /// </summary>
     public sealed class MeadowBehaviour : MonoBehaviour

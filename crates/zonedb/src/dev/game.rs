@@ -40,6 +40,11 @@ impl Source {
         self.path.is_none()
     }
 
+    /// Whether the last attempt to publish it succeeded.
+    pub fn is_published(&self) -> bool {
+        self.failed_at.is_none()
+    }
+
     /// Whether Vite builds the game's page.
     pub fn uses_vite(&self) -> bool {
         self.path.as_deref().is_some_and(|path| project::uses_vite(project::folder_of(path)))

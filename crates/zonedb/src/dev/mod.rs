@@ -78,7 +78,13 @@ async fn serve(data: &Path, grid: &GridArgs, settings: &Settings, mut source: So
     // All of its servers are this very binary, so an upgrade is complete as soon as they run.
     operator.finalize(zonedb_format::versions::Release::running().newest).await?;
 
-    println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
+    if source.is_published() {
+        println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
+    } else {
+        println!(
+            "\nzonedb has started {NODES} nodes and {GATEWAYS} gateways, but {source} was not published: see above.\n"
+        );
+    }
     // Driftmere's page has a link to the console. A developer's own page is never given the token.
     let token = if source.is_driftmere() { format!("#{}", settings.admin_token) } else { String::new() };
     println!("  Open      http://{}/{token}", settings.gateways[0]);

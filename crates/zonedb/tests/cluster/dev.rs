@@ -223,6 +223,7 @@ async fn saving_the_same_text_tries_a_failed_publish_again() {
     fs::create_dir_all(&bindings).unwrap();
     let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
     dev.wait_for("Save to try again").await;
+    assert!(!dev.output().contains("is running index.ts"), "it claims to run a game that was refused");
     fs::remove_dir(&bindings).unwrap();
     File::options().write(true).open(&game).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     dev.wait_for("Published version 1").await;
