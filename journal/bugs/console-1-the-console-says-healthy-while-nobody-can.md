@@ -1,6 +1,6 @@
 # console-1: The console says "healthy" while nobody can play
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -17,6 +17,16 @@ An independent tester of the console (a model) found it on real processes. This 
 
 **Cause.** The `fetch` in `crates/server/console/api.ts` has no timeout, and nothing marks an answer as old. `keep()` in `main.ts` sleeps for as long as the last request took.
 
+## Fix
+
+The page shows a state as current only until its next request fails. A request fails after 5 s, and the gateway fails it after 1 s if no node answers. The page then dims, shows every server as `unknown`, clears the rows and says when it last heard. A hidden tab does the same. The pause between requests is at most 1.5 s.
+
+"2 of 4 gateways have stopped" came, by reading, from a node that had been paused, and whose old map lacked the gateways' return. Such a node's word no longer counts against a gateway that runs.
+
 ## Test
 
-It has no automatic test. The steps above show it in a browser.
+Two cases of `clients/typescript/test/console.test.ts` pause the gateways and the nodes under the open page. The first fails without the fix, and the second then cannot begin, because the false alarm lasts. `a_gateway_that_runs_is_not_missing_whatever_a_node_remembers` is in `crates/operator/src/status.rs`.
+
+## Cost
+
+A gateway that needs over 5 s for every status cannot show a console. That takes a silent node in a cluster of about 750.

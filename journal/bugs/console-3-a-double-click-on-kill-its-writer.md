@@ -1,6 +1,6 @@
 # console-3: A double click on "Kill its writer" kills two nodes of three
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,6 +10,14 @@ An independent tester of the console (a model) found it on real processes. This 
 
 The second request kills the newly elected writer. The world stops until the nodes are back, and the page names only one of them.
 
+## Fix
+
+The gateway kills a writer only while every shard has all its replicas, and takes such requests one at a time. The page also ignores the second half of a double click.
+
 ## Test
 
-It has no automatic test. The steps above show it in a browser.
+"kills no second node while one is away" in `clients/typescript/test/console.test.ts` fails without the fix.
+
+## Cost
+
+None.

@@ -85,7 +85,7 @@ pub struct GroupNews {
 }
 
 pub struct News {
-    listening_since: Moment,
+    pub listening_since: Moment,
     /// When each gateway last gave any sign of life.
     signs_of_life: BTreeMap<GatewayId, Moment>,
     nodes: FastMap<NodeId, NodeNews>,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::command::Command;
 use zonedb_format::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Map, PARTITION_HOLD};
-use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
+use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, REPORT_EVERY, Response};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, LEASE, Moment, NodeId, ShardId, Timestamp, codec, rare};
@@ -220,6 +220,9 @@ impl Planner {
             let is_old = now - *open.first_judged.get_or_insert(now) >= ORDER_KEPT_FOR;
             let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
             let verdict = match &open.order {
+                DirectoryOrder::Overview if self.expects_gateway_report(now, map) => {
+                    Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
+                }
                 DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
@@ -347,6 +350,12 @@ impl Planner {
             }
         }
         edits
+    }
+
+    /// Whether a gateway on the map has had too little time to report to this writer.
+    fn expects_gateway_report(&self, now: Moment, map: &Map) -> bool {
+        let reported = || self.news.gateways().filter(|it| map.gateways.contains_key(&it.id)).count();
+        now - self.news.listening_since < REPORT_EVERY * 3 / 2 && reported() < map.gateways.len()
     }
 
     fn overview(&self, now: Moment, map: &Map) -> Overview {

@@ -198,25 +198,32 @@ impl Status {
 
     /// The first thing that an operator should put right, if there is one.
     pub fn trouble(&self) -> Option<String> {
+        let is_unsure = self.overview.is_none() && !self.map.gateways.is_empty();
         self.unreadiness()
             .or_else(|| self.wrong_clock())
             .or_else(|| self.cut_links().into_iter().next())
             .or_else(|| self.lack_of_gateways())
+            .or_else(|| is_unsure.then(|| "the directory's writer has not said which gateways run".into()))
             .or_else(|| self.failed_migration())
     }
 
     /// Says so if the world has lost all its gateways, or has lately lost half of them. A world that has never had one is
     /// still being set up.
-    pub fn lack_of_gateways(&self) -> Option<String> {
+    pub fn lack_of_gateways<'a>(&'a self) -> Option<String> {
         let serving = self.overview.as_ref()?.gateways.iter().filter(|it| !it.is_stopping);
         let running = BTreeSet::from_iter(serving.map(|it| it.id.process()));
         let listed =
             BTreeMap::from_iter(self.map.gateways.iter().map(|(id, it)| (id.process(), it.url.as_str())));
         let is_served = |url| running.iter().any(|id| listed.get(id) == Some(&url));
-        let removed =
-            self.reports.values().map(|report| &report.missing_gateways).max_by_key(|urls| urls.len());
+        let missed_by = |report: &'a NodeReport| {
+            // A node with an old map may not have heard that a gateway is back.
+            let is_current = report.map_version >= self.map.version;
+            let urls = report.missing_gateways.iter().map(String::as_str);
+            Vec::from_iter(urls.filter(|url| is_current || !is_served(*url)))
+        };
+        let removed = self.reports.values().map(missed_by).max_by_key(Vec::len);
         let silent = listed.values().copied().filter(|url| !is_served(*url));
-        let missing = Vec::from_iter(removed.into_iter().flatten().map(String::as_str).chain(silent));
+        let missing = Vec::from_iter(removed.into_iter().flatten().chain(silent));
         if running.is_empty() && !(missing.is_empty() && self.map.regions.is_empty()) {
             return Some(
                 "no gateway is running, so players cannot play: start one with `zonedb gateway`".into(),
@@ -419,6 +426,7 @@ impl Operator {
 mod tests {
     use super::*;
     use zonedb_format::map::{Holds, Member, Placement, World};
+    use zonedb_format::operator::GatewayLoad;
     use zonedb_model::{Grid, HistoryId, ReplicaId};
 
     /// A cluster of one node, which is ready unless `change` makes its report say otherwise.
@@ -477,6 +485,19 @@ mod tests {
         let unreadiness = |game_version| one_node(|it| it.game_version = game_version).unreadiness();
         assert!(unreadiness(1).is_some_and(|why| why.contains("has not loaded version 2")));
         assert_eq!(unreadiness(2), None);
+    }
+
+    /// Bug console-1. The node that was paused has not yet heard that the gateway is back.
+    #[test]
+    fn a_gateway_that_runs_is_not_missing_whatever_a_node_remembers() {
+        let mut status = one_node(|it| it.missing_gateways = ["ws://back".to_owned()].into());
+        let id = zonedb_model::GatewayId(1);
+        let listed = zonedb_format::map::GatewayEntry { url: "ws://back".into(), ..Default::default() };
+        Arc::make_mut(&mut status.map).gateways.insert(id, listed);
+        assert!(status.trouble().is_some_and(|why| why.contains("which gateways")));
+        let load = GatewayLoad { id, clients: 0, mirrors: 0, is_stopping: false, heaviest: Vec::new() };
+        status.overview = Some(Overview { gateways: vec![load], ..Overview::default() });
+        assert_eq!(status.trouble(), None);
     }
 
     /// Bug backup-931.

@@ -8,6 +8,8 @@ export interface Status {
   tables: string[];
   trouble: string | null;
   may_kill: boolean;
+  /** Only the directory's writer knows which gateways run. */
+  knows_gateways: boolean;
   zones: { writer: number | null; followers: number[]; position: number | null; load: number }[];
   nodes: {
     id: number;
@@ -36,13 +38,26 @@ const TOKEN = "zonedb.admin";
 
 export const setToken = (token: string) => sessionStorage.setItem(TOKEN, token);
 
+/** Longer than the gateway waits for nodes. A later answer may be old, so it is never shown. */
+const ANSWER_WITHIN_MS = 5000;
+
+const wrongToken = (): Error => new Unauthorized("that is not this cluster's admin token");
+
+function authorization(): Headers {
+  try {
+    return new Headers({ authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` });
+  } catch {
+    // It has a character that no header can carry, such as a curly quote.
+    throw wrongToken();
+  }
+}
+
 export async function api<T>(path: string, method = "GET"): Promise<T> {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` };
-  const response = await fetch(`/console/api/${path}`, { method, headers }).catch(() => {
-    throw new Error("this page's gateway does not answer");
-  });
-  if (response.ok) return response.json();
-  const why = await response.text();
-  if (response.status !== 401) throw new Error(why);
-  throw new Unauthorized(sessionStorage.getItem(TOKEN) ? "that is not this cluster's admin token" : why);
+  const request = { method, headers: authorization(), signal: AbortSignal.timeout(ANSWER_WITHIN_MS) };
+  const [response, text] = await fetch(`/console/api/${path}`, request)
+    .then(async (response) => [response, await response.text()] as const)
+    .catch(() => Promise.reject(new Error("this page's gateway does not answer")));
+  if (response.ok) return JSON.parse(text);
+  if (response.status !== 401) throw new Error(text);
+  throw sessionStorage.getItem(TOKEN) ? wrongToken() : new Unauthorized(text);
 }

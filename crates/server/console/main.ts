@@ -7,18 +7,30 @@ import { startGuest } from "./guest.js";
 import { drawMap, hueOf, zoneAt } from "./map.js";
 
 const ASK_EVERY_MS = 400;
+const PAUSE_MAX_MS = 1500;
 /** How many players, and how many zones, the table of the heaviest has. */
 const HEAVIEST_SHOWN = 3;
 
 const canvas = find<HTMLCanvasElement>("#map");
 const table = find<HTMLSelectElement>("#table");
 let status: Status | undefined;
+let heardAt: Date | undefined;
 let chosen = 0;
 let dots: Point[][] = [];
+/** When the button that kills was last answered. */
+let killedAt = Infinity;
 
 function showHealth(text: string, state: string): void {
   find("#health").textContent = text;
   find("#health").dataset.state = state;
+}
+
+/** Marks all that the page shows as old, until the next answer. */
+function showDoubt(why: string): void {
+  showHealth(why, "down");
+  find("main").classList.add("old");
+  for (const state of document.querySelectorAll("main .pill")) state.replaceWith(pill("unknown"));
+  find("#summary").textContent = heardAt ? `Last heard at ${heardAt.toLocaleTimeString()}` : "";
 }
 
 function showZone(status: Status): void {
@@ -58,7 +70,8 @@ function showStatus(status: Status): void {
   // A gateway that was restarted is on the map twice, until its old lease ends.
   const gatewayRow = (url: string) => {
     const heard = gateways.find((gateway) => gateway.url === url && gateway.clients !== null);
-    return [url, pill(heard ? "up" : "silent"), heard?.clients, heard?.mirrors];
+    const state = heard ? "up" : status.knows_gateways ? "silent" : "unknown";
+    return [url, pill(state), heard?.clients, heard?.mirrors];
   };
   const urls = [...new Set(gateways.map(({ url }) => url))].sort();
   fillTable("#gateways", ["Gateway", "State", "Clients", "Zones mirrored"], urls.map(gatewayRow));
@@ -79,8 +92,11 @@ function showStatus(status: Status): void {
 }
 
 async function askStatus(): Promise<void> {
-  const isFirst = !status;
+  const [isFirst, askedAt] = [!status, performance.now()];
   status = await api<Status>("status");
+  heardAt = new Date();
+  find("main").classList.remove("old");
+  if (askedAt > killedAt && !status.trouble) find("#killed").textContent = "";
   find("#sign-in").hidden = true;
   find("main").hidden = false;
   if (isFirst) {
@@ -94,28 +110,33 @@ async function askStatus(): Promise<void> {
 }
 
 async function askRows(): Promise<void> {
-  if (!table.value) return;
-  const zone = chosen;
+  const [zone, name] = [chosen, table.value];
+  if (!name) return;
   const { position, count, columns, rows } = await api<Rows>(
-    `zones/${zone}/tables/${encodeURIComponent(table.value)}`,
+    `zones/${zone}/tables/${encodeURIComponent(name)}`,
   );
-  const text = (value: any) =>
-    value?.x !== undefined ? `${value.x.toFixed(2)}, ${value.y.toFixed(2)}` : JSON.stringify(value);
   find("#rows-title").textContent =
-    `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} at position ${position}`;
+    `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} of ${name} at position ${position}`;
   fillTable(
     "#rows",
     columns,
-    rows.map((row) => columns.map((column) => text(row[column]))),
+    rows.map((row) => columns.map((column) => JSON.stringify(row[column]))),
   );
+}
+
+function clearRows(why: string): void {
+  find("#rows-title").textContent = why;
+  find("#rows").replaceChildren();
 }
 
 /** The slower the answers, the rarer the questions, so that a console never burdens a busy gateway. */
 async function keep(ask: () => Promise<void>, onError: (error: Error) => void): Promise<never> {
   for (;;) {
     const started = performance.now();
-    if (!document.hidden) await ask().catch(onError);
-    await new Promise((resolve) => setTimeout(resolve, ASK_EVERY_MS + performance.now() - started));
+    if (document.hidden) onError(new Error("nothing was asked while this tab was hidden"));
+    else await ask().catch(onError);
+    const pause = Math.min(ASK_EVERY_MS + performance.now() - started, PAUSE_MAX_MS);
+    await new Promise((resolve) => setTimeout(resolve, pause));
   }
 }
 
@@ -124,13 +145,15 @@ canvas.onclick = ({ offsetX, offsetY }) => {
   showZone(status!);
 };
 
-find("#kill").onclick = async () => {
+find("#kill").onclick = async ({ detail }) => {
+  if (detail > 1) return; // The second half of a double click.
   const killed = api<{ killed: number }>(`zones/${chosen}/kill-writer`, "POST");
   find("#killed").textContent = await killed.then(
     ({ killed }) =>
       `Node ${killed} was killed. Its zones elect new writers, nobody is disconnected, and it starts again shortly.`,
     (error) => error.message,
   );
+  killedAt = performance.now();
 };
 
 find("#sign-in").onsubmit = (event) => {
@@ -145,9 +168,9 @@ function takeTokenFromLink(): void {
 
 takeTokenFromLink();
 onhashchange = takeTokenFromLink;
-keep(askRows, (error) => (find("#rows-title").textContent = error.message));
+keep(askRows, (error) => clearRows(error.message));
 keep(askStatus, (error) => {
-  showHealth(error.message, "down");
+  showDoubt(error.message);
   if (!(error instanceof Unauthorized)) return;
   find("#sign-in").hidden = false;
   find("main").hidden = true;

@@ -3,6 +3,7 @@
 use crate::stage::Stage;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::Edit;
+use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_model::{GatewayId, Rect, ShardId};
 
 /// `clients` stand in zones drawn with a mild skew towards the first.
@@ -255,4 +256,16 @@ fn regions_stay_compact_when_a_city_turns_out_to_be_dear() {
     let (most, mean) = mirrored_clients(&stage);
     assert!(most < 22_000, "a gateway mirrors nearly all of the city's 25,000");
     assert!(mean < 4000 && moved < 45.0);
+}
+
+/// Bug console-5.
+#[test]
+fn a_new_writer_reports_no_gateway_as_missing_before_that_has_had_time_to_report() {
+    let mut stage = peopled(2, 2, 2, 0);
+    stage.fail_over();
+    stage.planner.on_order(zonedb_format::Peer::Operator(1), 0, DirectoryOrder::Overview);
+    stage.plan();
+    stage.run(1);
+    let Some((_, Response::Overview(overview))) = stage.responses.pop() else { panic!("no overview") };
+    assert_eq!(overview.gateways.len(), 2);
 }

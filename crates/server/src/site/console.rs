@@ -16,11 +16,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use zonedb_format::Peer;
+use zonedb_format::map::Map;
 use zonedb_model::{ColumnSet, ShardId};
-use zonedb_operator::{Operator, TailFrom, Tailed};
+use zonedb_operator::{Operator, Status, TailFrom, Tailed};
 use zonedb_protocol::json::row_to_json;
 
 const ROWS_SHOWN: usize = 100;
+const NODES_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
 
 type Failure = (StatusCode, String);
@@ -31,6 +33,8 @@ struct Console {
     dev_data: Option<PathBuf>,
     /// Most gateways never show a console, and then dial nobody for it.
     operator: OnceLock<Operator>,
+    /// Held from the look at the cluster until the kill.
+    killing: tokio::sync::Mutex<()>,
 }
 
 impl Console {
@@ -38,10 +42,27 @@ impl Console {
         let me = Peer::Operator(zonedb_net::random());
         self.operator.get_or_init(|| Operator::with_config(self.access.net_config(me)))
     }
+
+    /// A command would wait for ten seconds, but the page asks again by itself, and must not look healthy meanwhile.
+    async fn map(&self) -> Result<Arc<Map>, Failure> {
+        let map = tokio::time::timeout(NODES_ANSWER_WITHIN, self.operator().map()).await;
+        let silence = |_| unavailable("no node answers this page's gateway: `zonedb status` may say why");
+        map.map_err(silence)?.map_err(unavailable)
+    }
+
+    async fn status(&self) -> Result<Status, Failure> {
+        self.map().await?;
+        self.operator().status().await.map_err(unavailable)
+    }
 }
 
 pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
-    let console = Arc::new(Console { access: access.clone(), dev_data, operator: OnceLock::new() });
+    let console = Arc::new(Console {
+        access: access.clone(),
+        dev_data,
+        operator: OnceLock::new(),
+        killing: Default::default(),
+    });
     Router::new()
         .route("/status", get(status))
         .route("/zones/{shard}/tables/{table}", get(rows))
@@ -70,17 +91,18 @@ fn unavailable(why: impl Display) -> Failure {
 }
 
 async fn status(State(console): State<Arc<Console>>) -> Reply {
-    let status = console.operator().status().await.map_err(unavailable)?;
+    let status = console.status().await?;
     let mut reply = json!(Summary::of(&status));
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
     reply["tables"] = status.map.game.schema.declared_tables().map(|table| table.name.as_str()).collect();
     reply["trouble"] = json!(status.trouble());
+    reply["knows_gateways"] = json!(status.overview.is_some());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
 }
 
 async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(ShardId, String)>) -> Reply {
-    let map = console.operator().map().await.map_err(unavailable)?;
+    let map = console.map().await?;
     let schema = &map.game.schema;
     let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
     let mut tail = console.operator().tail([(shard, TailFrom::FeedSnapshot)]);
@@ -117,7 +139,11 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
 async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
     let data =
         console.dev_data.as_ref().ok_or((StatusCode::FORBIDDEN, "only `zonedb dev` kills writers".into()))?;
-    let status = console.operator().status().await.map_err(unavailable)?;
+    let _alone = console.killing.lock().await;
+    let status = console.status().await?;
+    if !status.map.groups().all(|(group, _)| status.is_whole(group)) {
+        return Err(unavailable("a node is away or catching up, so killing another would stop the world"));
+    }
     let node = status.writer(shard).ok_or_else(|| unavailable("this zone has no writer just now"))?;
     crate::dev_processes::kill_node(data, node).map_err(unavailable)?;
     Ok(Json(json!({ "killed": node })))
