@@ -206,10 +206,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-10](bugs/leads-10-encoding-garbles-json.md) | `--encoding` garbles a JSON file of the same share | fixed |
 | [leads-11](bugs/leads-11-short-line-shifts-values.md) | A CSV line with too few cells is accepted | fixed |
 | [backups-10](bugs/backups-10-followed-log-lacks-the-shared-shard.md) | A followed log lacks the shared shard if that is added later | fixed |
-| [console-2](bugs/console-2-the-console-shows-a-struct-that-has.md) | The console shows a struct that has an `x` wrongly | open |
+| [console-2](bugs/console-2-the-console-shows-a-struct-that-has.md) | The console shows a struct that has an `x` wrongly | fixed |
 | [trades-10, console-4](bugs/trades-10-wolfmarch-expelled-member-lets-itself-back-in.md) | In Wolfmarch, an expelled member lets itself back in | open |
-| [trades-4](bugs/trades-4-guide-admits-a-member-who-never-reads.md) | In the guild guide, an admitted member never reads the chat | open |
-| [trades-11](bugs/trades-11-wolfmarch-first-players-get-no-items.md) | In Wolfmarch, a player who connects before the first share never gets its starting items | open |
+| [trades-4](bugs/trades-4-guide-admits-a-member-who-never-reads.md) | In the guild guide, an admitted member never reads the chat | fixed |
+| [trades-11](bugs/trades-11-wolfmarch-first-players-get-no-items.md) | In Wolfmarch, a player who connects before the first share never gets its starting items | fixed |
 | [apps-6](bugs/apps-6-text-is-taken-for-bytes.md) | After text is retyped as bytes, old Rust bindings and HTTP callers write and read wrong values | fixed |
 | [core-1, tools-12](bugs/core-1-renamed-tick-pays-twice.md) | Renaming a daily tick pays everybody twice in one day | fixed |
 | [logics-4](bugs/logics-4-late-require-escapes-the-checks.md) | A file that is required inside a function escapes the publish's checks | fixed |
@@ -221,7 +221,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [record-3](bugs/record-3-view-skips-a-late-zone.md) | A zone that joins a view late loses its changes and events, without bound | fixed |
 | [upgrades-3](bugs/upgrades-3-call-twice-after-its-table-returns.md) | A call runs twice if its table was dropped and declared again | fixed |
 | [trades-8](bugs/trades-8-repeating-timer-fires-twice.md) | A repeating timer fires twice for one time after a failover, so a daily reward is paid twice | fixed |
-| [console-1](bugs/console-1-the-console-says-healthy-while-nobody-can.md) | The console says "healthy" while nobody can play | open |
+| [console-1](bugs/console-1-the-console-says-healthy-while-nobody-can.md) | The console says "healthy" while nobody can play | fixed |
 | [disks-3](bugs/disks-3-fresh-node-accepts-a-jump.md) | After all clocks have jumped, one node that starts afresh makes the world write by the wrong time | fixed |
 | [disks-13](bugs/disks-13-containers-vote-twice.md) | Containers on one machine count its clock twice, so one wrong clock is confirmed | fixed |
 | [disks-14](bugs/disks-14-one-node-speaks-for-its-rack.md) | Where `--machine` names a rack, two wrong clocks of nine are confirmed | fixed |
@@ -353,7 +353,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | open |
 | [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | open |
 | [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | open |
-| [console-3](bugs/console-3-a-double-click-on-kill-its-writer.md) | A double click on "Kill its writer" kills two nodes of three | open |
+| [console-3](bugs/console-3-a-double-click-on-kill-its-writer.md) | A double click on "Kill its writer" kills two nodes of three | fixed |
 | [core-5](bugs/core-5-detained-row-stops-searches.md) | One detained player stops a whole zone's indexed searches after a migration | fixed |
 | [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | partly fixed |
 | [core-7](bugs/core-7-waiting-reply-holds-up-another-exchange.md) | A swamped reply holds up another player's exchange for a minute | fixed |
@@ -448,10 +448,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | open |
 | [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
 | [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | open |
-| [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | open |
+| [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | fixed |
 | [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | open |
-| [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | open |
-| [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | open |
+| [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | fixed |
+| [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | fixed |
 | [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
 | [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
 | [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | open |
