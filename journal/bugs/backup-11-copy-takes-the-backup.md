@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -89,3 +89,11 @@ The newest moments then become the copy's, and the live world's earlier ones can
 Everything above is deleted, with its tests: the origin, the comparison and the marks. No copy is refused any more. Each has a [timeline](../timelines.md) of its own, and readers refuse to choose where the history forks.
 That ends the open cases, but for a copy that lacks nothing while its original never stores again, which [the guarantees](../../docs/guarantees.md#backups) state as the fault model.
 The tests are in `crates/backup/tests/moments/timelines.rs`, and `the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_original` runs on real processes.
+
+## A whole copy expires less
+
+No reader can tell a whole copy from a restart, but that is no reason to delete on the copy's terms. Each timeline now records the longest `--keep` of its agents, and later timelines' agents honour it, unless their own is shortened or the store is full.
+If two timelines have no address in common, as with every copy that is made by the documented steps, the earlier one's last base never expires. The tests are in `crates/backup/tests/moments/retention.rs`.
+Never expiring an earlier timeline was rejected, since each restart would keep a week of objects for good. The cost is one base for each move of all nodes, until an operator deletes it.
+
+**Still open:** a whole copy at the world's own addresses expires the world's moments once it has run for the world's whole `--keep`, while the world has stored nothing. A clone of running machines is as before.

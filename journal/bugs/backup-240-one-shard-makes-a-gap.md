@@ -20,13 +20,13 @@ A writer also tells the agent where it took over, and how long ago by its steady
 
 Both arguments are about one shard at a time, so they now also serve when every shard lacks a writer, or no node answers. A survey without answers is taken to have the game that the agent knows, and is dropped if that has changed by the end of the outage.
 
-**Still open:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
+**No fix is possible for the rest:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, which is reported as B2 promises. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
 Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
-Reporting shorter holes was rejected, because `--at` would then refuse the seconds around every slow election.
+Holes of under 10 s were at first not reported, because `--at` then refuses the seconds around every slow election. [record-5](record-5-short-hole-in-a-backup-is-no-gap.md) ended that.
 
 ## Test
 
-`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_every_zone_of_an_idle_world_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a zone that was in the midst of a commit, and are expected to fail.
+`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_every_zone_of_an_idle_world_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer`, in `open_bugs.rs` there, has a zone that was in the midst of a commit, and is expected to fail. `losses::a_short_period_without_moments_is_reported` has the same zone, and passes.
 
 ## Cost
 

@@ -30,3 +30,9 @@ A named node that really is gone, and alone had the last stored transaction, sti
 ## Cost
 
 A named node that goes away during the roll call delays the clock by up to a second.
+
+## The other needless forks
+
+The directory remembers 256 starts, so more restarts within `--keep` forked the history. A reader now completes a timeline's lineage from those of its ancestors, and only 256 restarts without any agent do that.
+The test is `timelines_read_as_one_although_the_directory_has_forgotten_the_earlier_starts`. [backups-5](backups-5-corrected-clock-forks-the-backup.md) ended the fork for a clock that goes back after a restart.
+A clock that goes back across a restart leaves the same objects as a copy that ran beside an idle world, so readers still ask.

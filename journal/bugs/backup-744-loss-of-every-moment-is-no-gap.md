@@ -1,6 +1,6 @@
 # backup-744: No gap was reported when the store lost every moment
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -18,17 +18,17 @@ An agent also tells the next one in its process what it had stored, so an emptie
 The agent inspected only what new moments rest on, so it missed a loss of older objects, and one that was followed by new snapshots within the minute. Listing every object each minute was rejected, since a week has 600,000 segments.
 It now lists those of one older base each minute, from the newest to the oldest, and records the moments that lack any as a gap. A week of hourly bases takes about three hours.
 
-**Still open:** the agent does not know of a store that was emptied while no agent ran, since only the store says what it had. Nor does it read older objects, so it misses damage to them, and the loss of a game that no base ends with.
-A loss is not reported if its gap would be older than the retention or than the 16 gaps that are listed. `zonedb backup verify` finds lost and damaged objects, and prints the oldest moment.
+That still missed damage, a game that no base ends with, a loss before the 16 listed gaps, a whole timeline, and a store that was emptied while no agent ran.
+One rule now covers them: a moment that has been stored counts only while all that it needs reads back ([the design](../gaps.md)). The search reads what it used to list, and the world keeps a receipt for each timeline.
 
 ## Test
 
 `the_loss_of_every_moment_becomes_a_gap` and `the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earlier_gaps`, in `crates/backup/tests/moments`. For older objects there are `a_loss_is_noticed_although_new_snapshots_have_been_stored_since` and `the_gaps_for_lost_objects_hold_just_the_moments_that_cannot_be_restored_and_are_counted_once`.
-The simulator fails if the agent would find a loss in a sound store. `a_store_that_was_emptied_while_no_agent_ran_has_a_gap`, in `open_bugs.rs`, is expected to fail.
+The simulator fails if the agent would find a loss in a sound store. `losses.rs` has the tests of the last fix, and `backup::mishaps::a_store_that_was_emptied_while_nothing_ran_has_a_gap_and_a_new_one_has_none_before_it` runs on real processes.
 
 ## Cost
 
-Each minute the agent reads up to about 20 segments more, to find the next base, and lists that base's folders.
+Each minute the agent reads up to about 20 segments more, to find the next base, and reads that base's objects, in each timeline. In S3 a process reads each unchanged object once. It also fetches the directory's commands each minute, and adds one for each timeline. A loss that is too old for the list of gaps is counted again by each new agent.
 
 ## Review
 

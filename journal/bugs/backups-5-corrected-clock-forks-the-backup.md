@@ -1,18 +1,23 @@
 # backups-5: Setting the agent's clock back forks the backup at an earlier restart
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of backups (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of backups (a model) set the agent's clock back by 35 s, 45 s after a restart of all nodes. The history then counted as forked.
 
-- **Class:** PROMISE. **Takes:** one ordinary fault, at any time within `--keep` of a restart of all nodes. **Script:** `5_corrected_clock_forks_the_backup.py`, which needs `faketime`.
-- **Promise:** "Timelines that continue each other read as one backup, so a restart needs nothing from you" (`docs/operating/backup.md`). Its exception is a clock that "went back across a restart". Here the clock is steady across the restart, and the backup verifies afterwards.
-- **Seen:** 45 s after a restart, the agent goes on with a clock that is 35 s earlier. `export --from` then fails with "the backup's history forks", and advises deleting timelines. The two periods that the error lists do not overlap. It showed in 4 of 4 runs, and in none of 4 controls. The control restarts the agent with the same clock.
-- **Cause:** `Timeline::all` (`crates/backup/src/location.rs`) takes a timeline's beginning to be its last moment's time less `covered`. Each step back of the clock moves that estimate earlier for good.
-- **Elsewhere (from reading):** `restore`, `verify` and the retention open the location in the same way. The estimate also errs the other way, because gaps are not `covered`. A copy of an idle world whose agent pauses seems to have begun later than it did, so it can come to count as the restart of a world that has since stopped, and expire its moments. `docs/guarantees.md` says that this ends once the world stores "a moment over 10 s after the copy's first".
-- **Fix:** Store the time of a timeline's first moment, in its lineage or its catalog, and compare that.
+## Cause
+
+A timeline's beginning was reckoned back from its last moment, so it moved earlier with each step of the clock, and later with each gap. The second error could make a copy pass for a restart.
+
+## Fix
+
+The object `began` has the time of the first moment. For a timeline that an earlier release began, the reckoning starts from its oldest moment.
 
 ## Test
 
-`testing/known-bugs/backups/5_corrected_clock_forks_the_backup.py` is expected to fail.
+`a_clock_that_is_set_back_long_after_a_restart_makes_no_fork` and `a_copy_that_ran_beside_an_idle_world_stays_a_fork_after_a_gap_and_once_its_first_moments_have_expired`, in `crates/backup/tests/moments/timelines.rs`.
+
+## Cost
+
+One more object for each timeline, which earlier releases ignore.

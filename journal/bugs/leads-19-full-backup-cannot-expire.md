@@ -1,14 +1,23 @@
 # leads-19: A backup on a full disk cannot expire anything
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) filled a backup's disk, and started the agent with `--keep 2s`. Nothing was freed.
 
-HANG, with one ordinary fault, in 3 runs of 3. `docs/operating/backup.md` says "The agent recovers by itself". Under `--keep 2s`, 0 KiB stayed free for 40 s, and for 100 s in a probe. The script needs `unshare -rm`.
-By reading, `expire_before` in `crates/backup/src/reader.rs` must write `oldest` before it deletes. Keep a reserve in a folder, and release it for that write.
+## Cause
+
+The agent had to write before it could delete: to test the store at its start, and to record the first segment that is kept.
+
+## Fix
+
+If that record cannot be written, the agent deletes first and records then. An agent that cannot start in a store which refuses writes applies its retention there. A reserve file was rejected: it helps no existing backup, and other writers can take its room.
 
 ## Test
 
-`testing/known-bugs/leads/19_full_backup_cannot_expire.py` is expected to fail.
+`a_full_store_gives_up_what_has_expired` and `room_is_made_in_a_store_that_is_too_full_for_an_agent_to_start`, in `crates/backup/tests/moments/retention.rs`.
+
+## Cost
+
+Between such a deletion and its record, `backup verify` reports the expired objects as missing.

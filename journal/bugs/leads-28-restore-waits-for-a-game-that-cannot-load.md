@@ -1,14 +1,23 @@
 # leads-28: `restore` waits in silence for a game that cannot load
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) restored a world of release 0.1 whose game uses `new Function`. The command said nothing for 50 s.
 
-HANG, with a game of 1f32755 that uses `new Function`, in 3 runs of 3. The command said nothing more for 50 s, while the status named the cause. In a probe it ended as soon as a corrected game was published.
-`crates/zonedb/src/backup/restore.rs` waits for `READY_WITHIN`. Load the game first, and print what the wait is for.
+## Cause
+
+It waited for a ready cluster, and named the obstacle only when it gave up.
+
+## Fix
+
+The command loads the game first. If that fails, it restores the world, waits only for the directory, and warns that a corrected game must be published. Any other obstacle that lasts 10 s is printed.
 
 ## Test
 
-`testing/known-bugs/leads/28_restore_waits_for_a_game_that_cannot_load.py` is expected to fail.
+`backup::mishaps::a_restore_says_that_the_game_cannot_be_loaded_and_ends`.
+
+## Cost
+
+A restore loads the game once more.

@@ -1,17 +1,23 @@
 # record-5: Holes of up to 10 s in a backup are not reported
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who checked a record of clients' requests (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who checked a record of clients' requests (a model) killed the agent and started it six seconds later. The backup had a hole of 7 s, and reported no gap (B2).
 
-- **Class:** PROMISE. Known, as part of backup-240.
-- **Takes:** one ordinary fault: the agent is killed, and started six seconds later.
-- **Promise:** B2: "A period that cannot be restored ... is reported as a gap."
-- **Seen:** `5_short_hole_in_a_backup_is_no_gap.py`, 4 of 4: a hole of 7 to 8 s, and no gap. The control held. Seven records had such holes.
-- **Cause and fix:** a gap counts only from 10 s (`docs/operating/backup.md`). The code was not traced. Count from a few intervals.
+## Cause
+
+One constant of 10 s said when a backup is behind, how far two agents' clocks may differ, and which holes are gaps.
+
+## Fix
+
+The three are now apart, and a hole of over 3 s and three intervals is a gap ([the design](../gaps.md)).
 
 ## Test
 
-`testing/known-bugs/record/5_short_hole_in_a_backup_is_no_gap.py` is expected to fail.
+`losses::a_hole_of_over_three_intervals_is_a_gap`, in `crates/backup/tests/moments`. The audit now counts holes from 3 s. Two older tests expected `--at` to give an earlier moment inside a hole of 6 s, which is this bug. One now checks every moment before that time, and the other expects the gap and has a shorter stop as well.
+
+## Cost
+
+A standby's takeover and a slow failover now count as gaps and raise the warning `ZonedbBackupGap`. `--at` refuses a time inside them, and names the moment before.

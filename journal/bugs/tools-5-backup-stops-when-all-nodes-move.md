@@ -1,18 +1,23 @@
 # tools-5: After "Move nodes", the backup stops until somebody restarts the agent
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the operator's tools (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the operator's tools (a model) moved all nodes to addresses that the agent's `--join` listed. No moment came in 75 s.
 
-- **Class:** HANG. **Takes:** plain use: the runbook, with all nodes at new addresses.
-- **Promise:** OP17, BK4, BK5. The runbook says to restart the gateways, and not the agent.
-- **Seen:** No moment comes in 75 s, although the agent's `--join` lists the new addresses. `status --check` passes, and says that no backup has reported.
-- **Cause:** `Driver` (crates/zonedb/src/backup/driver.rs) and `Agent::begin_survey` ask only the nodes of the agent's own map, and never a seed.
-- **Siblings:** An agent that is cut off while the last nodes that it knows are drained. In one run under load, with stale seeds, an agent lost a world whose nodes moved seconds apart.
-- **Direction:** End an agent that has heard no node for some seconds, and look for the cluster again.
+## Cause
+
+The agent asked only the nodes on its own map, also for a newer map.
+
+## Fix
+
+The process already follows the cluster through its seeds. An agent that misses a writer is now given that map, which also covers nodes that were replaced while it was cut off. The runbook now says to restart an agent that knows none of the new addresses.
 
 ## Test
 
-`testing/known-bugs/tools/5_backup_stops_when_all_nodes_move.py` is expected to fail.
+`backup::mishaps::an_agent_finds_its_world_at_a_seed_after_every_node_has_moved`.
+
+## Cost
+
+None.

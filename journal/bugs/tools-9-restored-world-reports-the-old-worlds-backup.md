@@ -1,15 +1,23 @@
 # tools-9: A restored world reports the old world's backup as its own
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the operator's tools (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the operator's tools (a model) restored a world at the old addresses while the old agent ran. The status named the old backup as the new cluster's.
 
-- **Class:** WRONG, minor. **Takes:** a restore onto the old addresses while the old agent runs.
-- **Promise:** OP1, PK6. Status says "The backup of cluster NEW in backup can restore ..., 5.7 s ago", and later that it is BEHIND.
-- **Cause:** `on_backup_order` (crates/node/src/node/backup.rs) keeps a status that it heard before it had a map, and `BackupStatus` names no cluster. **Sibling:** the nodes' `zonedb_backup_age_seconds`.
+## Cause
+
+A node of no cluster takes connections from any cluster's agent, and kept the status that it heard then.
+
+## Fix
+
+Only a node with a map keeps a status. Its network has closed every link of another cluster by then. The nodes' metrics come from the same status.
 
 ## Test
 
-`testing/known-bugs/tools/9_restored_world_reports_the_old_worlds_backup.py` is expected to fail.
+`backup::mishaps::a_world_that_is_restored_at_the_old_address_does_not_report_the_old_worlds_backup`.
+
+## Cost
+
+None.

@@ -47,7 +47,7 @@ impl Backup<'_> {
     pub(crate) fn find_all(&self, objects: Objects) -> Attempt<()> {
         let mut present = BTreeSet::new();
         for folder in folders(&objects) {
-            present.extend(self.store.list(folder)?);
+            present.extend(self.list_intact(folder)?);
         }
         present.retain(|name| !self.damaged.contains(name));
         let missing = objects.into_iter().find(|(name, _)| !present.contains(name));
@@ -78,10 +78,13 @@ impl Backup<'_> {
 
     /// Fails unless the object can be read, and passes its checksum.
     pub(crate) fn read_object(&self, (name, culprit): &(String, Culprit)) -> Attempt<()> {
-        match self.get(name)?.and_then(|object| objects::unframe(name, &object)) {
-            Ok((cluster, _)) if cluster == self.cluster() => Ok(()),
-            Ok((cluster, _)) => Err(flaw(name, Defect::Foreign(cluster), *culprit)),
-            Err(defect) => Err(flaw(name, defect, *culprit)),
-        }
+        self.defect_of(name)?.map_or(Ok(()), |defect| Err(flaw(name, defect, *culprit)))
+    }
+
+    pub(crate) fn defect_of(&self, name: &str) -> Result<Option<Defect>> {
+        Ok(match self.get(name)?.and_then(|object| objects::unframe(name, &object)) {
+            Ok((cluster, _)) => (cluster != self.cluster()).then_some(Defect::Foreign(cluster)),
+            Err(defect) => Some(defect),
+        })
     }
 }

@@ -5,27 +5,30 @@
 //! transaction that is stored of it. Times would not show that, because a copy may run while its original is down. The earlier
 //! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
 
-use crate::dependencies::succeeded;
+use crate::agent::back;
 use crate::restore::in_gap;
-use crate::{Backup, Error, Inspection, Loss, Restored, Result, Store, Target, Verified, show_time};
+use crate::{Backup, Error, Restored, Result, Store, Target, Verified, show_time};
 use std::time::Duration;
-use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage};
+use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage, Segment};
 use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, Stamp, TimelineId, Timestamp};
+
+/// Two agents' clocks may differ by this much, or by the length of a gap if that is more.
+const CLOCKS_DIFFER: Duration = Duration::from_secs(10);
 
 /// A store's timelines as they were when it was opened, of which one has been chosen.
 pub struct Location<'a> {
     pub(crate) store: &'a dyn Store,
     /// The chosen timeline and those that it follows, newest first.
-    chain: Vec<Timeline<'a>>,
+    pub(crate) chain: Vec<Timeline<'a>>,
     /// Those of other worlds with the same past, and those that came after the chosen one.
-    others: Vec<Timeline<'a>>,
+    pub(crate) others: Vec<Timeline<'a>>,
 }
 
-struct Timeline<'a> {
-    backup: Backup<'a>,
-    lineage: Lineage,
-    catalog: Option<Catalog>,
+pub(crate) struct Timeline<'a> {
+    pub backup: Backup<'a>,
+    pub lineage: Lineage,
+    pub catalog: Option<Catalog>,
     /// No moment of it has a later transaction.
     last_stamp: Stamp,
     /// The same by shard.
@@ -35,7 +38,7 @@ struct Timeline<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    fn all(store: &'a dyn Store) -> Result<Vec<Self>> {
+    pub fn all(store: &'a dyn Store) -> Result<Vec<Self>> {
         let named = store.list("")?.into_iter().filter_map(|name| name.parse().ok().filter(|id| *id != 0));
         let mut all = Vec::new();
         for id in named.map(TimelineId).chain([TimelineId::NONE]) {
@@ -52,45 +55,83 @@ impl<'a> Timeline<'a> {
                 all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted: Vec::new() });
             }
         }
-        let ends = Vec::from_iter(all.iter().filter_map(|it| Some((it.backup.timeline(), it.newest()?))));
-        for timeline in &mut all {
-            let Some(own) = timeline.newest() else { continue };
-            // A timeline began no later than its end less the time that it covers. The reach allows for two agents' clocks.
-            let outlasted = ends.iter().filter(|(_, end)| own.time + end.covered > end.time + end.reach);
-            timeline.outlasted = outlasted.map(|(id, _)| *id).collect();
+        let mut beginnings = Vec::new();
+        for it in &all {
+            let slack = it.newest().map_or(CLOCKS_DIFFER, |newest| newest.reach.max(CLOCKS_DIFFER));
+            beginnings.extend(it.began()?.map(|began| (it.backup.timeline(), began + slack)));
+        }
+        for index in 0..all.len() {
+            let end = all[index].newest().map(|it| it.time);
+            let outlasted = beginnings.iter().filter(|(_, began)| end > Some(*began));
+            all[index].outlasted = outlasted.map(|(id, _)| *id).collect();
+            let mut lineage = std::mem::take(&mut all[index].lineage);
+            Self::complete(&mut lineage, &all);
+            all[index].lineage = lineage;
         }
         Ok(all)
     }
 
-    /// How many starts of the world lie between an earlier timeline and this one, if this one follows it.
-    fn distance_from(&self, earlier: &Self) -> Option<usize> {
-        let mut starts = self
-            .lineage
-            .starts
-            .iter()
-            .rev()
-            .take_while(|it| !earlier.outlasted.contains(&it.id) && !self.began_behind(it.id, earlier));
-        starts.position(|it| it.parent == earlier.backup.timeline() && it.floor > earlier.last_stamp)
+    /// The time of its first moment. If an earlier release stored that, this goes back from the oldest by the time covered.
+    fn began(&self) -> Result<Option<Timestamp>> {
+        let backup = &self.backup;
+        if let Ok(began) = backup.read(objects::BEGAN)? {
+            return Ok(Some(began));
+        }
+        let Some(newest) = self.newest() else { return Ok(None) };
+        let landmark = |name: &str| Ok(backup.read::<Segment>(name)?.ok().and_then(|it| it.catalog.newest));
+        let oldest = backup.first_found(backup.first..newest.segment, landmark)?.map_or(newest, |it| it.1);
+        // An object that was passed over here is no concern of a restore.
+        backup.unreadable().retain(|name, _| *name >= objects::segment_name(oldest.segment));
+        Ok(Some(back(oldest.time, oldest.covered)))
     }
 
-    /// Whether any shard lacked a transaction that is stored of `earlier`, at this start in the timeline's lineage.
-    fn began_behind(&self, start: TimelineId, earlier: &Self) -> bool {
-        let Some(ends) = self.lineage.log_ends.get(&start) else { return false };
+    /// Adds the starts that the directory had forgotten by then, from the lineages of its ancestors that have not expired.
+    pub fn complete(lineage: &mut Lineage, all: &[Self]) {
+        let mut unused =
+            Vec::from_iter(all.iter().filter(|it| !it.backup.has_expired()).map(|it| &it.lineage));
+        while let Some(first) = lineage.starts.first() {
+            let parent_in = |it: &Lineage| it.starts.iter().position(|start| start.id == first.parent);
+            let found = unused.iter().enumerate().filter_map(|(index, it)| Some((parent_in(it)?, index)));
+            let Some((parent, index)) = found.max() else { return };
+            let Lineage { starts, log_ends, .. } = unused.swap_remove(index);
+            let starts = &starts[..=parent];
+            lineage.starts.splice(..0, starts.iter().copied());
+            lineage
+                .log_ends
+                .extend(starts.iter().filter_map(|it| Some((it.id, log_ends.get(&it.id)?.clone()))));
+        }
+    }
+
+    /// How many starts of the world lie between this timeline and the one with that lineage, if that one follows it.
+    pub fn distance_to(&self, later: &Lineage) -> Option<usize> {
+        let is_after = |id| {
+            !self.outlasted.contains(id) && later.log_ends.get(id).is_none_or(|ends| !self.is_beyond(ends))
+        };
+        let mut starts = later.starts.iter().rev().take_while(|it| is_after(&it.id));
+        starts.position(|it| it.parent == self.backup.timeline() && it.floor > self.last_stamp)
+    }
+
+    /// Whether a transaction is stored that logs with these ends lack.
+    fn is_beyond(&self, ends: &[Stamp]) -> bool {
         let ends = ends.iter().copied().chain(std::iter::repeat(Stamp(0)));
-        earlier.limits.iter().zip(ends).any(|(stored, end)| end < stored.stamp)
+        self.limits.iter().zip(ends).any(|(stored, end)| end < stored.stamp)
     }
 
-    fn follows_all(&self, all: &[Self]) -> bool {
+    pub fn follows_all(&self, all: &[Self]) -> bool {
         let is_other =
             |it: &&Self| it.backup.timeline() != self.backup.timeline() && !it.backup.has_expired();
-        all.iter().filter(is_other).all(|other| self.distance_from(other).is_some())
+        all.iter().filter(is_other).all(|other| other.distance_to(&self.lineage).is_some())
     }
 
-    fn newest(&self) -> Option<Landmark> {
+    pub fn covered(&self) -> Duration {
+        self.newest().map_or(Duration::ZERO, |it| it.covered)
+    }
+
+    pub fn newest(&self) -> Option<Landmark> {
         self.catalog.as_ref()?.newest
     }
 
-    fn oldest(&self) -> Result<Option<Timestamp>> {
+    pub fn oldest(&self) -> Result<Option<Timestamp>> {
         Ok(self.backup.first_whole(self.backup.first)?.map(|(time, _)| time))
     }
 
@@ -112,7 +153,7 @@ impl<'a> Timeline<'a> {
 }
 
 /// The error for timelines of which none follows all the others.
-fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
+pub(crate) fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
     let mut kept = Vec::from_iter(timelines.filter(|it| !it.backup.has_expired()));
     kept.sort_by_key(|it| it.newest().map(|newest| newest.time));
     kept.into_iter().map(Timeline::describe).collect::<Result<_>>().map(Error::Forked)
@@ -133,8 +174,8 @@ impl<'a> Location<'a> {
         };
         let chosen = all.swap_remove(index);
         let (mut chain, others): (Vec<_>, _) =
-            all.into_iter().partition(|it| chosen.distance_from(it).is_some());
-        chain.sort_by_key(|it| chosen.distance_from(it));
+            all.into_iter().partition(|it| it.distance_to(&chosen.lineage).is_some());
+        chain.sort_by_key(|it| it.distance_to(&chosen.lineage));
         chain.insert(0, chosen);
         Ok(Self { store, chain, others })
     }
@@ -155,7 +196,7 @@ impl<'a> Location<'a> {
     }
 
     /// The timelines that readers look in, newest first. There is at least one.
-    fn readable(&self) -> Vec<&Timeline<'a>> {
+    pub(crate) fn readable(&self) -> Vec<&Timeline<'a>> {
         let some = Vec::from_iter(self.chain.iter().filter(|it| it.may_have_moments()));
         if some.is_empty() { vec![&self.chain[0]] } else { some }
     }
@@ -204,44 +245,6 @@ impl<'a> Location<'a> {
         commands.sort_by_key(|command| (command.time, command.map_version, command.id));
         commands.dedup();
         Ok(commands)
-    }
-
-    /// Deletes what the earlier timelines have beyond the last `keep` of the time that the whole chain covers. It fails,
-    /// and deletes nothing, if the history forks, because the other world may need them.
-    pub fn expire_earlier(&mut self, keep: Duration) -> Result<()> {
-        if !self.chain[0].follows_all(&self.others) {
-            return Err(fork(self.chain.iter().chain(&self.others))?);
-        }
-        let (chosen, earlier) = self.chain.split_first_mut().expect("one has been chosen");
-        let Some(newest) = chosen.newest() else { return Ok(()) };
-        let mut covered = newest.covered;
-        for timeline in earlier {
-            if covered < keep {
-                timeline.backup.prune(keep - covered)?;
-            } else if timeline.backup.has_expired() || succeeded(chosen.backup.read_dependencies(&newest))? {
-                timeline.backup.expire_before(timeline.backup.last.unwrap_or_default() + 1)?;
-            }
-            covered += timeline.newest().map_or(Duration::ZERO, |it| it.covered);
-        }
-        Ok(())
-    }
-
-    /// Does [`Backup::find_loss`] for each earlier timeline. It also looks at their last points, which no agent reads back.
-    pub fn find_earlier_losses(&self, inspection: &mut Inspection) -> Result<Vec<Loss>> {
-        let mut losses = Vec::new();
-        for pair in self.readable().windows(2) {
-            let Timeline { backup, catalog: Some(catalog), .. } = pair[1] else { continue };
-            losses.extend(backup.find_loss(inspection)?);
-            let before = backup.newest_listed(catalog)?;
-            if before != catalog.newest.map(|it| it.time) {
-                losses.extend(pair[0].oldest()?.map(|after| Loss {
-                    before,
-                    after,
-                    catalog: catalog.clone(),
-                }));
-            }
-        }
-        Ok(losses)
     }
 }
 

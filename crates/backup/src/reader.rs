@@ -1,6 +1,7 @@
-//! Finding things in one timeline of a stored backup, and deleting what has expired.
+//! Finding things in one timeline of a stored backup.
 
 use crate::dependencies::{self, succeeded};
+use crate::losses::Scrub;
 use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
@@ -8,7 +9,6 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
-use std::time::Duration;
 use zonedb_format::backup::objects::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
 use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
@@ -23,6 +23,8 @@ pub struct Backup<'a> {
     pub(crate) last: Option<u64>,
     /// The objects that an inspection has found damaged.
     pub(crate) damaged: BTreeSet<String>,
+    /// It is set during a search for losses.
+    pub(crate) scrub: Option<Scrub>,
     pub(crate) unreadable: Mutex<BTreeMap<String, Error>>,
 }
 
@@ -80,9 +82,9 @@ impl<'a> Backup<'a> {
         }
         let Some(cluster) = cluster else { return Ok(None) };
         let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
-        let (damaged, unreadable) = Default::default();
+        let (damaged, scrub, unreadable) = Default::default();
         let mut backup =
-            Self { store: *store, cluster, first: 0, last: listed.max(newest), damaged, unreadable };
+            Self { store: *store, cluster, first: 0, last: listed.max(newest), damaged, scrub, unreadable };
         backup.first = backup.first_unexpired()?;
         Ok(Some(backup))
     }
@@ -238,41 +240,5 @@ impl<'a> Backup<'a> {
                 .extend(found.map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))?);
         }
         Ok(commands)
-    }
-
-    /// Deletes all that is not needed to restore the last `keep` of the time that the backup covers. Returns how many
-    /// objects that was. It may be killed at any point. It deletes no point unless a later one that it keeps is intact.
-    pub fn prune(&mut self, keep: Duration) -> Result<usize> {
-        let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
-        let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
-        match oldest.filter(|it| it.first_segment > self.first) {
-            Some(oldest) if succeeded(self.read_dependencies(&oldest))? => {
-                self.expire_before(oldest.first_segment)
-            }
-            _ => self.expire_before(self.first),
-        }
-    }
-
-    /// Deletes the segments before `first`, and the bases that need them.
-    pub(crate) fn expire_before(&mut self, first: u64) -> Result<usize> {
-        if first > self.first {
-            self.store.put(objects::OLDEST, objects::encode(objects::OLDEST, self.cluster, &first))?;
-            self.first = first;
-        }
-        let is_expired = |name: &String| number_in(name).is_some_and(|number| number < self.first);
-        let mut count = 0;
-        for group in
-            self.store.list(objects::LOG)?.iter().take_while(|group| **group < segment_name(self.first))
-        {
-            let segments: Vec<_> = self.store.list(group)?.into_iter().filter(is_expired).collect();
-            count += segments.len();
-            self.store.delete(segments)?;
-        }
-        for base in self.store.list(objects::BASES)?.into_iter().filter(is_expired) {
-            let snapshots = self.store.list(&base)?;
-            count += snapshots.len();
-            self.store.delete(snapshots)?;
-        }
-        Ok(count)
     }
 }

@@ -164,7 +164,6 @@ impl Backup<'_> {
                 Some(found) if found == newest && time > found.time => {
                     Err((format!("the backup does not reach {}", show_time(time)), Some(found)))
                 }
-                Some(found) if time - found.time > found.reach => Err((in_gap(time), Some(found))),
                 Some(found) => Ok(found),
             },
             Target::BeforeGame(version) if newest.game_versions[1] < version => {
@@ -185,7 +184,10 @@ impl Backup<'_> {
         for number in found.segment + 1..=self.last.unwrap_or_default() {
             if let Some(next) = self.segment(number)?.point {
                 let is_gap = next.time - found.time > found.reach;
-                if is_gap && let Target::At(time) = target {
+                // The next point is no later if the clock was set back.
+                if let Target::At(time) = target
+                    && (is_gap || time - found.time > found.reach)
+                {
                     return Err(Failure::Flaw(in_gap(time), Culprit::Segment(number)));
                 }
                 let (from, to) = (show_time(found.time), show_time(next.time));

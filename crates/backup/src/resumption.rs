@@ -20,6 +20,11 @@ pub struct Resumption {
 }
 
 impl Resumption {
+    /// The timeline that the agent will write.
+    pub fn timeline(&self) -> TimelineId {
+        self.timeline
+    }
+
     /// Takes up the timeline that the nodes' surveys name. It builds on nothing that `inspection` has found damaged.
     /// It is `None` while the logical clock does not run, or while a new timeline's start is in no survey.
     pub fn find(
@@ -30,10 +35,8 @@ impl Resumption {
     ) -> Result<Option<Self>> {
         let cluster = map.world.history;
         check_store(root, cluster)?;
-        let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()));
-        let Some(&Survey { timeline: Some(timeline), ref starts, ref log_ends, .. }) = best else {
-            return Ok(None);
-        };
+        let Some((timeline, lineage)) = lineage_of(map, surveys) else { return Ok(None) };
+        let starts = &lineage.starts;
         let store = Folder { root, timeline };
         if Backup::find(root, timeline)?.is_none() {
             store.create(objects::CLUSTER, objects::encode(objects::CLUSTER, cluster, &()))?;
@@ -47,8 +50,6 @@ impl Resumption {
             if starts.is_empty() {
                 return Ok(None);
             }
-            let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
-            let lineage = Lineage { starts: starts.clone(), addresses, log_ends: LogEnds::clone(log_ends) };
             store.put(objects::LINEAGE, lineage.encode(cluster))?;
         }
         let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
@@ -78,6 +79,14 @@ impl Resumption {
         let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
         Ok(Some(Self { timeline, next_segment, catalog, restorable, predecessor }))
     }
+}
+
+/// The timeline that the surveys name, and where it comes from.
+pub(crate) fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
+    let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()))?;
+    let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
+    let (starts, log_ends) = (best.starts.clone(), LogEnds::clone(&best.log_ends));
+    Some((best.timeline?, Lineage { starts, addresses, log_ends }))
 }
 
 /// Fails unless the store is empty or holds a backup of this cluster, and keeps an object from being created twice.

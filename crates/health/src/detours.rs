@@ -7,11 +7,16 @@
 //! A full link is silent too, while a large message crosses it. A relay would only double its load, so a link that is heard
 //! again soon is given more time from then on.
 //!
+//! A backup agent may take a detour too. It alone searches, and only its reads are taken, since a relay cannot prove that a
+//! message is an operator's.
+//!
 //! A change of way may lose or reorder messages, as any link may. No message is ever sent two ways.
 
 use crate::Backoff;
 use std::time::Duration;
+use zonedb_format::backup::BackupOrder;
 use zonedb_format::detour::{Content, Detour};
+use zonedb_format::operator::Order;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, Moment, NodeId, codec, rare};
 
@@ -79,6 +84,17 @@ fn is_server(peer: Peer) -> bool {
     matches!(peer, Peer::Node(_) | Peer::Gateway(_))
 }
 
+/// Whether a backup agent sends it, and it changes nothing that is stored.
+fn is_read(message: &Message) -> bool {
+    use BackupOrder::{ReadCommands, ReadLogs, ReadSnapshot, Survey};
+    match message {
+        Message::Order { order: Order::Backup(order), .. } => {
+            matches!(order, Survey(_) | ReadCommands(..) | ReadLogs(..) | ReadSnapshot { .. })
+        }
+        other => matches!(other, Message::Ping(_) | Message::MapWanted { .. }),
+    }
+}
+
 /// Pings go with this traffic, so it needs no watching, and costs no look-up.
 fn is_bulk(message: &Message) -> bool {
     matches!(message, Message::Request(_) | Message::Reply(_))
@@ -96,10 +112,10 @@ impl Detours {
     #[inline]
     pub fn route(&mut self, now: Moment, to: &mut Peer, message: &mut Message) {
         // Fencing asks which process is at an address, so only the direct link can answer.
-        if !is_server(*to) || matches!(message, Message::Fencing(_)) {
+        if matches!(message, Message::Fencing(_)) {
             return;
         }
-        if !is_bulk(message) {
+        if is_server(*to) && !is_bulk(message) {
             let link = self.links.entry(*to).or_default();
             link.sent = Some(now);
             let silence = link.heard.map_or(Duration::MAX, |heard| now - heard);
@@ -134,6 +150,14 @@ impl Detours {
     /// Takes a `Message::Detour`. Returns the message that it has brought for this server, if any.
     pub fn receive(&mut self, now: Moment, from: Peer, detour: Detour) -> Received {
         match (detour, from) {
+            (Detour::To(to @ Peer::Node(_), content), Peer::Operator(_))
+            | (Detour::To(to @ Peer::Operator(_), content), Peer::Node(_)) => {
+                self.outgoing.push((to, Message::Detour(Detour::From(from, content))));
+                None
+            }
+            (Detour::From(origin @ Peer::Operator(_), content), Peer::Node(relay)) => {
+                self.take(now, origin, Some(relay), content).filter(|(_, message)| is_read(message))
+            }
             _ if !is_server(from) => None,
             (Detour::Direct(content), _) => self.take(now, from, None, content),
             (Detour::From(origin, content), Peer::Node(relay)) if is_server(origin) => {
@@ -272,6 +296,25 @@ impl Search {
             (Some(relay), None) => (self.found, self.next_round) = (Some((relay, now)), now + ROUND / 2),
             (Some(relay), Some((found, _))) if relay == found => self.found = Some((relay, now)),
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_brings_an_operators_reads_and_none_of_its_other_orders() {
+        for (order, is_taken) in [
+            (Order::Backup(BackupOrder::Survey(None)), true),
+            (Order::Backup(BackupOrder::Claim(zonedb_model::HistoryId(1))), false),
+            (Order::Override { without: Vec::new() }, false),
+        ] {
+            let content = Content::Message(codec::encode(&Message::Order { ticket: 0, order }).into());
+            let detour = Detour::From(Peer::Operator(1), content);
+            let received = Detours::default().receive(Moment(0), Peer::Node(NodeId(1)), detour);
+            assert_eq!(received.is_some(), is_taken);
         }
     }
 }

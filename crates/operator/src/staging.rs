@@ -1,12 +1,13 @@
 //! Giving the nodes of a cluster that is about to be founded the states of their shards.
 
 use crate::orders::{ANSWER_WITHIN, failure};
-use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
+use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
 use bytes::Bytes;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use zonedb_format::Peer;
 use zonedb_format::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_format::map::Map;
@@ -15,6 +16,8 @@ use zonedb_model::{Position, ShardId, Stamp};
 
 const PIECE_BYTES: usize = 256 << 10;
 const REPLICAS_AT_ONCE: usize = 8;
+/// A new cluster that is not ready is looked at more closely this often.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
 
 /// The state with which a restored shard begins.
 #[derive(Clone)]
@@ -61,6 +64,35 @@ impl Operator {
                 Response::Done { .. } => return Ok(()),
                 Response::Waiting(_) => {}
                 other => return Err(failure(other)),
+            }
+        }
+    }
+
+    /// Waits until a cluster that has just been founded is ready, and tells `report` what holds it up for long.
+    ///
+    /// A node takes the first map before any has stored it, so a power cut or a lost disk can undo a founding. It is made
+    /// again, by `found`, whenever every seed is of no cluster.
+    pub async fn wait_founded(
+        &self,
+        limit: Duration,
+        found: impl AsyncFn() -> Result<()>,
+        report: impl Fn(&str),
+    ) -> Result<Status> {
+        let (started, mut reported) = (Instant::now(), String::new());
+        loop {
+            let mut why = match self.wait_ready(0, LOOK_EVERY).await {
+                Err(error) if started.elapsed() >= limit => return Err(error),
+                Err(Error::TimedOut(why) | Error::MapLost(why)) => why,
+                Err(Error::NotFounded(_) | Error::Unreachable(_)) => "no node answers with a map".into(),
+                other => return other,
+            };
+            if let Ok(Ok(_)) = timeout(ANSWER_WITHIN, self.founders()).await {
+                found().await?;
+                why = "the nodes had lost their first map, and have been given it again".into();
+            }
+            if why != reported {
+                report(&why);
+                reported = why;
             }
         }
     }
@@ -156,8 +188,7 @@ async fn transfer<F: Future<Output = Result<Option<Response>>>>(
 mod tests {
     use super::*;
     use std::cell::Cell;
-    use std::time::Duration;
-    use tokio::time::{sleep_until, timeout};
+    use tokio::time::sleep_until;
 
     /// Sends five pieces over a link that takes `each` for one, and loses the message with this number. Returns how many it sent.
     async fn pieces_sent(each: Duration, lost: usize) -> Result<usize> {

@@ -95,9 +95,9 @@ def check_moments(record, findings, report):
         return findings.fail("B3", "the backup does not verify: see tools.txt")
     moments = [seconds(moment) for moment in report["moments"]]
     findings.seen["moments of the backup"] += len(moments)
-    holes = sum(later - earlier > 10.01 for earlier, later in zip(moments, moments[1:]))
+    holes = sum(later - earlier > 3.01 for earlier, later in zip(moments, moments[1:]))
     if holes > len(report["gaps"]):
-        findings.fail("B2", f"the backup has {holes} holes of over 10 s, and reports the gaps {report['gaps']}")
+        findings.fail("B2", f"the backup has {holes} holes of over 3 s, and reports the gaps {report['gaps']}")
     if moments[-1] < record.times["quiet"]:
         findings.fail("B3", f"the backup ends at {report['moments'][-1]}, long before the agents were stopped")
 

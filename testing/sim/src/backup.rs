@@ -44,12 +44,9 @@ pub struct SimBackup {
 impl SimBackup {
     /// No fault here loses an object or copies a world, so no loss may be found, and the history must not fork.
     fn tidy(&mut self, timeline: TimelineId) -> Result<(), Error> {
-        let mut own = Backup::open(&self.store, timeline)?;
-        own.prune(self.keep)?;
-        assert_eq!(own.find_loss(&mut self.inspection)?, None);
-        let mut location = Location::open(&self.store, None)?;
-        assert_eq!(location.find_earlier_losses(&mut self.inspection)?, []);
-        location.expire_earlier(self.keep)
+        Backup::open(&self.store, timeline)?.prune(self.keep)?;
+        assert_eq!(Location::open(&self.store, Some(timeline))?.find_losses(&mut self.inspection)?, []);
+        Location::open(&self.store, None)?.expire_earlier(self.keep)
     }
 
     /// When the first of the two surveys of this moment began. A moment's time is rounded up to the millisecond.

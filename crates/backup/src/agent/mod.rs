@@ -38,7 +38,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A survey waits this long for nodes that do not answer.
 const SURVEY_WITHIN: Duration = Duration::from_secs(1);
 /// Two restore points that are further apart than this, and than three intervals, have a gap between them.
-const GAP_MIN: Duration = Duration::from_secs(10);
+const GAP_MIN: Duration = Duration::from_secs(3);
+/// A backup whose newest point is older than this, and than three intervals, is behind. A point is stored after the next.
+const AGE_LIMIT_MIN: Duration = Duration::from_secs(10);
 const GAPS_LISTED: usize = 16;
 /// So many moments are kept while a shard has no writer. Each may become a segment, for which newer ones then wait.
 const DOUBTFUL_MAX: usize = 600;
@@ -68,6 +70,11 @@ impl Settings {
     /// Two restore points that are further apart than this have a gap between them.
     pub fn gap_min(&self) -> Duration {
         GAP_MIN.max(3 * self.interval)
+    }
+
+    /// A backup whose newest point is older than this is behind.
+    pub fn age_limit(&self) -> Duration {
+        AGE_LIMIT_MIN.max(self.gap_min())
     }
 }
 
@@ -176,6 +183,8 @@ pub struct Agent {
     predecessor: Option<Landmark>,
     /// The points after this time have gone from the store, so the next point ends a gap that began then.
     lost_since: Option<Timestamp>,
+    /// The losses that this agent has counted. The catalog lists only the latest gaps.
+    losses: Vec<Gap>,
     store_trouble: Option<String>,
     /// How many looks at the store have failed in a row, and why the last did.
     failed_looks: (usize, String),
@@ -225,6 +234,7 @@ impl Agent {
             catalog,
             segments: VecDeque::new(),
             unstored_bytes: 0,
+            losses: Vec::new(),
             store_trouble: None,
             failed_looks: Default::default(),
             failed_tidyings: Default::default(),
@@ -257,22 +267,16 @@ impl Agent {
         }
     }
 
-    /// Records older points that have gone from the store as a gap, unless that has been done. It replaces the gaps
+    /// Records older points that the store has lost or damaged as a gap, unless that has been done. It replaces the gaps
     /// that it overlaps.
-    pub fn note_loss(&mut self, Loss { before, after, catalog: then }: Loss) {
-        let (catalog, keep) = (&mut self.catalog, self.settings.keep);
-        let covered = |catalog: &Catalog| catalog.newest.map_or(Duration::ZERO, |it| it.covered);
-        let kept_then = keep.saturating_sub(covered(catalog).saturating_sub(covered(&then)));
-        let Some(from) = before.or(oldest_kept(&then, kept_then)).filter(|from| *from < after) else {
-            return;
-        };
-        let is_listed = catalog.gaps.iter().any(|gap| gap.from <= from && gap.to >= after);
-        // A gap that would not stay on the list would be counted each time that it is found.
-        let is_too_old =
-            self.wall - after > keep || catalog.gaps.len() >= GAPS_LISTED && after <= catalog.gaps[0].to;
-        if is_listed || is_too_old || self.lost_since.is_some() {
+    pub fn note_loss(&mut self, loss: Loss) {
+        let (catalog, after) = (&mut self.catalog, loss.after);
+        let Some(from) = loss.began(catalog, self.settings.keep).filter(|from| *from < after) else { return };
+        let is_known = catalog.gaps.iter().chain(&self.losses).any(|gap| gap.from <= from && gap.to >= after);
+        if is_known || self.lost_since.is_some() {
             return;
         }
+        self.losses.push(Gap { from, to: after });
         let overlapping = catalog.gaps.extract_if(.., |gap| gap.from < after && gap.to > from);
         let join = |all: Gap, gap: Gap| Gap { from: all.from.min(gap.from), to: all.to.max(gap.to) };
         let joined = overlapping.fold(Gap { from, to: after }, join);
@@ -280,7 +284,7 @@ impl Agent {
         catalog.gap_count += 1;
         let (from, to) = (crate::show_time(from), crate::show_time(after));
         tracing::error!(
-            "objects have gone from the store: no moment between {from} and {to} can be restored"
+            "objects are damaged or have gone from the store: no moment between {from} and {to} can be restored"
         );
     }
 
@@ -416,7 +420,7 @@ impl Agent {
             .or(failed_upkeep.map(|(_, why)| format!("it cannot be checked or tidied: {why}")));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
         let (location, age_limit) =
-            (self.settings.location.clone().unwrap_or_default(), self.settings.gap_min());
+            (self.settings.location.clone().unwrap_or_default(), self.settings.age_limit());
         BackupStatus {
             location,
             newest,
@@ -432,6 +436,11 @@ impl Agent {
     /// Whether the store is failing or slow to take what the agent has for it. A new agent would not have that.
     pub fn is_behind(&self) -> bool {
         self.store_trouble.is_some() || self.segments.len() > 2
+    }
+
+    /// Whether the last survey missed the writer of some shard.
+    pub fn misses_a_writer(&self) -> bool {
+        self.unconfirmed.is_some()
     }
 
     /// How many bytes are waiting for the store.
@@ -773,12 +782,15 @@ impl Agent {
 }
 
 /// About when the oldest point was that a backup had. The time in its gaps is not part of what it covered.
-fn oldest_kept(catalog: &Catalog, keep: Duration) -> Option<Timestamp> {
+pub(crate) fn oldest_kept(catalog: &Catalog, keep: Duration) -> Option<Timestamp> {
     let newest = catalog.newest?;
-    let back = |time: Timestamp, by: Duration| Timestamp(time.0.saturating_sub(by.as_micros() as u64));
     let past_gap =
         |oldest, gap: &Gap| if gap.to >= oldest { back(oldest, gap.to - gap.from) } else { oldest };
     Some(catalog.gaps.iter().rev().fold(back(newest.time, newest.covered.min(keep)), past_gap))
+}
+
+pub(crate) fn back(time: Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(by.as_micros().try_into().unwrap_or(u64::MAX)))
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.

@@ -84,6 +84,13 @@ impl Upload {
                 if *number < first_unexpired(store, self.cluster)? {
                     return Err(Error::Superseded);
                 }
+                // A gap may follow the first point, so the second may cover nothing either.
+                if let Some(first) =
+                    segment.catalog.newest.filter(|it| it.segment == *number && it.covered.is_zero())
+                {
+                    store
+                        .create(objects::BEGAN, objects::encode(objects::BEGAN, self.cluster, &first.time))?;
+                }
                 if self.is_announced {
                     put(objects::NEWEST, objects::encode(objects::NEWEST, self.cluster, number))?;
                 }

@@ -1,6 +1,8 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
+mod losses;
 mod open_bugs;
+mod retention;
 mod rig;
 mod timelines;
 mod unreadable;
@@ -206,8 +208,8 @@ fn the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earli
 fn look_for_losses(rig: &mut Rig) {
     let mut inspection = Inspection::default();
     for _ in 0..40 {
-        let loss = rig.backup().find_loss(&mut inspection).unwrap();
-        loss.into_iter().for_each(|loss| rig.agent.note_loss(loss));
+        let losses = rig.location().unwrap().find_losses(&mut inspection).unwrap();
+        losses.into_iter().for_each(|loss| rig.agent.note_loss(loss));
         rig.run(1);
     }
 }
@@ -756,7 +758,11 @@ fn the_moments_of_an_outage_have_nothing_that_replaced_a_lost_transaction() {
     rig.plant(key_at(0, 1), 0);
     rig.without_writer = None;
     rig.run(4);
-    assert_eq!(keys(&rig.restore(Target::At(earlier)).unwrap()), [], "a row from after the moment");
+    let moments = Vec::from_iter(rig.verify().unwrap().moments.into_iter().filter(|time| *time <= earlier));
+    assert!(!moments.is_empty());
+    for time in moments {
+        assert_eq!(keys(&rig.restore(Target::At(time)).unwrap()), [], "a row from after the moment");
+    }
     assert_eq!(keys(&check(&rig)), [key_at(0, 1)]);
 }
 

@@ -32,24 +32,6 @@ fn the_other_zones_are_backed_up_while_one_has_no_writer() {
     assert!(outage(20, [1, 0]).0, "the healthy zone has a gap");
 }
 
-/// backup-240 is open for a zone that was in the midst of a commit.
-#[test]
-#[should_panic(expected = "neither restored nor reported")]
-fn a_short_period_without_moments_is_reported() {
-    assert_ne!(outage(8, [1, 0]), (false, false), "neither restored nor reported");
-}
-
-/// backup-744 is open in this part: only the store knows what it had, unless an agent is running.
-#[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn a_store_that_was_emptied_while_no_agent_ran_has_a_gap() {
-    let mut rig = Rig::new();
-    rig.lose("");
-    rig.restart(0);
-    rig.run(4);
-    assert!(rig.agent.status().gap_count > 0, "the loss goes unnoticed");
-}
-
 /// The keys of shard 0 in a world that is the first to be restored from a backup of its own of one and the same world.
 pub fn keys_of_a_first_restore(random: u64) -> std::ops::Range<u64> {
     let mut restored = restore_with_keys(&Rig::new(), Target::Latest);

@@ -23,13 +23,13 @@ fn start(rig: &mut Rig, folders: &Folders, seconds: u32) -> TimelineId {
 }
 
 /// Makes a row in zone 0, and lets the backup catch up.
-fn add_row(rig: &mut Rig, n: usize) -> Key {
+pub fn add_row(rig: &mut Rig, n: usize) -> Key {
     rig.plant(key_at(0, n), 0);
     rig.run(5);
     key_at(0, n)
 }
 
-fn newest_rows(rig: &Rig, timeline: TimelineId) -> Vec<Key> {
+pub fn newest_rows(rig: &Rig, timeline: TimelineId) -> Vec<Key> {
     keys(&Location::open(&rig.store, Some(timeline)).unwrap().restore(Target::Latest).unwrap())
 }
 
@@ -40,13 +40,13 @@ fn assert_forks(rig: &Rig, timelines: &[TimelineId]) {
 }
 
 /// What the running agent's process does once a minute.
-fn expire(rig: &Rig, seconds: u32) -> Result<(), Error> {
+pub fn expire(rig: &Rig, seconds: u32) -> Result<(), Error> {
     rig.backup().prune(seconds * SECOND)?;
     Location::open(&rig.store, Some(rig.agent.timeline()))?.expire_earlier(seconds * SECOND)
 }
 
 /// A world that has a row, and a timeline with an id.
-fn live() -> (Rig, TimelineId, Key) {
+pub fn live() -> (Rig, TimelineId, Key) {
     let mut rig = Rig::new();
     let timeline = rig.start_world(0);
     let row = add_row(&mut rig, 0);
@@ -60,14 +60,16 @@ fn the_timelines_of_a_world_that_restarts_read_as_one_backup_with_gaps() {
     rig.start_world(30);
     assert_eq!((rig.agent.status().newest, rig.restore(Target::Latest).unwrap().time), (Some(end), end));
     let second = add_row(&mut rig, 1);
-    let short_stop = rig.wall;
     rig.start_world(3);
+    rig.run(5);
+    let short_stop = rig.wall;
+    rig.start_world(0);
     rig.run(5);
     assert_eq!(keys(&check(&rig)), [first, second]);
     let gaps = rig.verify().unwrap().gaps;
-    assert_eq!((gaps.len(), gaps[0].from, &gaps), (1, end, &rig.agent.status().gaps));
+    assert_eq!((gaps.len(), gaps[0].from, &gaps), (2, end, &rig.agent.status().gaps));
     assert_eq!(keys(&rig.restore(Target::At(end)).unwrap()), [first]);
-    assert!(rig.restore(Target::At(short_stop + SECOND)).unwrap().time < short_stop);
+    assert!(rig.restore(Target::At(short_stop)).unwrap().time < short_stop);
     let why = refusal(&rig, Target::At(stopped + SECOND));
     let newest = rig.agent.status().newest.unwrap();
     assert!(
@@ -228,6 +230,54 @@ fn a_restart_is_no_fork_if_the_next_agents_clock_is_a_few_seconds_behind() {
     assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [first, second]);
 }
 
+/// Bug backups-5. An earlier release does not store when a timeline began.
+#[test]
+fn a_clock_that_is_set_back_long_after_a_restart_makes_no_fork() {
+    for is_of_earlier_release in [false, true] {
+        let (mut rig, _, first) = live();
+        let later = rig.start_world(0);
+        rig.run(45);
+        if is_of_earlier_release {
+            rig.lose(&format!("{later}/began"));
+        }
+        rig.wall = before(rig.wall, 35 * SECOND);
+        rig.restart(0);
+        let second = add_row(&mut rig, 1);
+        assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [first, second]);
+    }
+}
+
+/// Bug backups-5.
+#[test]
+fn a_copy_that_ran_beside_an_idle_world_stays_a_fork_after_a_gap_and_once_its_first_moments_have_expired() {
+    let (mut rig, original, first) = live();
+    let (folders, copied) = (copy(&rig), rig.wall);
+    rig.run(30);
+    rig.wall = copied;
+    let twin = start(&mut rig, &folders, 1);
+    add_row(&mut rig, 1);
+    rig.restart(60);
+    rig.run(30);
+    for _ in 0..2 {
+        assert!(expire(&rig, 5).is_err());
+        assert_forks(&rig, &[original, twin]);
+    }
+    assert_eq!(newest_rows(&rig, original), [first]);
+}
+
+/// Bug backup-2990.
+#[test]
+fn timelines_read_as_one_although_the_directory_has_forgotten_the_earlier_starts() {
+    let (mut rig, _, first) = live();
+    let early = rig.agent.status().newest.unwrap();
+    for _ in 0..6 {
+        rig.starts.drain(..rig.starts.len() - 1);
+        rig.start_world(0);
+        rig.run(4);
+    }
+    assert_eq!(keys(&rig.restore(Target::At(early)).unwrap()), [first]);
+}
+
 #[test]
 fn earlier_timelines_expire_with_the_retention_and_not_before() {
     let (mut rig, ..) = live();
@@ -280,7 +330,7 @@ fn the_loss_of_an_earlier_timelines_last_moments_becomes_a_gap() {
     let moments = rig.verify().unwrap().moments;
     let segments = rig.names(&format!("{earlier}/log/000000000"));
     rig.lose(&segments[segments.len() - 3]);
-    let losses = rig.location().unwrap().find_earlier_losses(&mut Inspection::default()).unwrap();
+    let losses = rig.location().unwrap().find_losses(&mut Inspection::default()).unwrap();
     losses.into_iter().for_each(|loss| rig.agent.note_loss(loss));
     rig.run(2);
     let [Gap { from, to }] = rig.agent.status().gaps[..] else { panic!("{:?}", rig.agent.status()) };

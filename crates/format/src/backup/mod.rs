@@ -216,7 +216,7 @@ pub struct BackupStatus {
     pub newest: Option<Timestamp>,
     /// How old that moment is. While there is none, it is how long the agent has been running.
     pub age: Duration,
-    /// If `age` is greater than this, a gap has begun.
+    /// If `age` is greater than this, the backup is behind.
     pub age_limit: Duration,
     /// The latest gaps within the retention, oldest first.
     pub gaps: Vec<Gap>,

@@ -5,6 +5,8 @@
 //! restores/NUMBER            one for each restore, which reserves a range of keys for it
 //! ID/cluster                 the same as `cluster`, for the timeline with this id
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
+//! ID/began                   the time of its first moment, unless an earlier release stored that
+//! ID/keep                    the longest retention that any of its agents has had, unless all were of earlier releases
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
 //! ID/games/VERSION-CHECKSUM  each game that a restore point may need
@@ -17,7 +19,7 @@
 //! Formats 1 and 2 have one timeline, with the id 0. It has no `lineage`, and its objects are at the top, beside `cluster`.
 //! An object's name does not include its timeline.
 //!
-//! Only `newest` and `oldest` ever change, and a restore can do without them. A segment is stored only once
+//! Only `newest`, `oldest` and `keep` ever change, and a restore can do without them. A segment is stored only once
 //! everything that it names has been, so a backup is whole wherever its agent is killed.
 //!
 //! Every object has the same frame. The numbers are little-endian.
@@ -54,6 +56,8 @@ pub const CLUSTER: &str = "cluster";
 pub const NEWEST: &str = "newest";
 pub const OLDEST: &str = "oldest";
 pub const LINEAGE: &str = "lineage";
+pub const BEGAN: &str = "began";
+pub const KEEP: &str = "keep";
 pub const DIVERGED: &str = "diverged";
 pub const LOG: &str = "log";
 pub const BASES: &str = "bases";

@@ -32,7 +32,10 @@ impl Node {
 
     pub(super) fn on_backup_order(&mut self, order: BackupOrder) -> Response {
         let mut budget = self.context.config.limits.piece_bytes * PIECES_AN_ANSWER;
-        if let BackupOrder::Survey(Some(status)) | BackupOrder::SurveyWithEnds(Some(status)) = &order {
+        // A node of no cluster is reached by the agent of any. One with a map is reached only by its own cluster's.
+        if let BackupOrder::Survey(Some(status)) | BackupOrder::SurveyWithEnds(Some(status)) = &order
+            && self.map().is_some()
+        {
             self.backup.heard = Some((self.context.now, status.clone()));
         }
         Response::Backup(match order {

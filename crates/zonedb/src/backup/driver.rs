@@ -7,9 +7,11 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 use zonedb_backup::{Agent, Effect, Error, Result, Resumption, Settings, Store, Upload};
-use zonedb_format::Peer;
-use zonedb_format::map::Map;
-use zonedb_net::{Event, Net};
+use zonedb_format::map::{Map, MapUpdate};
+use zonedb_format::{Message, Peer};
+use zonedb_health::Detours;
+use zonedb_model::Moment;
+use zonedb_net::{Event, Fault, Net};
 use zonedb_server::access::Access;
 use zonedb_server::clock::Clock;
 
@@ -18,6 +20,8 @@ pub const SURVEY_WITHIN: Duration = Duration::from_secs(1);
 pub const NO_TIMELINE: &str = "waiting for the nodes' logical clock, which names the timeline to back up";
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// The time between pings while a writer is missed or a detour is in use. Detours need traffic, whatever the interval.
+const PING_EVERY: Duration = Duration::from_millis(50);
 /// How many snapshots and games are encoded and stored at once. A segment does not wait for them.
 const UPLOADS_MAX: usize = 8;
 
@@ -25,6 +29,8 @@ const UPLOADS_MAX: usize = 8;
 pub struct Driver {
     pub agent: Agent,
     net: Net,
+    detours: Detours,
+    next_ping: Moment,
     store: Arc<dyn Store>,
     clock: Clock,
     uploads: JoinSet<(Upload, Result<usize>)>,
@@ -47,20 +53,28 @@ impl Driver {
         net.set_map(&map);
         let agent = Agent::new(settings, map, from, clock.now(), zonedb_net::random() as u32);
         let (uploads, turns) = (JoinSet::new(), Arc::new(Semaphore::new(UPLOADS_MAX)));
-        Self { agent, net, store, clock, uploads, turns, stored_bytes: 0, failures: 0 }
+        let (detours, next_ping) = (Detours::default(), clock.now());
+        Self { agent, net, detours, next_ping, store, clock, uploads, turns, stored_bytes: 0, failures: 0 }
     }
 
     /// Polls the agent, and waits for its next input. It is safe to cancel. After an error the driver is of no use.
     pub async fn turn(&mut self) -> Result<()> {
         for peer in self.net.take_receiving() {
-            if let Peer::Node(node) = peer {
-                self.agent.on_receiving(self.clock.now(), node);
+            self.detours.hear(self.clock.now(), peer, &Message::Busy);
+            let behind = self.detours.iter().filter(|(_, relay)| Peer::Node(*relay) == peer);
+            for sender in behind.map(|(sender, _)| sender).chain([peer]) {
+                if let Peer::Node(node) = sender {
+                    self.agent.on_receiving(self.clock.now(), node);
+                }
             }
         }
-        let next = self.agent.poll(self.clock.now(), self.clock.wall());
+        let mut next = self.agent.poll(self.clock.now(), self.clock.wall());
+        if self.needs_detours() {
+            next = next.min(self.tend_detours());
+        }
         for effect in self.agent.effects().collect::<Vec<_>>() {
             match effect {
-                Effect::Send(node, message) => self.net.send(Peer::Node(node), &message),
+                Effect::Send(node, message) => self.send(Peer::Node(node), message),
                 Effect::Upload(upload) => self.upload(upload, Duration::ZERO),
             }
         }
@@ -77,7 +91,7 @@ impl Driver {
         self.agent.set_announced_version(self.net.cluster_version().unwrap_or_default());
         for event in events {
             match event {
-                Event::Message(from, message) => self.agent.on_message(self.clock.now(), from, message),
+                Event::Message(from, message) => self.receive(from, message),
                 Event::Refused(peer, refusal) => tracing::warn!(?peer, "cannot connect: {refusal}"),
                 Event::Broken(_) => {}
             }
@@ -86,6 +100,56 @@ impl Driver {
             self.net.set_map(self.agent.map());
         }
         Ok(())
+    }
+
+    /// An agent asks only the nodes on its map, which may all have moved or gone. It then needs a map from elsewhere.
+    pub fn offer_map(&mut self, map: &Map) {
+        let is_needed = self.agent.misses_a_writer() && map.version > self.agent.map().version;
+        if let Some(node) = map.nodes.keys().next().filter(|_| is_needed) {
+            let update = Message::Map(MapUpdate::Whole(map.clone().into()));
+            self.agent.on_message(self.clock.now(), Peer::Node(*node), update);
+            self.net.set_map(self.agent.map());
+        }
+    }
+
+    /// For tests.
+    pub fn inject(&mut self, fault: Fault) {
+        self.net.inject(fault);
+    }
+
+    fn needs_detours(&self) -> bool {
+        self.agent.misses_a_writer() || self.detours.iter().next().is_some()
+    }
+
+    /// Looks for ways round cut links. Returns when it next has something to do.
+    fn tend_detours(&mut self) -> Moment {
+        let now = self.clock.now();
+        if now >= self.next_ping {
+            self.next_ping = now + PING_EVERY;
+            for node in Vec::from_iter(self.agent.map().nodes.keys().copied()) {
+                self.send(Peer::Node(node), Message::Ping(None));
+            }
+            self.detours.tick(now);
+        }
+        self.detours.outgoing().for_each(|(to, message)| self.net.send(to, &message));
+        self.next_ping
+    }
+
+    fn send(&mut self, mut to: Peer, mut message: Message) {
+        if self.needs_detours() {
+            self.detours.route(self.clock.now(), &mut to, &mut message);
+        }
+        self.net.send(to, &message);
+    }
+
+    fn receive(&mut self, from: Peer, message: Message) {
+        let now = self.clock.now();
+        self.detours.hear(now, from, &message);
+        let received = match message {
+            Message::Detour(detour) => self.detours.receive(now, from, detour),
+            message => Some((from, message)),
+        };
+        received.into_iter().for_each(|(from, message)| self.agent.on_message(now, from, message));
     }
 
     fn upload(&mut self, upload: Upload, after: Duration) {

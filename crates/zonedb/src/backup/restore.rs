@@ -9,10 +9,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_backup::{Restored, Store, show_time};
-use zonedb_format::map::World;
+use zonedb_format::map::{Group, World};
 use zonedb_model::{HistoryId, Key, Position, ShardId};
-use zonedb_operator::ShardImage;
+use zonedb_operator::{ShardImage, Status};
 use zonedb_server::access::Access;
+use zonedb_server::node::RUN_LIMIT;
 
 const READY_WITHIN: Duration = Duration::from_secs(300);
 const UNCHANGED: &str = "nothing was restored";
@@ -110,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut map = zonedb_directory::found(world, founders).context(UNCHANGED)?;
     restored.complete_map(&mut map);
     eprintln!("Rebuilt the world {moment}. Sending it to {} nodes...", map.nodes.len());
-    let images = blocking(move || images(restored)).await;
+    let (game_trouble, images) = blocking(move || (game_trouble(&restored), images(restored))).await;
     operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
     if let (Source::Backup(store, when), false) = (source, args.copy) {
         let reserve = move || anyhow::Ok(when.open(&*store)?.reserve_keys(number, time)?);
@@ -118,11 +119,18 @@ pub async fn run(args: Args) -> Result<()> {
             .await
             .context("nothing was restored, because the restore cannot be noted in the backup")?;
     }
-    operator
-        .found_restored(map, images)
-        .await
-        .context("the restored world was not founded, or not confirmed")?;
-    let ready = operator.wait_ready(0, READY_WITHIN).await;
+    let found = async || operator.found_restored(map.clone(), images.clone()).await;
+    found().await.context("the restored world was not founded, or not confirmed")?;
+    let can_publish = |status: &Status| status.writer(Group::Directory).is_none().then(String::new);
+    let ready = tokio::select! {
+        ready = operator.wait_founded(READY_WITHIN, found, |why| eprintln!("Still waiting: {why}.")) => ready,
+        Ok(status) = operator.wait_until(READY_WITHIN, can_publish), if game_trouble.is_some() => Ok(status),
+    };
+    if let Some(why) = game_trouble {
+        eprintln!(
+            "warning: this release cannot load the world's game, so no call runs until you publish a corrected one: {why}"
+        );
+    }
     let status =
         ready.context("the world is restored but not ready: does each node's --join name another?")?;
     if let Some(why) = status.wrong_clock() {
@@ -147,6 +155,12 @@ pub async fn run(args: Args) -> Result<()> {
     );
     println!("Start gateways, and back it up to a new place with `zonedb backup run`.");
     Ok(())
+}
+
+/// Why the nodes will not be able to load the game, if they will not. That is no reason to leave its rows in the backup.
+fn game_trouble(restored: &Restored) -> Option<String> {
+    let load = || zonedb_script::load_within(&restored.game, Some(RUN_LIMIT)).err();
+    (restored.game_version > 0).then(load)?.map(|why| why.to_string())
 }
 
 /// Encodes each shard, and frees it at once.

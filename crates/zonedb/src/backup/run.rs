@@ -3,13 +3,16 @@
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{LOCATIONS, blocking, store};
 use anyhow::{Context, Result, ensure};
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
-use zonedb_backup::{Backup, Ending, Error, Inspection, Legacy, Location, Loss, Resumption, Settings, Store};
+use zonedb_backup::{
+    Backup, Ending, Error, Inspection, Legacy, Location, Loss, Receipt, Resumption, Settings, Store,
+};
 use zonedb_format::backup::BackupStatus;
 use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
@@ -20,6 +23,7 @@ use zonedb_server::monitor::Monitor;
 use zonedb_server::secrets::Uses;
 use zonedb_server::signals::Stop;
 use zonedb_server::status::backup::{AGE, publish_status};
+use zonedb_server::switches::{Switch, Switches};
 
 const FORKED: &str = "backup_forked";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -37,6 +41,15 @@ type Memory = Arc<Mutex<Inspection>>;
 /// Fails if what the newest moment rests on could not be checked. Otherwise it has the losses that were found, and the outcome
 /// of the rest of the upkeep.
 type Look = Result<(Vec<Loss>, Result<(), Error>), Error>;
+
+/// What an agent learns from the rest of its process.
+struct Inputs<'a> {
+    switches: &'a mut Switches,
+    /// The newest map.
+    maps: watch::Receiver<Option<Arc<Map>>>,
+    /// What the world has a receipt for, and the store lacks.
+    missing: mpsc::UnboundedReceiver<Loss>,
+}
 
 #[derive(clap::Args)]
 #[command(after_help = LOCATIONS)]
@@ -73,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     zonedb_server::signals::survive_hangups()?;
     let (store, mut stop, monitor) = (store::open(&args.to, true)?, Stop::watch()?, Monitor::default());
     args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
-    let _switches = zonedb_server::switches::Switches::new(args.testing);
+    let mut switches = Switches::new(args.testing);
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener =
@@ -81,13 +94,18 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
     }
     tokio::select! {
-        result = keep_going(&args, store, &monitor) => result,
+        result = keep_going(&args, store, &monitor, &mut switches) => result,
         () = stop.requested() => Ok(()),
     }
 }
 
 /// Starts one agent after another. It ends only on an error that waiting cannot cure.
-async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Result<()> {
+async fn keep_going(
+    args: &Args,
+    store: Arc<dyn Store>,
+    monitor: &Monitor,
+    switches: &mut Switches,
+) -> Result<()> {
     let operator = crate::operate::operator(&args.access)?;
     let settings = Settings {
         location: Some(args.to.clone()),
@@ -98,7 +116,9 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         ..Settings::default()
     };
     let (mut memory, mut follower, mut legacy) = (Memory::default(), JoinSet::new(), Legacy::default());
-    follower.spawn(follow_nodes(operator.clone()));
+    let (news, maps) = watch::channel(None);
+    follower.spawn(follow_nodes(operator.clone(), news));
+    let place = store::canonical_name(&args.to);
     loop {
         let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
             Ok(map) => map,
@@ -123,7 +143,12 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
                 let timeline = driver.agent.timeline();
                 tracing::info!(cluster = %driver.agent.map().world.history, %timeline, "backing up to {}", args.to);
                 driver.agent.succeed(legacy);
-                let ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor).await;
+                let (found, missing) = mpsc::unbounded_channel();
+                let inputs = Inputs { switches, maps: maps.clone(), missing };
+                let ended = tokio::select! {
+                    ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor, inputs) => ended,
+                    never = keep_receipts(&operator, &store, &place, timeline, args.keep, found) => match never {},
+                };
                 legacy = driver.agent.legacy();
                 drop(driver);
                 match ended {
@@ -170,10 +195,17 @@ async fn resume(
     loop {
         let surveys = operator.survey(status.clone(), SURVEY_WITHIN).await.unwrap_or_default();
         map = operator.map().await.unwrap_or(map);
-        let (store, memory, its_map) = (store.clone(), memory.clone(), map.clone());
+        let (store, memory, its_map, keep) = (store.clone(), memory.clone(), map.clone(), settings.keep);
         let find = move || {
             let inspection = &mut *memory.lock().expect("no holder of this lock panics");
-            let found = Resumption::find(&*store, &its_map, &surveys, inspection)?;
+            let found = Resumption::find(&*store, &its_map, &surveys, inspection).and_then(|found| {
+                found.iter().try_for_each(|it| Backup::open(&*store, it.timeline())?.record_keep(keep))?;
+                Ok(found)
+            });
+            if let Err(Error::Store(_)) = found {
+                zonedb_backup::make_room(&*store, &its_map, &surveys, keep)?;
+            }
+            let found = found?;
             Ok(found.ok_or_else(|| Location::open(&*store, None).ok()?.newest()))
         };
         let newest = match blocking(find).await? {
@@ -187,7 +219,7 @@ async fn resume(
             location: settings.location.clone().unwrap_or_default(),
             newest,
             age: newest.map_or(began.elapsed(), |time| Clock::start().wall() - time),
-            age_limit: settings.gap_min(),
+            age_limit: settings.age_limit(),
             trouble: Some(NO_TIMELINE.into()),
             ..BackupStatus::default()
         };
@@ -197,7 +229,7 @@ async fn resume(
 }
 
 /// Keeps the operator's map up to date. By the time that the next agent starts, the nodes that it first met may all have gone.
-async fn follow_nodes(operator: Operator) {
+async fn follow_nodes(operator: Operator, news: watch::Sender<Option<Arc<Map>>>) {
     let mut known = Vec::new();
     loop {
         sleep(RETRY_AFTER).await;
@@ -207,7 +239,47 @@ async fn follow_nodes(operator: Operator) {
             tracing::info!("the cluster's nodes are at {}", addresses.join(", "));
             known = addresses;
         }
+        news.send_replace(Some(map));
     }
+}
+
+/// Gives the world a receipt for the timeline, and finds what the store lacks of all that the world has receipts for.
+async fn keep_receipts(
+    operator: &Operator,
+    store: &Arc<dyn Store>,
+    place: &str,
+    timeline: TimelineId,
+    keep: Duration,
+    missing: mpsc::UnboundedSender<Loss>,
+) -> Infallible {
+    let compare = async || {
+        let (store, receipts) = (store.clone(), Receipt::all_in(&operator.commands().await?, place));
+        let is_recorded = receipts.iter().any(|it| it.timeline == timeline);
+        let look = move || {
+            let location = Location::open(&*store, Some(timeline))?;
+            let receipt = location.receipt()?.context("the timeline has no moment yet")?;
+            anyhow::Ok((receipt, location.find_missing(&receipts)?))
+        };
+        let (receipt, losses) = blocking(look).await?;
+        losses.into_iter().for_each(|loss| _ = missing.send(loss));
+        if !is_recorded {
+            let command = receipt.command(place);
+            operator.record(&command.name, &command.details).await?;
+        }
+        anyhow::Ok(())
+    };
+    let (longest, mut pause) = (upkeep_period(keep, UPKEEP_EVERY), METRICS_EVERY);
+    loop {
+        sleep(pause).await;
+        // The status already says so if the store or the nodes are in trouble.
+        let compared =
+            compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
+        pause = if compared.is_ok() { longest } else { longest.min(pause + pause / 16) };
+    }
+}
+
+fn upkeep_period(keep: Duration, longest: Duration) -> Duration {
+    (keep / 4).clamp(RETRY_AFTER, longest)
 }
 
 /// Keeps the process healthy, and not ready, until `work` is done. It serves no age meanwhile, unless `work` does.
@@ -245,6 +317,7 @@ async fn drive(
     memory: Memory,
     keep: Duration,
     monitor: &Monitor,
+    mut inputs: Inputs<'_>,
 ) -> Result<Option<Ending>, Error> {
     let (found, mut looks) = mpsc::unbounded_channel();
     let (backlog, is_behind) = watch::channel(false);
@@ -263,7 +336,10 @@ async fn drive(
                     losses.into_iter().for_each(|loss| driver.agent.note_loss(loss));
                 }
             }
+            Switch::Net(fault) = inputs.switches.next() => driver.inject(fault),
+            Some(loss) = inputs.missing.recv() => driver.agent.note_loss(loss),
             _ = ticks.tick() => {
+                inputs.maps.borrow().iter().for_each(|map| driver.offer_map(map));
                 backlog.send_replace(driver.agent.is_behind());
                 publish_own(monitor, driver);
                 let help = "1 if the backup has a timeline that this world does not continue";
@@ -286,7 +362,7 @@ async fn keep_tidy(
     let mut failures = 0;
     loop {
         let longest = if failures > 1 { RECHECK_AFTER } else { UPKEEP_EVERY };
-        sleep((keep / 4).clamp(RETRY_AFTER, longest)).await;
+        sleep(upkeep_period(keep, longest)).await;
         let (store, memory, is_behind) = (store.clone(), memory.clone(), is_behind.clone());
         let tidy = move || {
             let inspection = &mut *memory.lock().expect("no holder of this lock panics");
@@ -296,11 +372,14 @@ async fn keep_tidy(
             if !backup.inspect(inspection, || *is_behind.borrow())? {
                 return Ok(None);
             }
+            let open = || Location::open(&*store, Some(timeline));
             let tidied = pruned.and_then(|_| {
-                losses.extend(backup.find_loss(inspection)?);
-                let mut location = Location::open(&*store, Some(timeline))?;
-                losses.extend(location.find_earlier_losses(inspection)?);
-                location.expire_earlier(keep)
+                let expired = open()?.expire_earlier(keep);
+                // What a full store has given up would count as lost.
+                if !matches!(expired, Err(Error::Store(_))) {
+                    losses = open()?.find_losses(inspection)?;
+                }
+                expired
             });
             Ok(Some((losses, tidied)))
         };

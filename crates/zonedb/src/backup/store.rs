@@ -58,6 +58,12 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
     Ok(Arc::new(Objects { store: objects, is_folder: !location.contains("://") }))
 }
 
+/// One name for all the ways to write a location.
+pub fn canonical_name(location: &str) -> String {
+    let folder = std::fs::canonicalize(location).ok().filter(|_| !location.contains("://"));
+    folder.map_or_else(|| location.trim_end_matches('/').into(), |it| it.display().to_string())
+}
+
 /// Closes a backup's folder to other users. It may have been made by hand, or by an earlier release.
 pub fn make_private(location: &str) {
     if !location.contains("://")

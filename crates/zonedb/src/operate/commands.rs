@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::json;
 use std::io::Write;
 use std::time::Duration;
-use zonedb_backup::show_time;
+use zonedb_backup::{Receipt, show_time};
 use zonedb_operator::Operator;
 use zonedb_server::access::Access;
 use zonedb_server::printing::{json_line, one_line};
@@ -38,7 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
         Some(location) => crate::backup::stored_commands(location, args.timeline).await?,
         None => super::reach(&args.access).await?.commands().await?,
     };
-    for command in commands {
+    for command in commands.into_iter().filter(|it| !Receipt::is_one(it)) {
         let (time, name, details) = (show_time(command.time), command.name, command.details);
         let line = match args.json {
             true => json_line(json!({ "time": time, "command": name, "details": details })),

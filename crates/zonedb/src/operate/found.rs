@@ -46,8 +46,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         false => "",
     };
-    operator.found(zonedb_directory::found(world, founders).map_err(|why| anyhow!("{why}{advice}"))?).await?;
-    let ready = operator.wait_ready(0, READY_WITHIN).await;
+    let first = zonedb_directory::found(world, founders).map_err(|why| anyhow!("{why}{advice}"))?;
+    let found = async || operator.found(first.clone()).await;
+    found().await?;
+    let ready = operator.wait_founded(READY_WITHIN, found, |why| eprintln!("Still waiting: {why}.")).await;
     let status =
         ready.context("the cluster is founded but not ready: does each node's --join name another?")?;
     if let Some(why) = status.wrong_clock() {

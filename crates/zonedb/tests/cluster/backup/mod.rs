@@ -6,6 +6,7 @@ mod identities;
 mod looking_back;
 mod lost_site;
 mod migrations;
+mod mishaps;
 mod operating;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};

@@ -1,0 +1,45 @@
+//! What a world remembers of its backups, so that a store which has lost everything does not pass for a new one.
+
+use zonedb_format::command::Command;
+use zonedb_model::{TimelineId, Timestamp};
+
+/// The name of the commands that are receipts.
+const NAME: &str = "backup";
+
+/// Says that a location has held a moment of a timeline. The directory keeps it in its record of commands.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Receipt {
+    /// The timeline that was stored.
+    pub timeline: TimelineId,
+    /// Its oldest moment when the receipt was made.
+    pub moment: Timestamp,
+}
+
+impl Receipt {
+    /// The command that records it. A command's details are short, so they have only a checksum of the location.
+    pub fn command(&self, location: &str) -> Command {
+        Command::new(0, NAME, &format!("{}{} from {}", prefix(location), self.timeline, self.moment.0))
+    }
+
+    /// The receipts for this location among the commands.
+    pub fn all_in(commands: &[Command], location: &str) -> Vec<Self> {
+        let prefix = prefix(location);
+        let read = |command: &Command| {
+            let (timeline, moment) = command.details.strip_prefix(&prefix)?.split_once(" from ")?;
+            Some(Self {
+                timeline: TimelineId(timeline.parse().ok()?),
+                moment: Timestamp(moment.parse().ok()?),
+            })
+        };
+        commands.iter().filter(|it| Self::is_one(it)).filter_map(read).collect()
+    }
+
+    /// Whether an agent has recorded this, and not an operator.
+    pub fn is_one(command: &Command) -> bool {
+        command.name == NAME
+    }
+}
+
+fn prefix(location: &str) -> String {
+    format!("location {:08x} has timeline ", crc32fast::hash(location.as_bytes()))
+}
