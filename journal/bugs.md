@@ -228,7 +228,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-7](bugs/leads-7-paused-machine-dates-calls.md) | A paused machine sets timers that fire early (hooks-2020) | partly fixed |
 | [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | open |
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
-| [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | open |
+| [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
 | [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | open |
 
 ## Security
@@ -349,7 +349,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
 | [disks-5](bugs/disks-5-full-disk-never-drops-its-expired-log.md) | Nearly full disks never drop a log that has expired, so the world stops for good | open |
 | [disks-15](bugs/disks-15-corrections-add-up.md) | Small corrections of a clock add up to a step, and stop a world on one machine | partly fixed |
-| [leads-28](bugs/leads-28-restore-waits-for-a-game-that-cannot-load.md) | `restore` waits in silence for a game that cannot load | open |
+| [leads-28](bugs/leads-28-restore-waits-for-a-game-that-cannot-load.md) | `restore` waits in silence for a game that cannot load | fixed |
 | [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | open |
 | [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | open |
 | [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | open |
@@ -359,17 +359,17 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [core-7](bugs/core-7-waiting-reply-holds-up-another-exchange.md) | A swamped reply holds up another player's exchange for a minute | fixed |
 | [cuts-5](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md) | One row whose migration fails freezes all queries of everybody near it, and they lose events | open |
 | [logics-3](bugs/logics-3-upgraded-game-chokes-on-dead-letters.md) | After the upgrade, a game that ran well chokes on dead letters | open |
-| [tools-5](bugs/tools-5-backup-stops-when-all-nodes-move.md) | After "Move nodes", the backup stops until somebody restarts the agent | open |
+| [tools-5](bugs/tools-5-backup-stops-when-all-nodes-move.md) | After "Move nodes", the backup stops until somebody restarts the agent | fixed |
 | [disks-6](bugs/disks-6-replica-stays-on-a-disk-that-keeps-failing.md) | A replica is never moved off a node whose writes keep failing | open |
 | [leads-17](bugs/leads-17-drain-to-a-slow-disk-never-ends.md) | With one replica, a drain to a slow disk does not end | open |
 | [leads-18](bugs/leads-18-unreadable-disk-keeps-a-node-from-stopping.md) | A node whose reads fail does not obey SIGTERM | open |
 | [disks-12](bugs/disks-12-gateway-keeps-its-link-to-a-replaced-node.md) | A gateway keeps talking to a replaced node's old process, and refuses its zones' calls | open |
-| [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | open |
-| [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | open |
+| [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | fixed |
+| [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | fixed |
 | [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | open |
 | [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | open |
 | [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | open |
-| [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | open |
+| [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | fixed |
 | [disks-8](bugs/disks-8-hung-disk-makes-a-restart-stop-the-world.md) | While one disk has hung, an orderly restart of another node stops all their shards | open |
 | [leads-9](bugs/leads-9-failed-write-stops-the-world.md) | A moment of failed writes stops the world, while another node is away | open |
 | [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | open |
@@ -468,8 +468,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tools-11](bugs/tools-11-drain-undoes-an-undo.md) | A waiting `drain MACHINE` undoes a confirmed `drain --undo` | open |
 | [disks-10](bugs/disks-10-join-takes-no-detour.md) | A new node cannot join while its link to the directory's writer is cut | open |
 | [leads-16](bugs/leads-16-drain-counts-a-dead-machine.md) | A drain counts a dead machine as live | open |
-| [backups-5](bugs/backups-5-corrected-clock-forks-the-backup.md) | Setting the agent's clock back forks the backup at an earlier restart | open |
-| [record-5](bugs/record-5-short-hole-in-a-backup-is-no-gap.md) | Holes of up to 10 s in a backup are not reported | open |
+| [backups-5](bugs/backups-5-corrected-clock-forks-the-backup.md) | Setting the agent's clock back forks the backup at an earlier restart | fixed |
+| [record-5](bugs/record-5-short-hole-in-a-backup-is-no-gap.md) | Holes of up to 10 s in a backup are not reported | fixed |
 | [door-2](bugs/door-2-gateway-without-the-providers-key-throws-players-out.md) | A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections | open |
 | [studio-2](bugs/studio-2-damage-found-at-a-start-is-not-reported.md) | Damage that a node finds at its start reaches no metric, alert or status | open |
 | [studio-3](bugs/studio-3-hung-disk-raises-no-alert.md) | A hung disk raises no alert, and its node stays ready | open |
@@ -601,7 +601,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-741](bugs/backup-741-agent-knows-only-replaced-nodes.md) | A standby agent never took over once the nodes that it first met had been replaced | fixed |
 | [backup-742](bugs/backup-742-before-publish-is-a-moment-early.md) | `--before-publish` gave the last moment but one | fixed |
 | [backup-743](bugs/backup-743-log-cannot-show-the-retained-past.md) | `zonedb log` could not show the retained past | fixed |
-| [backup-744](bugs/backup-744-loss-of-every-moment-is-no-gap.md) | No gap was reported when the store lost every moment | partly fixed |
+| [backup-744](bugs/backup-744-loss-of-every-moment-is-no-gap.md) | No gap was reported when the store lost every moment | fixed |
 | [backup-745](bugs/backup-745-staging-load-ends-the-live-job.md) | A load into a staging copy made an interrupted load into the live world double its rows | fixed |
 | [backup-746](bugs/backup-746-share-is-not-recorded.md) | A `zonedb share` that takes effect while a node is cut off is never listed | fixed |
 | [backup-747](bugs/backup-747-agent-wakes-in-the-expired-log.md) | An agent that wakes from a pause longer than `--keep` reports moments that cannot be restored | fixed |
