@@ -484,3 +484,79 @@ tests:
       - { series: 'zonedb_backup_store_failures_total', values: 7x40 }
     alert_rule_test:
       - { alertname: ZonedbBackupStoreFailing, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_check_failing{check="no_writer",instance="a"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: ZonedbPlayersAffected
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, check: no_writer }
+            exp_annotations:
+              summary: "Some players cannot play (no_writer)."
+              description: "Run `zonedb status`, which gives the reason."
+              runbook: docs/operating/monitor.md#status
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_check_failing{check="no_writer",instance="a"}', values: 1x40 }
+      - { series: 'zonedb_check_failing{check="no_writer",instance="b"}', values: 0x40 }
+      - { series: 'zonedb_check_failing{check="replicas",instance="a"}', values: 1x40 }
+    alert_rule_test:
+      - { alertname: ZonedbPlayersAffected, eval_time: 30m }
+
+  # The rule names no check, so it covers every one.
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_check_failing{check="any",instance="a"}', values: 1x40 }
+      - { series: 'zonedb_check_failing{check="any",instance="b"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: ZonedbCheckFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, check: any }
+            exp_annotations:
+              summary: "`zonedb status --check` keeps failing (any)."
+              description: "Run `zonedb status`, which gives the reason. Take no machine away meanwhile."
+              runbook: docs/operating/monitor.md#status
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_check_failing{check="any",instance="a"}', values: 0x40 }
+    alert_rule_test:
+      - { alertname: ZonedbCheckFailing, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_checks_cluster', values: 0x40 }
+    alert_rule_test:
+      - alertname: ZonedbClusterUnchecked
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No node of the directory answers, so nothing checks the cluster."
+              description: "Run `zonedb status`, and bring back the nodes that it names."
+              runbook: docs/operating/monitor.md#status
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_checks_cluster', values: 1x40 }
+    alert_rule_test:
+      - { alertname: ZonedbClusterUnchecked, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_started_damaged', values: 1x40 }
+    alert_rule_test:
+      - alertname: ZonedbDiskLosesData
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A node's disk has lost what was written to it."
+              description: "Replace the disk."
+              runbook: docs/operating/repair.md#disks
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_started_damaged', values: 0x40 }
+    alert_rule_test:
+      - { alertname: ZonedbDiskLosesData, eval_time: 30m }

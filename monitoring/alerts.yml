@@ -12,6 +12,34 @@ groups:
           description: "Start it again. One more failure may stop a zone."
           runbook: docs/operating/repair.md#servers-that-stop
 
+      # A node that is cut off sees a stopped world, so all that check must agree.
+      - alert: ZonedbPlayersAffected
+        expr: min by (check) (zonedb_check_failing{check=~"stalled|no_writer|no_gateway|migration"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Some players cannot play ({{ $labels.check }})."
+          description: "Run `zonedb status`, which gives the reason."
+          runbook: docs/operating/monitor.md#status
+
+      - alert: ZonedbCheckFailing
+        expr: max by (check) (zonedb_check_failing) == 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "`zonedb status --check` keeps failing ({{ $labels.check }})."
+          description: "Run `zonedb status`, which gives the reason. Take no machine away meanwhile."
+          runbook: docs/operating/monitor.md#status
+
+      - alert: ZonedbClusterUnchecked
+        expr: absent(zonedb_checks_cluster == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of the directory answers, so nothing checks the cluster."
+          description: "Run `zonedb status`, and bring back the nodes that it names."
+          runbook: docs/operating/monitor.md#status
+
       - alert: ZonedbShardStalled
         expr: zonedb_shard_stalled_seconds > 10
         labels: { severity: critical }
@@ -104,7 +132,7 @@ groups:
           runbook: docs/operating/repair.md#disks
 
       - alert: ZonedbDiskLosesData
-        expr: increase(zonedb_damage_found_total[1h]) > 0
+        expr: increase(zonedb_damage_found_total[1h]) > 0 or zonedb_started_damaged == 1
         labels: { severity: warning }
         annotations:
           summary: "A node's disk has lost what was written to it."

@@ -1,6 +1,6 @@
 # studio-1: With `onAdmit`, a world in which no shard has a writer raises no critical alert
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,16 @@ An independent tester who worked as a studio would (a model) found it on real pr
 - **Elsewhere (from reading):** A world without connected players, or one that is used only over HTTP.
 - **Direction:** Let nodes export how long each of their shards has had no writer, and make that a critical alert.
 
+## Fix
+
+`zonedb status --check` is now a list of named checks, in `crates/operator/src/troubles.rs`. The nodes that hold the directory run that very list against the whole cluster, and export each result. One rule warns of any check that keeps failing, so a new check needs no new rule. A shard without a writer is critical, and so is a cluster that no node checks.
+
+A metric from each node's own view was the other choice. It would have been a second judgement, which could disagree with the command again.
+
 ## Test
 
-`testing/known-bugs/studio/1_stopped_world_raises_no_critical_alert.py` is expected to fail.
+`every_check_of_the_status_is_exported_and_fails_when_that_does` in `crates/zonedb/tests/cluster/monitoring.rs`, and `monitoring/alerts.test.yml`. The tester's script holds.
+
+## Cost
+
+While their metrics are read, three nodes each ask every node for its status every 5 s.

@@ -1,6 +1,6 @@
 # studio-2: Damage that a node finds at its start reaches no metric, alert or status
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester who worked as a studio would (a model) found it on real pr
 - **Elsewhere (from reading):** Checkpoints that are damaged at a start, and a folder that comes back empty or rolled back.
 - **Direction:** Count these too. A counter that begins at 1 may not make `increase` rise, so a gauge of the time of the last damage is safer. Show it in `zonedb status`.
 
+## Fix
+
+`zonedb_started_damaged` is 1 for an hour after a start at which the log was lost or set aside, or a replica's log or checkpoint was corrupt. It raises `ZonedbDiskLosesData`. `zonedb status` shows the replicas that are catching up, and forgets repaired damage, as it does for a running node. A wholly empty folder raises nothing, because that is also how a new disk arrives.
+
 ## Test
 
-`testing/known-bugs/studio/2_damage_found_at_a_start_is_not_reported.py` is expected to fail.
+`a_log_that_is_lost_at_a_start_and_a_hung_disk_reach_the_metrics` in `crates/zonedb/tests/cluster/monitoring.rs`. The tester's script holds.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # studio-3: A hung disk raises no alert, and its node stays ready
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester who worked as a studio would (a model) found it on real pr
 - **Elsewhere:** See studio-5.
 - **Direction:** Derive the metric and `/ready` from the state that `zonedb status` shows.
 
+## Fix
+
+`zonedb_disk_failed` and `/ready` now come from the state of the disk that the node reports to `zonedb status`.
+
 ## Test
 
-`testing/known-bugs/studio/3_hung_disk_raises_no_alert.py` is expected to fail.
+`a_log_that_is_lost_at_a_start_and_a_hung_disk_reach_the_metrics` in `crates/zonedb/tests/cluster/monitoring.rs`. The tester's script holds.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # studio-5: A failed migration rejects players' calls, and raises no alert
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester who worked as a studio would (a model) found it on real pr
 - **Elsewhere (from reading):** No rule covers a cut link, a shard that lacks a replica while all nodes answer, or a node that has not loaded the game.
 - **Direction:** Give each reason for which `status --check` fails a metric and a rule.
 
+## Fix
+
+Every reason for which `status --check` fails now has a metric and an alert, as [studio-1](studio-1-stopped-world-raises-no-critical-alert.md) describes. A failed migration is critical.
+
 ## Test
 
-`testing/known-bugs/studio/5_failed_migration_raises_no_alert.py` is expected to fail.
+`every_check_of_the_status_is_exported_and_fails_when_that_does` in `crates/zonedb/tests/cluster/monitoring.rs`. The tester's script holds.
+
+## Cost
+
+None beyond that of studio-1.

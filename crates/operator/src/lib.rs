@@ -15,6 +15,7 @@ mod shared;
 mod staging;
 mod status;
 mod tail;
+mod troubles;
 mod writers;
 
 pub use clocks::Acceptance;
@@ -24,6 +25,7 @@ pub use shared::Shared;
 pub use staging::ShardImage;
 pub use status::Status;
 pub use tail::{Tail, TailFrom, Tailed};
+pub use troubles::Check;
 
 use hub::Hub;
 use std::time::Duration;

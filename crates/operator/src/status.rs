@@ -10,7 +10,7 @@ use zonedb_format::Peer;
 use zonedb_format::backup::BackupReport;
 use zonedb_format::map::{Group, Map};
 use zonedb_format::operator::{
-    DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
+    DirectoryOrder, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
 use zonedb_model::schema::MigrationProgress;
 use zonedb_model::ticks::TickTrouble;
@@ -91,15 +91,6 @@ impl Status {
             sum.failure = sum.failure.take().or_else(|| part.failure.clone());
         }
         sums.into_values().collect()
-    }
-
-    fn failed_migration(&self) -> Option<String> {
-        let progress = self.migrations().into_iter().find(|progress| progress.failed > 0)?;
-        let table = &self.map.game.schema.table(progress.table)?.name;
-        Some(format!(
-            "{} rows of `{table}` cannot be migrated: correct the migration, and publish",
-            progress.failed
-        ))
     }
 
     /// The shards that `migrations` does not count, because no writer of theirs has answered with the latest game.
@@ -196,17 +187,6 @@ impl Status {
         })
     }
 
-    /// The first thing that an operator should put right, if there is one.
-    pub fn trouble(&self) -> Option<String> {
-        let is_unsure = self.overview.is_none() && !self.map.gateways.is_empty();
-        self.unreadiness()
-            .or_else(|| self.wrong_clock())
-            .or_else(|| self.cut_links().into_iter().next())
-            .or_else(|| self.lack_of_gateways())
-            .or_else(|| is_unsure.then(|| "the directory's writer has not said which gateways run".into()))
-            .or_else(|| self.failed_migration())
-    }
-
     /// Says so if the world has lost all its gateways, or has lately lost half of them. A world that has never had one is
     /// still being set up.
     pub fn lack_of_gateways<'a>(&'a self) -> Option<String> {
@@ -271,62 +251,13 @@ impl Status {
     }
 
     /// Says why a node may not write, of those with a replica that `matters`.
-    fn clock_doubt_among(&self, matters: impl Fn(&ReplicaReport) -> bool) -> Option<String> {
+    pub(crate) fn clock_doubt_among(&self, matters: impl Fn(&ReplicaReport) -> bool) -> Option<String> {
         let mut reports = self.reports.values().filter(|it| it.replicas.iter().any(&matters));
         reports.find_map(|it| Some(format!("node {} {}", it.id, it.clock_doubt.as_ref()?)))
     }
-
-    /// The first reason why the cluster is not as its map says, if there is one.
-    pub fn unreadiness(&self) -> Option<String> {
-        let node_trouble = |report: &NodeReport| match report {
-            NodeReport { id, is_damaged: true, .. } => {
-                Some(format!("node {id} has damaged or missing files"))
-            }
-            // Its replicas may still call themselves followers, but they take no entries and fall ever further behind.
-            NodeReport { id, disk: Disk::Full, replicas, .. } if !replicas.is_empty() => {
-                Some(format!("node {id} has a full disk, and its replicas take no writes"))
-            }
-            NodeReport { id, disk: Disk::Hung, replicas, .. } if !replicas.is_empty() => {
-                Some(format!("node {id}'s disk has hung, and its replicas store nothing"))
-            }
-            NodeReport { id, is_joining: true, .. } => {
-                Some(format!("the map does not have node {id}'s flags yet"))
-            }
-            NodeReport { id, game_version, replicas, .. }
-                if *game_version < self.map.game_version
-                    && replicas.iter().any(|it| it.group != Group::Directory) =>
-            {
-                let version = self.map.game_version;
-                Some(format!("node {id} has not loaded version {version} of the game: its log says why"))
-            }
-            _ => None,
-        };
-        let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
-        let unconfirmed = self.clock_doubt_among(|replica| replica.role == Role::Writer);
-        // The logical clock cannot start while the directory waits for a folder.
-        let wait = || self.wait_for_clock().filter(|_| !self.stall(Group::Directory).is_some_and(is_doubted));
-        let stalled = unconfirmed.or_else(wait).or_else(|| self.map.groups().find_map(stall));
-        stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
-    }
-
-    fn group_trouble(&self) -> Option<String> {
-        self.map.groups().find_map(|(group, placement)| {
-            let wanted = placement.writer;
-            match self.writer(group) {
-                None => Some(format!("{group} has no writer")),
-                Some(_) if !self.is_whole(group) => Some(format!("{group} is short of a replica")),
-                Some(_) if !placement.leaving.is_empty() => Some(format!("{group} is moving")),
-                Some(_) if let Some(why) = self.misplacement(group) => Some(format!("{group} {why}")),
-                Some(writer) if writer != wanted => {
-                    Some(format!("{group} is written by node {writer}, not {wanted}"))
-                }
-                Some(_) => None,
-            }
-        })
-    }
 }
 
-fn is_doubted(stall: &Stall) -> bool {
+pub(crate) fn is_doubted(stall: &Stall) -> bool {
     matches!(stall.cause, StallCause::Doubted { .. })
 }
 

@@ -27,6 +27,7 @@ struct State {
     /// `None` until it is first said.
     readiness: Option<Result<(), &'static str>>,
     readiness_said_at: Option<Instant>,
+    metrics_read_at: Option<Instant>,
     counters: HashMap<String, IntCounter>,
     gauges: HashMap<&'static str, Gauge>,
     labelled_gauges: HashMap<&'static str, GaugeVec>,
@@ -99,7 +100,12 @@ impl Monitor {
         if is_stuck { Err("stuck") } else { Ok(()) }
     }
 
+    pub fn was_read_within(&self, span: Duration) -> bool {
+        self.state().metrics_read_at.is_some_and(|at| at.elapsed() < span)
+    }
+
     pub fn text(&self) -> String {
+        self.state().metrics_read_at = Some(Instant::now());
         let mut families = self.registry.gather();
         families
             .extend(self.state().histograms.iter().map(|(name, (help, spans))| family(name, help, spans)));

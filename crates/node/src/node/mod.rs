@@ -277,6 +277,11 @@ impl Node {
         self.context.writes.is_cramped
     }
 
+    /// Whether its report says that the disk is full, failing or hung.
+    pub fn is_disk_useless(&self) -> bool {
+        matches!(self.context.writes.condition(self.context.now), Disk::Full | Disk::Hung)
+    }
+
     /// A write, sync or checkpoint failed. The driver carries out no later one. This node hands over its writers
     /// and from then on only turns askers away. Keep driving it until it `has_stopped` and the disk works again,
     /// and then replace it with a new one, from what the disk really holds.

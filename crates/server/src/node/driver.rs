@@ -61,6 +61,8 @@ pub struct Driver {
     scrubber: Scrubber,
     /// The log is being written again. The scrubber forgets its damage as soon as its files are closed.
     is_repairing_log: bool,
+    /// When the process started, if it then found that the disk had lost some of its data.
+    started_damaged_at: Option<Moment>,
     clock: Clock,
     monitor: Monitor,
     timings: metrics::Timings,
@@ -128,7 +130,10 @@ impl Driver {
             net.raise_cluster_version(folder.cluster_version());
         }
         let clock = Clock::start();
+        let has_lost_log = folder.cluster().is_some() && recovered.map.is_none();
+        let is_damaged = has_lost_log || recovered.groups.values().any(|group| group.corrupt);
         Ok(Self {
+            started_damaged_at: is_damaged.then(|| clock.now()),
             node: new_core(&config, recovered, clock),
             config,
             net: WatchedNet::new(net, clock)?,
@@ -426,10 +431,10 @@ impl Driver {
         self.mend_damage();
         let core = self.node.metrics();
         self.storage.working().inspect(|disk| disk.set_wanted_bytes(core.log_bytes as usize));
-        let disk_works = self.storage.working().is_some() && !self.node.is_cramped();
+        let disk_works = self.storage.working().is_some() && !self.node.is_disk_useless();
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),
-            _ if !disk_works => Err("the disk is full or has failed"),
+            _ if !disk_works => Err("the disk is full, or has failed or hung"),
             None if self.node.is_damaged() && self.holds_nothing() => {
                 Err("its files were changed or deleted while it held no data: restart it")
             }
@@ -450,7 +455,11 @@ impl Driver {
         metrics::publish(&self.monitor, &core, self.net.lock().traffic(), disk_works);
         // A disk that fails is reported elsewhere, and this is tried again.
         let _ = self.record_secret();
-        metrics::publish_troubles(&self.monitor, &self.node);
+        metrics::publish_troubles(
+            &self.monitor,
+            &self.node,
+            self.started_damaged_at.map(|at| self.clock.now() - at),
+        );
         let help = "Heartbeats that the watchdog sent because a turn of the loop took over 55 ms";
         self.monitor.counter("watchdog_heartbeats_total", help, self.net.heartbeats());
         self.timings.publish(&self.monitor, &self.load);

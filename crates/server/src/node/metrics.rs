@@ -1,10 +1,13 @@
 //! What a node tells Prometheus.
 
 use crate::monitor::Monitor;
+use std::time::Duration;
 use zonedb_model::Spans;
 use zonedb_net::Traffic;
 use zonedb_node::load::LoadControl;
 use zonedb_node::{Metrics, Node};
+
+const DAMAGE_REPORTED_FOR: Duration = Duration::from_secs(3600);
 
 pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: bool) {
     let gauges = [
@@ -31,7 +34,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         ("node_slow", "1 while most of this node's peers find it slow", core.is_slow.into()),
         ("cut_links", "Servers that this node reaches only through another node", core.cut_links),
         ("log_bytes", "The retained log", core.log_bytes),
-        ("disk_failed", "1 while the disk is full or failing", u64::from(!disk_works)),
+        ("disk_failed", "1 while the disk is full, failing or hung", u64::from(!disk_works)),
         ("links", "Connections to other servers and operators", traffic.links as u64),
     ];
     let counters = [
@@ -102,7 +105,11 @@ impl Timings {
 }
 
 /// Publishes what should raise an alarm at once.
-pub fn publish_troubles(monitor: &Monitor, node: &Node) {
+pub fn publish_troubles(monitor: &Monitor, node: &Node, since_damaged_start: Option<Duration>) {
+    // A counter that begins at 1 is never seen to rise.
+    let is_news = since_damaged_start.is_some_and(|span| span < DAMAGE_REPORTED_FOR);
+    let help = "1 for an hour after a start at which the log or a checkpoint was damaged or missing";
+    monitor.gauge("started_damaged", help, u8::from(is_news).into());
     node.backup_report().inspect(|report| crate::status::backup::publish_status(monitor, &report.status));
     let stalls = node.stalls();
     let help = "1 while files on the disk are damaged or missing, and not yet repaired";

@@ -1,5 +1,6 @@
 //! `zonedb node`: gives a node's core its sockets, its disk and the time.
 
+mod checks;
 mod driver;
 pub mod fence;
 mod metrics;
@@ -130,6 +131,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(http) = args.http {
         let listener = listen(bind(http, "--http")?, "--http")?;
         tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
+        checks::start(folder.node(), &address, &args.access, monitor.clone())?;
     }
     let mut net = Net::new(net_config);
     net.listen(listener);

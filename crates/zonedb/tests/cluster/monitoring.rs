@@ -1,9 +1,9 @@
-//! The alert rules and the dashboard in `monitoring/` refer only to what exists.
+//! The alert rules and the dashboard in `monitoring/` refer only to what exists, and trouble reaches their metrics.
 
 use crate::backup::Store;
 use crate::harness::{Cluster, Crowd, Shape, eventually};
 use std::collections::BTreeSet;
-use zonedb_model::ShardId;
+use zonedb_model::{Key, ShardId};
 
 const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
@@ -54,6 +54,54 @@ async fn servers_export_every_metric_that_the_alerts_and_the_dashboard_name() {
         missing.is_empty().then_some(())
     };
     eventually("every metric to be exported", scrape).await;
+}
+
+async fn shows(cluster: &Cluster, node: usize, metric: &str, value: f64) {
+    let has_it = async || cluster.nodes[node].metric(metric).await.filter(|it| *it == value);
+    eventually(&format!("{metric} to be {value}"), has_it).await;
+}
+
+fn check(name: &str) -> String {
+    format!("check_failing{{check=\"{name}\"}}")
+}
+
+/// Bugs studio-1 and studio-5. `alerts.test.yml` shows that any such series raises an alert.
+#[tokio::test]
+async fn every_check_of_the_status_is_exported_and_fails_when_that_does() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    for it in zonedb_operator::Check::ALL {
+        shows(&cluster, 0, &check(it.name), 0.0).await;
+    }
+    let critical = ALERTS.split_once("check=~\"").unwrap().1.split_once('"').unwrap().0;
+    assert!(critical.split('|').all(|name| zonedb_operator::Check::ALL.iter().any(|it| it.name == name)));
+
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    let failing = "import { migrate } from 'zonedb'; export const bad = migrate(player, () => { throw 1 });";
+    let game = cluster.folder().join("next.ts");
+    std::fs::write(&game, [zonedb_script::DRIFTMERE, failing].concat()).unwrap();
+    cluster.cli(&["publish", game.to_str().unwrap()]).await;
+    shows(&cluster, 0, &check("migration"), 1.0).await;
+    cluster.gateways.iter_mut().for_each(|gateway| gateway.kill());
+    shows(&cluster, 0, &check("no_gateway"), 1.0).await;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    shows(&cluster, 0, &check("no_writer"), 1.0).await;
+}
+
+/// Bugs studio-2 and studio-3.
+#[tokio::test]
+async fn a_log_that_is_lost_at_a_start_and_a_hung_disk_reach_the_metrics() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    shows(&cluster, 1, "started_damaged", 0.0).await;
+    cluster.nodes[1].terminate().await;
+    std::fs::remove_dir_all(cluster.nodes[1].data.join("log")).unwrap();
+    cluster.nodes[1].start();
+    shows(&cluster, 1, "started_damaged", 1.0).await;
+    cluster.wait_ready().await;
+
+    let _crowd = Crowd::start(&cluster).await;
+    cluster.nodes[2].switch_now("slow_disk 600000").await;
+    shows(&cluster, 2, "disk_failed", 1.0).await;
+    assert_eq!(cluster.nodes[2].get("/ready").await.unwrap().0, 503);
 }
 
 #[test]
