@@ -447,7 +447,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | open |
 | [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | open |
 | [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
-| [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | open |
+| [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | fixed |
 | [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | fixed |
 | [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | open |
 | [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | fixed |
@@ -471,14 +471,14 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backups-5](bugs/backups-5-corrected-clock-forks-the-backup.md) | Setting the agent's clock back forks the backup at an earlier restart | fixed |
 | [record-5](bugs/record-5-short-hole-in-a-backup-is-no-gap.md) | Holes of up to 10 s in a backup are not reported | fixed |
 | [door-2](bugs/door-2-gateway-without-the-providers-key-throws-players-out.md) | A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections | open |
-| [studio-2](bugs/studio-2-damage-found-at-a-start-is-not-reported.md) | Damage that a node finds at its start reaches no metric, alert or status | open |
-| [studio-3](bugs/studio-3-hung-disk-raises-no-alert.md) | A hung disk raises no alert, and its node stays ready | open |
+| [studio-2](bugs/studio-2-damage-found-at-a-start-is-not-reported.md) | Damage that a node finds at its start reaches no metric, alert or status | fixed |
+| [studio-3](bugs/studio-3-hung-disk-raises-no-alert.md) | A hung disk raises no alert, and its node stays ready | fixed |
 | [apps-7](bugs/apps-7-edge-with-a-fast-clock-refuses-json-calls.md) | An edge whose clock is ahead gets all JSON calls without `born` refused | open |
 | [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | After a partition, a query by owner misses a gift's insert, with no reset (seed 440102321) | fixed |
 | [disks-4](bugs/disks-4-writer-without-majority-takes-calls.md) | A writer whose only live follower is waiting takes calls that it must refuse | open |
 | [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | open |
 | [record-6](bugs/record-6-resent-call-is-refused-although-it-ran.md) | A call that has committed is refused when it is sent again | open |
-| [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | open |
+| [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | fixed |
 | [tools-8](bugs/tools-8-survivor-takes-over-the-nodes-of-a-restore.md) | A surviving old node takes over the new nodes of a restore | open |
 | [checks-3100](bugs/checks-3100-audit-rejects-early-heartbeats.md) | The audit rejects the heartbeats that a busy gateway sends before its welcome | fixed |
 | [x-early-disconnect](bugs/x-early-disconnect.md) | `onDisconnect` may run for a player who is still connected | open |
