@@ -132,8 +132,8 @@ async fn a_bad_publish_leaves_the_old_game_and_a_good_one_breaks_nothing() {
     let newcomer = cluster.client(Key(100)).await;
     for version in 2..=4 {
         source = source.replacen(
-            "  gold: t.u32()",
-            &format!("  rank{version}: t.u8().default({version}),\n  gold: t.u32()"),
+            "  gold: t.int(0)",
+            &format!("  rank{version}: t.u8().default({version}),\n  gold: t.int(0)"),
             1,
         );
         source += &format!(

@@ -129,7 +129,7 @@ async fn a_jwt_expires_through_an_edge_also_after_a_move() {
 }
 
 fn with_mana() -> String {
-    zonedb_script::DRIFTMERE.replace("  gold: t.u32()", "  mana: t.u8().default(9),\n  gold: t.u32()")
+    zonedb_script::DRIFTMERE.replace("  gold: t.int(0)", "  mana: t.u8().default(9),\n  gold: t.int(0)")
 }
 
 #[tokio::test]
