@@ -43,7 +43,7 @@ A gateway's thread asks a zone at most every 25 ms. It asks at once for an unsen
 - **A closing hid a longer wait.** A snapshot that needed a quiet zone and a stopped one waited for each by turns, and was never reported as stalled.
 - **Closings expired quiet tokens.** One stream's closings move a zone's log, and an absent client's position then fell behind the retention. A zone now records where its run of closings, a *lull*, began. A feed tells of the lull in which its past begins, and a stream may pass it.
   Our first version moved the stream's frontier for good, so a frame that stood still had one zone ahead. The strict checker found that in two simulator seeds.
-- **A closing can fill a lost position with an old stamp.** The checks for a world that was put back to a copy expected a later one. Mirrors now compare stamps for equality, and a seal tells the time of its frontier. A token can still be believed if closings that are no earlier than its seal and within a second of it fill all its lost positions, or if a lull that is beyond the retention does.
+- **A closing can fill a lost position with an old stamp.** The checks for a world that was put back to a copy expected a later one. Mirrors now compare stamps for equality, and a seal tells the time of its frontier. No closing is earlier than its writer's start. A token can still be believed if a lull that is beyond the retention fills its lost positions.
 - **A token of release 0.3 can end at several times.** It resumes, unless a select reaches a zone at a time that the client has seen that zone pass, while another of the token's zones is later still. Nobody can tell what that client was sent, so it is reset.
 
 ## Costs

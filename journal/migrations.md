@@ -45,9 +45,11 @@ were never used go first. We first thought that this made it safe to show rows b
 | Wait until the migration has finished everywhere | Nobody knows when that is: a mirror may lag, and a stopped zone may hold a row in transit |
 | Wait for whole zones | One failed row would stall every player of its zone |
 | Give a new snapshot whenever a query meets such a row | It would reset queries that no publish has changed, and lose their events, against S2 and S6 |
-| **End no frame while a row in a query's scope is behind** | Chosen. The frame that follows has all the changes since the last |
+| End no frame while a row in any query's scope is behind | Built first. Queries that no publish had changed [were reset](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) and [frozen](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md), and since S2 owes them old values, a new filter was shown those too |
+| Record in the schema which queries are newer than a migration | It needs a new stored record, and so `finalize` |
+| **The same wait, only for subscriptions that are newer than the migration** | Chosen. The token says which migrations those are |
 
-Only the last was built. Within such a frame, a row matches no query that reads a column for which it has no value yet. A value that is replaced in its own column still counts there, since S2 owes an unchanged query those changes.
+To such a subscription, a row that is behind matches nothing within the frame that follows the wait. An older subscription's query is unchanged, so an old value means to it what it always did.
 
 Mirrors assume that no update takes a cell away, so a dropped cell becomes a null, of one byte.
 

@@ -1,17 +1,25 @@
 # cuts-2: A new subscription to a stopped zone freezes the connection's other queries for the whole outage
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. Three seconds after its gateway had reported a zone as stalled, a client subscribed to it. The client's own write to a healthy zone had not come after 20 s.
 
-- **Class:** HANG. **Takes:** one fault with one replica, or a lost majority with three.
-- **Promise:** the new sentence of `guarantees.md`: "A new subscription to such a zone holds up the others for at most that second."
-- **Seen:** 3 s after the gateway has reported the zone as stalled, the client subscribes to it. Its own write to a healthy zone has not come after 20 s.
-- **Cause:** the gateway still has the zone's mirror, whose head is no earlier than the stream's time. `Cut::latest` then needs no closing, so the snapshot is sent and the stopped zone joins the frontier. `is_late` is asked only about a `Wait::Closing` (`advance.rs`). It takes a stream whose zones have been quiet since the stop, or a subscription just after it.
-- **Last release:** no. It is a regression of 5513f5ed.
+## Cause
+
+The stopped zone's mirror was no earlier than the stream's time, so the snapshot needed no closing. It was sent, and the zone joined the frontier.
+
+## Fix
+
+A snapshot that would bring a late zone into the frontier is held back by itself, if the connection has any other subscription. The gateway asks that zone for a commit, and tries the snapshot again when one comes, and at each upkeep.
+
+A subscription that comes before the gateway has noticed the stop can still be served from the mirror. It is then like one that came just before the stop.
 
 ## Test
 
-`testing/known-bugs/cuts/2_new_subscription_to_a_stopped_zone_freezes_the_others.py` is expected to fail.
+`a_stopped_zone_whose_mirror_is_far_enough_for_a_snapshot_does_not_join_the_frontier` and `a_new_subscription_to_a_stopped_zone_holds_up_no_earlier_or_later_one` in the gateway's `cuts`.
+
+## Cost
+
+A client with other subscriptions no longer gets a stopped zone's last rows. A snapshot within 1.5 s of a feed's failure can cost that zone one more commit.

@@ -1,17 +1,23 @@
 # cuts-5: One row whose migration fails freezes all queries of everybody near it, and they lose events
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. A migration threw for one row. A bystander's chat, which read no migrated table, got nothing for 31 s. The client was then reset, and lost all 15 lines.
 
-- **Class:** HANG. **Takes:** plain use: a migration that throws for one row.
-- **Promise:** ST2 ("The others lose no change or event") and MG3. The guide now describes the stall, so this is a chosen cost. It does not mention the lost events.
-- **Seen:** a bystander's chat, which reads no migrated table, gets nothing until the correction. That comes after 31 s, at a retention of 5 s (60 s by default). The client is reset and loses all 15 lines. An earlier form, corrected after 16 s, had the freeze but no loss.
-- **Cause:** `Wait::Migration { is_live: true }` holds the whole stream, and nothing keeps its history meanwhile.
-- **Last release:** no. It is a regression of 2ae6fae8.
+## Cause
+
+A live query that met the row held up the whole stream, and nothing kept its history meanwhile.
+
+## Fix
+
+A subscription that is older than the migration no longer waits at all. A newer or redefined one holds up the others for 3 s, and a frame then [drops its result](../partial-resets.md#dropping-a-result). The gateway pins the history while a stream waits, so a client without partial resets loses nothing for five minutes beyond the retention.
 
 ## Test
 
-`testing/known-bugs/cuts/5_one_failed_row_loses_a_bystanders_events.py` is expected to fail.
+`a_query_that_a_migration_does_not_redefine_goes_on_and_misses_no_change_however_short_its_frames`, `a_snapshot_that_waits_for_a_failed_row_lets_the_other_queries_go_on` and `a_result_that_meets_a_failed_row_costs_the_other_queries_no_change` in the gateway's `migrations`.
+
+## Cost
+
+A dropped result misses its own events until its snapshot. A client without partial resets still waits as a whole, since no frame can take one result from it.

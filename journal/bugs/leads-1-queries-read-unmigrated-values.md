@@ -1,6 +1,6 @@
 # leads-1: While a column was retyped, a query's filter showed secret rows to everybody
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,18 +12,15 @@ Queries read stored rows. Until its rewrite, a row has the default in a new or r
 
 ## Fix
 
-No frame ends while a row that a query chooses among, or is aimed by, lacks a migration that may change a column which the query reads. That includes failed rows and rows in transit. The client is told that it is stalled. Within the frame that follows, a row matches nothing while it has no value in a column that came with the migration. [The design](../migrations.md#queries) has the other options.
+A subscription requires the migrations that were published before it was made or redefined. A row that lacks one matches nothing, and no frame ends while such a row is among those that the query chooses from, or is aimed by. The client is told that it is stalled. [The design](../migrations.md#queries) has the other options.
 
-## What is open
-
-A publish may give a query a new filter on an existing column, and migrate that column in place. If a row that is behind comes into that query's scope after its snapshot, the next frame may add the row by its old value, and remove it again at its rewrite. The result after each frame is true, but the client has been sent the row.
-
-Leaving such rows out of every filter would break S2 for the queries that have not changed. A gateway can tell the two apart only if the schema records which queries are newer than a migration, and that needs a new stored record.
+The first fix left out only rows without a value in a new column. A new filter on a column that was migrated in place could then add a hidden row and remove it within one frame.
 
 ## Test
 
-The gateway's tests in `migrations`, of which `a_new_filter_on_a_column_that_is_migrated_in_place_reveals_no_row_that_comes_late` is expected to fail, and the cluster test `migrations::no_query_shows_filters_or_follows_a_dropped_value_in_the_column_that_has_its_id`.
+The gateway's tests in `migrations`, above all `a_new_filter_on_a_column_that_is_migrated_in_place_reveals_no_row_that_comes_late`, and the cluster test `migrations::no_query_shows_filters_or_follows_a_dropped_value_in_the_column_that_has_its_id`.
 
 ## Cost
 
-A connection gets no frames until the sweep has passed the rows in its live queries' scopes, and a failed row stalls its readers until the correction. `keeps` does not shorten that, since gateways do not know it. A query that reads a column which came with a migration costs as much as a filtered one, for good, and gets a new snapshot when it moves between gateways of releases 0.3 and 0.4.
+A new subscription waits until the sweep has passed the rows in its scope, and for a failed row until the correction. `keeps` does not shorten that, since gateways do not know it. A query of a table that has had a migration costs as much as a filtered one, for good, and its seal is about five bytes longer for each such table.
+A subscription that a gateway of release 0.3 has made goes on by that release's rule until it ends.

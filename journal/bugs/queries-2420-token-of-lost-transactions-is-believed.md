@@ -1,6 +1,6 @@
 # queries-2420: A token of lost transactions is believed if another of its zones has gone on
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -26,3 +26,10 @@ The runbook says to stop gateways that cannot reach the nodes, and to restore th
 The sections above describe release 23e19fe7. The override is gone, so no command makes a running world lose transactions, and a world that has lost disks goes on only by a restore, under a new id ([salvage](../salvage.md)).
 Every token of the old id then gets a reset. The test is `a_client_that_has_seen_lost_transactions_is_reset_by_the_restored_world`, in `crates/zonedb/tests/cluster/backup/from_folders.rs`.
 Beyond the fault model of disks, a token can still be believed as described above.
+
+## Since exact cuts
+
+No frame passes the time of a zone whose log has diverged, so another zone can no longer take the horizon along. `a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_gone_on` is back, and passes.
+
+The shared shard has no part in a frame's time, so a snapshot of a shared table can still raise the horizon. By the same reasoning, zones can raise it past a loss in the shared shard.
+A seal would need a second horizon. `a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gone_on` is expected to fail.

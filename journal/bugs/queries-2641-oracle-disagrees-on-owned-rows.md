@@ -20,3 +20,5 @@ Seed 3569 had the symptom of 3692, but another change had shifted its course bef
 ## Tests
 
 Four tests in `crates/views/tests/oracle/main.rs` run the seeds of the table. A change to the engine's prices may shift their course.
+
+`the_zone_for_which_a_former_owners_rows_depart_gives_just_the_changes_of_the_new_owners` in `scenes.rs` depends on no seed. It shows that S2 holds there without an exception: the departed rows are in no result, and the new owner's changes in that zone come from the instant at which the column names it, whatever the client's floor.

@@ -1,6 +1,6 @@
 # record-4: A publish loses the events of queries that it does not change
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,18 +8,18 @@ An independent tester that checked a record against every promise (a model) kept
 
 ## Cause
 
-A redefined query's snapshot must be in the very next frame, so that frame must also hold all the missed changes. If they do not fit, the whole stream is reset.
+A redefined query's snapshot had to be in the very next frame, so that frame also had to hold all the missed changes. If they did not fit, the whole stream was reset.
 
 ## Fix
 
-None yet. A frame should list the results that it drops, whose snapshots follow once the stream has caught up. That takes a feature bit, and a change in every client and in edges.
+That frame now [drops the result](../partial-resets.md#dropping-a-result), and the snapshot follows once the stream has caught up.
 
-Taking the snapshot at the end of a short frame would need neither. But it would show an old token the past through the new query, which S7 forbids.
+Taking the snapshot at the end of a short frame would show an old token the past through the new query, which S7 forbids.
 
 ## Test
 
-`a_publish_loses_no_event_of_an_unchanged_query_however_many_were_missed` in `crates/gateway/tests/gateway/publishing.rs` is expected to fail.
+`a_publish_loses_no_event_of_an_unchanged_query_however_many_were_missed` in the gateway's `publishing`, `a_subscription_whose_result_is_dropped_is_made_again_on_the_next_gateway` in the edge, and a scene that all three libraries replay.
 
 ## Cost
 
-None yet.
+The redefined query has no result meanwhile. An edge of release 0.3 would forget its subscription, so the whole reset remains until `finalize`.

@@ -215,6 +215,8 @@ export class Stream {
     try {
       for (const section of frame.sections) {
         const entry = this.entry(section.subscription);
+        // A dropped result's snapshot may have crossed the request to end its subscription.
+        if (!entry && section.subscription <= this.lastId) continue;
         if (!entry || !(entry.result || section.fresh)) {
           throw new Violation("S6: changes came without a snapshot, or for no subscription");
         }
@@ -239,13 +241,13 @@ export class Stream {
     const endedResults = ended.filter((entry) => entry.result);
     this.report(changes.concat(ended.flatMap(dropResult)));
     for (const { subscription, fresh } of frame.sections) {
-      if (!fresh) continue;
-      const entry = this.entry(subscription)!;
+      const entry = fresh && this.entry(subscription);
+      if (!entry) continue;
       entry.sortings = sortingsIn(schema, entry.request.query);
       this.reportReady(entry);
     }
     for (const { request } of endedResults) this.events.push({ type: "ended", id: request.id });
-    // One that is still wanted waits to be told why it failed.
+    // One that is still wanted waits for its next snapshot, or to be told why it failed.
     this.entries = this.entries.filter((entry) => entry.intent === "wanted" || !ended.includes(entry));
     this.advance(frame);
   }

@@ -49,6 +49,13 @@ pub fn take_blanks(txns: &mut &[u8]) -> Option<u32> {
     Some(count)
 }
 
+/// The steps of `count` blanks, of which the last has this stamp.
+pub fn blanks(count: u32, stamp: Stamp) -> Vec<u8> {
+    let mut bytes = if count > 1 { codec::encode(&(RUN, count - 1)) } else { Vec::new() };
+    codec::append(&Txn { stamp, ..Txn::default() }, &mut bytes);
+    bytes
+}
+
 /// A batch's transactions, each with its bytes.
 pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
 

@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
-use zonedb_format::log::Lull;
+use zonedb_format::log::{Batch, Lull};
 use zonedb_format::record::Payload;
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::{Row, codec, prefetch};
+use zonedb_model::{Position, Row, Stamp, codec, prefetch};
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -22,6 +22,8 @@ pub struct FeedSnapshot {
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
     lull: Option<Lull>,
+    /// What stands for the transactions before those entries.
+    blanks: Option<Batch>,
     outline: Outline,
     parts: u32,
 }
@@ -34,7 +36,17 @@ impl FeedSnapshot {
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
-        Self { detail, rows, condemned, lull: lull_before(shard, log, past.clone()), past, outline, parts: 0 }
+        let lull = lull_before(shard, log, past.clone());
+        Self { detail, rows, condemned, lull, blanks: None, past, outline, parts: 0 }
+    }
+
+    pub fn has_lull_at(&self, position: Position) -> bool {
+        self.lull.is_some_and(|lull| lull.covers(position))
+    }
+
+    /// Makes its past begin with these blanks, which follow a transaction of that stamp.
+    pub fn begin_with(&mut self, (stamp, blanks): (Stamp, Batch)) {
+        (self.outline.stamp_before_past, self.blanks) = (stamp, Some(blanks));
     }
 
     /// In bytes, like all work on feeds.
@@ -55,6 +67,8 @@ impl FeedSnapshot {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
         } else if let Some(lull) = self.lull.take() {
             Part::Lull(lull)
+        } else if let Some(blanks) = self.blanks.take() {
+            Part::Past(vec![blanks])
         } else {
             self.next_past(log, limit, &mut work)
                 .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))

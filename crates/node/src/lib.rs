@@ -13,6 +13,7 @@ mod api;
 mod backfill;
 mod context;
 mod disk;
+mod empty_runs;
 mod extraction;
 mod feed_snapshot;
 mod gateway_roster;

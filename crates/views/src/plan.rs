@@ -1,9 +1,11 @@
 //! A query with its arguments filled in: all that a stream needs to know of it.
 
+mod definition;
 mod limit;
 mod reference;
 mod requirements;
 
+pub use definition::Definition;
 pub use limit::{IndexRange, Limit};
 pub use reference::{Reference, Resolved};
 pub use requirements::Requirement;
@@ -24,10 +26,12 @@ use zonedb_protocol::{Error, ErrorCode, Subscription};
 #[derive(Clone)]
 pub struct Plan {
     pub selections: Vec<Selection>,
-    /// Equal for plans that match the same rows and show the same columns in the same order. Clients cannot compute it.
-    pub fingerprint: u64,
-    /// What the fingerprint is a hash of. A token that is sealed with another key needs it hashed with that.
-    pub definition: Arc<[u8]>,
+    /// As release 0.3 has it.
+    pub definition: Definition,
+    /// The same without defaults, the types of numbers and the order of filters. A publish that keeps it redefines nothing.
+    pub meaning: Definition,
+    /// It is equal for plans with equal definitions and requirements. Clients cannot compute it.
+    pub hash: u64,
     /// Its bindings never change.
     pub is_fixed: bool,
     /// Some selection reads its keys from a column.
@@ -36,6 +40,8 @@ pub struct Plan {
     pub searched_tables: SmallVec<[TableId; 8]>,
     /// They are no part of its definition, so a migration alone resets no client.
     pub requirements: Vec<Requirement>,
+    /// Those of a subscription that is older than every migration: no column that it reads may have a dropped one's value.
+    pub least_requirements: Vec<Requirement>,
 }
 
 impl Plan {
@@ -48,6 +54,12 @@ impl Plan {
     /// The rows that it follows whatever its columns name.
     pub fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.selections.iter().flat_map(Selection::anchors).copied()
+    }
+
+    /// The memory that grows with its arguments. It has its filters' values as they are, and in each definition.
+    pub fn held_bytes(&self) -> usize {
+        let is_shared = Arc::ptr_eq(&self.definition.bytes, &self.meaning.bytes);
+        2 * self.definition.bytes.len() + if is_shared { 0 } else { self.meaning.bytes.len() }
     }
 
     pub fn most_zones(&self, grid: &Grid) -> usize {
@@ -115,7 +127,7 @@ pub enum Centre {
 struct Rule {
     columns: ColumnSet,
     filters: Vec<(Field, Test, Value)>,
-    /// Leaves out the rows in which a column that the selection reads has no value yet. No frame ends at such a row.
+    /// Leaves out the rows that lack a migration which the subscription requires. No frame ends at such a row.
     min_revision: Option<MinRevision>,
 }
 
@@ -128,6 +140,13 @@ impl Rule {
 impl Selection {
     /// Keeps only the ids and the defaults of the columns that it reads. A publish that widens one changes neither.
     fn forget_types(&mut self) {
+        for field in self.fields_read() {
+            (field.name, field.kind, field.optional) = (String::new(), schema::Type::Bool, false);
+        }
+    }
+
+    /// The columns by which it is filtered, limited or aimed.
+    fn fields_read(&mut self) -> impl Iterator<Item = &mut Field> {
         let filtered = Arc::make_mut(&mut self.projection)
             .rules
             .iter_mut()
@@ -136,9 +155,7 @@ impl Selection {
         let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
         let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
         let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field, _)| field);
-        for field in filtered.chain(sorted).chain(binding_row) {
-            (field.name, field.kind, field.optional) = (String::new(), schema::Type::Bool, false);
-        }
+        filtered.chain(sorted).chain(binding_row)
     }
 
     /// The rows whose whereabouts decide what this selection reads, less those that its columns name.
@@ -205,6 +222,19 @@ impl Selection {
 }
 
 impl Projection {
+    /// Works out what follows from its rules.
+    fn derive(&mut self, has_limit: bool, secret: &[u8; 16]) {
+        self.is_filtered |= self.rules.iter().any(|rule| rule.min_revision.is_some());
+        self.copied = [if has_limit { ColumnSet::NONE } else { ColumnSet::ALL }; 8];
+        for (&TableId(table), Rule { columns, filters, min_revision }) in self.tables.iter().zip(&self.rules)
+        {
+            let shown = *columns & !ColumnSet::from_iter(min_revision.map(MinRevision::carrier));
+            let untested = filters.iter().fold(shown, |all, (field, ..)| all & !ColumnSet::of(field.id));
+            self.copied[usize::from(table) % 8].0 &= untested.0;
+        }
+        self.hash = SipHasher13::new_with_key(secret).hash(&codec::encode(&(&self, self.copied)));
+    }
+
     #[inline]
     pub fn reads(&self, id: RowId) -> bool {
         match self.table_bits.get(usize::from(id.table().0 / 64)) {
@@ -282,17 +312,10 @@ impl Planner<'_> {
         let mut selections =
             selects.map(|select| arguments.selection(select)).collect::<Result<Vec<_>, _>>()?;
         selections.iter_mut().for_each(Selection::forget_types);
-        let mut definition = codec::encode(&selections);
-        // A client decodes structs and enums by their types, so it needs its rows again when those, or any names, change.
-        self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
-        self.schema.new_names_shown(query).for_each(|name| codec::append(&name, &mut definition));
-        // So it does when their order changes. A limit has its order in it already.
-        for (index, select) in query.selects.iter().enumerate() {
-            if let Some(order) = select.scope.order().filter(|_| selections[index].limit.is_none()) {
-                codec::append(&(index, &order.column, order.descending), &mut definition);
-            }
-        }
-        let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
+        let define =
+            |selections: &[Selection]| Definition::new(selections, query, self.schema, self.seal_key);
+        let definition = define(&selections);
+        let meaning = define(&Vec::from_iter(selections.iter().map(definition::normalized)));
         let is_fixed = selections.iter().all(|selection| {
             !matches!(selection.scope, Scope::Shared(_))
                 && selection.anchors().is_empty()
@@ -302,15 +325,22 @@ impl Planner<'_> {
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
         let searches = selections.iter().filter(|it| !matches!(it.scope, Scope::Keys(_) | Scope::OwnedBy(_)));
         let searched_tables = searches.flat_map(|it| it.tables.iter().copied()).collect();
-        Ok(Plan {
-            requirements: requirements::of(&selections, self.schema),
+        let requirements = requirements::of(&selections, |table, read| self.schema.final_from(table, read));
+        let mut plan = Plan {
+            least_requirements: requirements::of(&selections, |table, read| {
+                self.schema.min_revision(table, read)
+            }),
+            requirements: Vec::new(),
             selections,
-            fingerprint,
-            definition: definition.into(),
+            meaning: if meaning.bytes == definition.bytes { definition.clone() } else { meaning },
+            definition,
+            hash: 0,
             is_fixed,
             has_references,
             searched_tables,
-        })
+        };
+        plan.require(requirements, self.seal_key);
+        Ok(plan)
     }
 }
 
@@ -357,22 +387,15 @@ impl Arguments<'_> {
                     *bits |= 1 << (table.id.0 % 64);
                 }
                 let mut rule = Rule { columns: source.columns, filters, min_revision: None };
-                rule.min_revision = self.planner.schema.filled_from(table.id, rule.columns_read());
+                rule.min_revision = self.planner.schema.min_revision(table.id, rule.columns_read());
                 ranges.extend(order.map(|order| IndexRange::new(order, table, &rule)));
                 rules.push(rule);
             }
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
-        let is_filtered = !filters.is_empty() || rules.iter().any(|rule: &Rule| rule.min_revision.is_some());
-        let mut copied = [if count.is_none() { ColumnSet::ALL } else { ColumnSet::NONE }; 8];
-        for (&TableId(table), Rule { columns, filters, min_revision }) in tables.iter().zip(&rules) {
-            let shown = *columns & !ColumnSet::from_iter(min_revision.map(MinRevision::carrier));
-            let untested = filters.iter().fold(shown, |all, (field, ..)| all & !ColumnSet::of(field.id));
-            copied[usize::from(table) % 8].0 &= untested.0;
-        }
+        let (is_filtered, copied) = (!filters.is_empty(), Default::default());
         let mut projection = Projection { tables, rules, is_filtered, copied, table_bits, hash: 0 };
-        projection.hash =
-            SipHasher13::new_with_key(self.planner.seal_key).hash(&codec::encode(&(&projection, copied)));
+        projection.derive(count.is_some(), self.planner.seal_key);
         let mut selection = Selection {
             scope: Scope::Keys(Arc::default()),
             projection: projection.into(),
@@ -400,7 +423,7 @@ impl Arguments<'_> {
         let mut columns = Vec::new();
         while let Operand::Column { table, key, column } = operand {
             let field = self.planner.schema.table(*table).and_then(|table| table.column(*column));
-            let min_revision = self.planner.schema.filled_from(*table, ColumnSet::of(*column));
+            let min_revision = self.planner.schema.min_revision(*table, ColumnSet::of(*column));
             columns.insert(
                 0,
                 (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone(), min_revision),
@@ -503,22 +526,45 @@ fn items(value: Value) -> Vec<Value> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use zonedb_model::schema::Game;
+
+    fn compile(source: &str, previous: Option<&Game>) -> Game {
+        let source = format!(r#"import {{ migrate, query, t, table }} from "zonedb"; {source}"#);
+        zonedb_script::compile(&zonedb_script::Sources::single(&source), previous).unwrap()
+    }
+
+    fn plan(game: &Game) -> Plan {
+        let limits = Limits { keys_a_query: 2, anchors: 2, snapshot_bytes: 0, changes_a_frame: 0 };
+        let planner = Planner { schema: &game.schema, limits, seal_key: &[0; 16], caller: Key(1) };
+        let (id, args) = (zonedb_protocol::SubscriptionId(1), Cells::default());
+        planner.plan(&Subscription { id, query: "all".into(), args }).unwrap()
+    }
 
     #[test]
     fn an_order_without_a_limit_is_part_of_the_fingerprint() {
         let fingerprint = |order: &str| {
             let game = format!(
-                r#"import {{ query, t, table }} from "zonedb";
-                export const hero = table({{ id: t.key(), gold: t.u32() }});
-                export const all = query({{}}, (q) => q.from(hero).keys([1, 2]){order});"#
+                "export const hero = table({{ id: t.key(), gold: t.u32() }});
+                export const all = query({{}}, (q) => q.from(hero).keys([1, 2]){order});"
             );
-            let schema = zonedb_script::compile(&zonedb_script::Sources::single(&game), None).unwrap().schema;
-            let limits = Limits { keys_a_query: 2, anchors: 2, snapshot_bytes: 0, changes_a_frame: 0 };
-            let planner = Planner { schema: &schema, limits, seal_key: &[0; 16], caller: Key(1) };
-            let (id, args) = (zonedb_protocol::SubscriptionId(1), Cells::default());
-            planner.plan(&Subscription { id, query: "all".into(), args }).unwrap().fingerprint
+            plan(&compile(&game, None)).meaning.fingerprint
         };
         let orders = ["", r#".orderBy("gold")"#, r#".orderBy("gold", "desc")"#, r#".orderBy("id", "desc")"#];
         assert_eq!(std::collections::BTreeSet::from(orders.map(fingerprint)).len(), orders.len());
+    }
+
+    /// Bug cuts-1. That is how release 0.3 has it.
+    #[test]
+    fn a_fingerprint_does_not_tell_whether_a_column_came_with_a_migration() {
+        let first = compile("export const hero = table({ id: t.key(), gold: t.u32() });", None);
+        let [with, without] =
+            ["export const fill = migrate(hero, () => ({ pal: 1 }));", ""].map(|migration| {
+                let game =
+                    "export const hero = table({ id: t.key(), gold: t.u32(), pal: t.key().optional() });
+                export const all = query({}, (q) => q.from(hero).keys(q.row(hero, q.caller).pal));";
+                plan(&compile(&format!("{game}{migration}"), Some(&first)))
+            });
+        assert_eq!((with.requirements.len(), without.requirements.len()), (2, 0));
+        assert_eq!(with.definition.fingerprint, without.definition.fingerprint);
     }
 }

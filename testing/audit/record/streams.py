@@ -177,7 +177,10 @@ class Stream:
             self.compare_result(id, results[id], state, frontier, self.waiting.pop(id) if section["fresh"] else {})
         self.compare_wait(frame, time, end)
         for id in frame["ended"]:
-            id in self.leaving or self.fail("P3", f"subscription {id} was ended unasked")
+            if id in results and self.opening.get("partial_resets") and self.may_be_cut([id]):
+                self.waiting[id] = {}
+            elif id not in self.leaving:
+                self.fail("P3", f"subscription {id} was ended unasked")
             results.pop(id, None)
         if frame["reset"] and (late := held.results.keys() - results.keys() - self.failed - self.leaving):
             names = {self.asked[id][0] for id in late}

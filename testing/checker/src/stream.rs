@@ -240,6 +240,11 @@ impl<'h> Stream<'h> {
         self.was_redefined.iter().chain(outdated.map(|(id, _)| id)).copied()
     }
 
+    /// Whether a frame may replace or drop this result alone.
+    pub fn may_replace(&self, id: SubscriptionId) -> bool {
+        self.takes_partial_resets && self.redefined().any(|other| other == id)
+    }
+
     fn is_outdated(&self, watch: &Watch) -> bool {
         let query = self.schema().query_named(&watch.subscription.query);
         let types = query.into_iter().flat_map(|query| self.schema().compound_types_shown(query));
@@ -402,8 +407,16 @@ impl<'h> Stream<'h> {
         look(Sight::Step(&step));
 
         let Step { end, parts, .. } = step;
+        let dropped = frame.ended.iter().filter(|id| self.may_replace(**id));
+        let dropped =
+            Vec::from_iter(dropped.filter_map(|id| Some(self.watches.get(id)?.0.subscription.clone())));
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
+        // Each is owed a snapshot, which the client has not asked for after any answer.
+        for subscription in dropped {
+            self.asked
+                .insert(subscription.id, Asked { subscription, when: now, answered: Frontier::default() });
+        }
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined.clear();

@@ -215,6 +215,8 @@ namespace ZoneDb
                 foreach (var section in frame.Sections)
                 {
                     var entry = Find(section.Subscription);
+                    // A dropped result's snapshot may have crossed the request to end its subscription.
+                    if (entry == null && section.Subscription <= lastId) continue;
                     if (entry == null || entry.Result == null && !section.IsFresh)
                         throw new ViolationException("S6: changes came without a snapshot, or for no subscription");
                     if (section.IsFresh) entry.Result = new Result { Query = schema.Query(entry.Request.Query) };
@@ -228,7 +230,7 @@ namespace ZoneDb
             }
             ReportChanges();
             foreach (var section in frame.Sections)
-                if (section.IsFresh) ReportReady(Find(section.Subscription));
+                if (section.IsFresh && Find(section.Subscription) != null) ReportReady(Find(section.Subscription));
             EndSubscriptions(frame);
             Advance(frame);
         }
@@ -243,7 +245,7 @@ namespace ZoneDb
                 DropResult(entry);
                 ReportChanges();
                 if (hadResult) events.Add(Event.Of(EventKind.Ended, null, entry.Request.Id));
-                // One that is still wanted waits to be told why it failed.
+                // One that is still wanted waits for its next snapshot, or to be told why it failed.
                 if (entry.Intent != Intent.Wanted) entries.RemoveAt(i--);
             }
         }

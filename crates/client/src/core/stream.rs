@@ -307,6 +307,10 @@ impl Stream {
         let order = Order::new(&self.frontier, frame);
         for section in &frame.sections {
             let id = section.subscription;
+            // A dropped result's snapshot may have crossed the request to end its subscription.
+            if id.0 <= self.last_id && self.entry(id).is_none() {
+                continue;
+            }
             let entry = self.entry(id).filter(|entry| entry.rows.is_some() || section.fresh);
             let entry = entry.ok_or(Violation::BadSection(id))?;
             if !Arc::ptr_eq(&entry.schema, schema) {
@@ -325,7 +329,7 @@ impl Stream {
             if ended && entry.drop_rows(observer) {
                 events.push_back(Event::Ended(entry.subscription.id));
             }
-            // One that is still wanted waits to be told why it failed.
+            // One that is still wanted waits for its next snapshot, or to be told why it failed.
             !ended || entry.intent == Intent::Wanted
         });
         self.advance(frame);

@@ -95,7 +95,7 @@ pub enum Event {
     Replaced(SubscriptionId),
     /// The subscription has a whole result.
     Ready(SubscriptionId),
-    /// A frame has ended the subscription, and its result is gone.
+    /// A frame has dropped the subscription's result. If it is still wanted, `Ready` or a failure follows.
     Ended(SubscriptionId),
     SubscriptionFailed {
         id: SubscriptionId,

@@ -297,7 +297,7 @@ fn restores() -> [Scene; 4] {
     [same, other_query, other_player, unwanted]
 }
 
-fn publishes() -> [Scene; 5] {
+fn publishes() -> [Scene; 6] {
     let published = |name, old, new| {
         let sources = zonedb_script::Sources::single(&GAME.replace(old, new));
         let schema = zonedb_script::compile(&sources, None).unwrap().schema.into();
@@ -333,7 +333,14 @@ fn publishes() -> [Scene; 5] {
     let mut renamed =
         published("a failed query's rows leave under their old table's name", "hero", "champion");
     renamed.receive(failure).frame(frame(&[(0, 6), (1, 5)], []));
-    [revealed, dropped, partial, missed, renamed]
+
+    let dropping = |position| Frame { ended: vec![SubscriptionId(1)], ..frame(&[(0, position), (1, 5)], []) };
+    let mut put_off = watching("a dropped result's snapshot follows, and may cross an unsubscribe");
+    put_off.frame(dropping(6)).frame(frame(&[(0, 7), (1, 5)], [snapshot(1, 2)]));
+    put_off.unsubscribe(1).frame(dropping(8)).frame(frame(&[(0, 9), (1, 5)], [snapshot(1, 3)]));
+    assert!(!put_off.last_step().to_string().contains("violation"));
+    put_off.frame(dropping(10));
+    [revealed, dropped, partial, missed, renamed, put_off]
 }
 
 fn stops() -> [Scene; 3] {

@@ -182,7 +182,13 @@ impl Stream {
         for section in frame.sections.iter().filter(|section| section.fresh) {
             self.subscriptions.entry(section.subscription).and_modify(|entry| entry.has_result = true);
         }
-        frame.ended.iter().for_each(|id| self.remove(*id));
+        for id in &frame.ended {
+            match self.subscriptions.get_mut(id) {
+                // Only its result is dropped, and its snapshot is to follow.
+                Some(Entry { intent: Intent::Wanted, has_result, .. }) => *has_result = false,
+                _ => self.remove(*id),
+            }
+        }
 
         for (shard, position) in frontier.iter().chain(frame.left.iter()) {
             self.floors.raise(shard, position);
@@ -318,4 +324,18 @@ fn the_token_has_the_last_whole_seal_with_the_last_frontier_tag() {
         assert!(stream.on_frame_head(&bytes[..head_bytes]));
         assert_eq!(stream.token().unwrap().seal, kept);
     }
+}
+
+#[test]
+fn a_subscription_whose_result_is_dropped_is_made_again_on_the_next_gateway() {
+    let subscription = Subscription { id: SubscriptionId(1), query: "view".into(), args: Default::default() };
+    let token = Token {
+        subscriptions: vec![subscription.clone()],
+        frontier: Frontier::default(),
+        seal: Bytes::new(),
+    };
+    let mut stream = Stream::new(Some(token), Frontier::default()).unwrap();
+    stream.on_frame(&mut Frame { ended: vec![subscription.id], ..Frame::default() });
+    assert_eq!(stream.token().unwrap().subscriptions, []);
+    assert_eq!(Vec::from_iter(stream.open_requests()), [ClientMessage::Subscribe(subscription)]);
 }

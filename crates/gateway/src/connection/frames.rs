@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
@@ -26,6 +27,8 @@ const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 const PASSED_AFTER: Duration = Duration::from_millis(1000);
 /// Each attempt at a frame that waits for a migration reads all that the stream has missed, so it rests in between.
 const MIGRATION_REST: Duration = Duration::from_millis(200);
+/// A result that holds up a connection's other queries is dropped after this long. Its query then misses events.
+const DROPPED_AFTER: Duration = Duration::from_secs(3);
 /// A client that has seen more of a healthy shard than this gateway can get in this time is sent elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
 /// A turn asks for new mirrors up to this weight, and heavy identities together keep no more than it on the way.
@@ -52,7 +55,7 @@ pub struct Pace {
     is_owed_turn: bool,
     /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
     pub answers_wait: bool,
-    /// From a snapshot until the client has caught up with what happened while it was being sent.
+    /// From a snapshot or an obstacle until the client has caught up with what happened meanwhile.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
     waiting: Option<(ShardId, Moment, Option<Position>)>,
@@ -62,6 +65,8 @@ pub struct Pace {
     unclosed: SmallVec<[ShardId; 4]>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, FeedFilter>,
+    /// Since when some of its results have held up the others.
+    obstructed_since: Option<Moment>,
     /// Its last frame was cut short.
     is_catching_up: bool,
     /// What the client was last told that it is waiting for.
@@ -82,6 +87,7 @@ impl Pace {
             awaited_rows_in: None,
             unclosed: SmallVec::new(),
             asked: BTreeMap::new(),
+            obstructed_since: None,
             is_catching_up: false,
             stalled: Vec::new(),
         }
@@ -286,8 +292,8 @@ impl Connection {
             if matches!(wait, Wait::Mirrors(_) | Wait::Past(..)) && self.bounce(cx, &services.router, true)? {
                 break;
             }
-            if matches!(wait, Wait::Migration { is_live: true, .. }) {
-                self.pace.rests_until = cx.now + MIGRATION_REST;
+            if matches!(wait, Wait::Migration { live: Some(_), .. }) {
+                (self.pace.rests_until, self.pace.pins_history) = (cx.now + MIGRATION_REST, true);
             }
             waiting_for = self.mend(cx, services, wait).or(waiting_for);
         }
@@ -312,6 +318,25 @@ impl Connection {
             budget,
             longest_budget: budget.max(cx.config.slice),
             even_if_empty,
+            may_drop_results: self.may_drop_results(cx),
+        }
+    }
+
+    /// An edge of release 0.3 would forget the subscription.
+    fn may_drop_results(&self, cx: &Context) -> bool {
+        self.stream.takes_partial_resets && cx.map().cluster_version >= ClusterVersion::SECOND
+    }
+
+    /// Keeps the history of the queries that others hold up, and frees them if that lasts.
+    fn clear_obstacles(&mut self, cx: &Context, feeds: &Feeds) {
+        let is_late = |zone| zone != feeds.grid().shared_shard() && feeds.is_late(zone);
+        let is_obstructed = self.stream.is_obstructed() && !self.stream.frontier().shards().any(is_late);
+        self.pace.pins_history |= is_obstructed;
+        self.pace.obstructed_since = is_obstructed.then(|| self.pace.obstructed_since.unwrap_or(cx.now));
+        if self.pace.obstructed_since.is_some_and(|it| cx.now - it >= DROPPED_AFTER)
+            && self.may_drop_results(cx)
+        {
+            self.stream.drop_obstacles();
         }
     }
 
@@ -334,6 +359,7 @@ impl Connection {
         let Progress { frame, is_cut_short, held_by, anchors_travelled, too_large, .. } = progress;
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().assured_retention() / 2;
+        self.pace.obstructed_since = None;
         self.pace.is_ahead_of_client = frame.is_none();
         self.pace.is_owed_turn = is_cut_short;
         self.wants_turn |= is_cut_short;
@@ -397,7 +423,7 @@ impl Connection {
                 self.stream.reset(Reset::Expired);
             }
             Wait::FalseToken => self.stream.disown_token(),
-            Wait::Search(row) => self.stream.end_search(row, None),
+            Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {
                 let limits = cx.config.limits_of(self.is_guest);
                 cx.config.rates.with(self.caller, limits, |rates| {
@@ -501,12 +527,14 @@ impl Connection {
             return Ok(());
         }
 
+        self.clear_obstacles(cx, feeds);
         let searched =
             self.stream.open_searches().filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
-        let leaderless =
-            self.stream.frontier().shards().filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
+        let needed = self.stream.frontier().shards().chain(self.stream.awaited_zones());
+        let leaderless = needed.filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
         let late = self.pace.unclosed.iter().copied().filter(|zone| feeds.is_overdue(*zone));
         let mut stalled: Vec<_> = leaderless.chain(searched).chain(late).collect();
+        self.stream.release_snapshots(|_| true);
         if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.awaited_rows_in)
         {
             stalled.extend((now - since > STALLED_AFTER).then_some(via));
@@ -533,6 +561,7 @@ impl Connection {
         }
         stalled.sort_unstable();
         stalled.dedup();
+        self.stream.is_stalled = !stalled.is_empty();
         if !stalled.is_empty() {
             self.leave_stopped_zones(cx, services, &stalled);
         }

@@ -171,10 +171,8 @@ impl Connection {
 
     /// The memory that grows with what its client asks for. Drafts, calls and history have limits of their own.
     pub fn holding(&self) -> zonedb_edge::Holding {
-        // A plan has its filters' values both as they are and in its definition.
         let queries = self.stream.subscriptions();
-        let queries =
-            queries.map(|it| it.subscription.args.view().bytes().len() + 2 * it.plan.definition.len());
+        let queries = queries.map(|it| it.subscription.args.view().bytes().len() + it.plan.held_bytes());
         let early = self.greeting.as_ref().map_or(0, |greeting| greeting.held_bytes());
         let bytes = queries.sum::<usize>() + self.handles.held_bytes() + early;
         zonedb_edge::Holding { bytes, is_signed_in: !self.is_guest, idle: std::time::Duration::ZERO }

@@ -10,7 +10,7 @@ use zonedb_model::rare;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Error, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::{Plan, Planner};
-use zonedb_views::stream::{Query, Resumed, Sealer, require_migrations};
+use zonedb_views::stream::{Query, Resumed, Sealer};
 use zonedb_views::work::Step;
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
@@ -176,14 +176,12 @@ impl Connection {
     pub fn on_new_game(&mut self, cx: &mut Context, schema: &Arc<Schema>) {
         let version = cx.map().game_version;
         cx.effects.tell(self.id, ServerMessage::Game { version, schema: schema.clone() });
-        let (mut changed, mut unchanged) = (Vec::new(), Vec::new());
-        for Query { subscription, plan: old, .. } in self.stream.subscriptions() {
-            match self.plan(cx, subscription, std::iter::empty()) {
-                Ok(plan) if plan.fingerprint == old.fingerprint => unchanged.push((subscription.id, plan)),
-                _ => changed.push(subscription.clone()),
-            }
-        }
-        unchanged.into_iter().for_each(|(id, plan)| require_migrations(&mut self.stream, id, plan));
+        let is_changed = |query: &&Query| {
+            let plan = self.plan(cx, &query.subscription, std::iter::empty());
+            !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
+        };
+        let changed =
+            Vec::from_iter(self.stream.subscriptions().filter(is_changed).map(|it| it.subscription.clone()));
         // The plans that are about to be replaced do not count towards the limits.
         let mut outdated: BTreeSet<_> = changed.iter().map(|subscription| subscription.id).collect();
         for subscription in changed {

@@ -7,7 +7,7 @@ use super::intake::Intake;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
-use zonedb_format::log::Batch;
+use zonedb_format::log::{Batch, Lull};
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
@@ -232,7 +232,11 @@ impl Reading {
         let Some(outline) = feed_snapshot.add(part) else { return self.feed_snapshot = Some(feed_snapshot) };
         self.tip = Some((outline.position, outline.stamp));
         match feed_snapshot.finish(outline) {
-            Ok(development) => {
+            Ok(mut development) => {
+                // A stream passes a lull in one frame, so it must not do that where more of the past could be had.
+                let is_needed =
+                    |lull: &Lull| matches!(self.since, Some(Since::Position(it)) if it < lull.last);
+                development.mirror.lull = development.mirror.lull.filter(is_needed);
                 self.development = Some(development.into());
                 self.develop(cx, cx.config.slice);
             }

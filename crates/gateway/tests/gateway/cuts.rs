@@ -195,6 +195,129 @@ fn a_snapshot_of_a_zone_that_is_mirrored_and_late_lets_other_subscriptions_go_on
     assert_eq!((world.heard(), stalls(&world)), (vec!["meanwhile".to_owned()], vec![&[EAST][..]]));
 }
 
+/// Bug cuts-2. The west has been quiet since the east stopped, so the snapshot would need nothing closed.
+#[test]
+fn a_new_subscription_to_a_stopped_zone_holds_up_no_earlier_or_later_one() {
+    let mut world = watching(WEST, None, &["around"]);
+    put_up(&mut world, MIDDLE, 6, "in the middle");
+    put_up(&mut world, EAST, 7, "in the east");
+    close_the_east_for_another(&mut world);
+    world.stopped.push(EAST);
+    world.pass(3);
+    world.told.clear();
+    [EAST, MIDDLE].into_iter().for_each(|zone| world.subscribe("near", [at(middle(zone))]));
+    world.subscribe("near", [at(1024)]);
+    world.pass(2);
+    shout(&mut world, 256, "meanwhile");
+    world.pass(3);
+    assert_eq!(world.heard(), ["in the middle", "meanwhile"]);
+    world.stopped.clear();
+    world.pass(1);
+    assert_eq!(world.heard(), ["in the middle", "meanwhile", "in the east"]);
+    assert_eq!(stalls(&world).iter().filter(|it| !it.is_empty()).collect::<Vec<_>>(), [&[EAST]]);
+}
+
+#[test]
+fn a_stopped_zone_whose_mirror_is_far_enough_for_a_snapshot_does_not_join_the_frontier() {
+    let mut world = watching(WEST, None, &["around"]);
+    put_up(&mut world, EAST, 7, "in the east");
+    close_the_east_for_another(&mut world);
+    world.stopped.push(EAST);
+    world.pass(3);
+    world.subscribe("near", [at(1024)]);
+    world.pass(2);
+    shout(&mut world, 256, "meanwhile");
+    world.pass(1);
+    assert_eq!(world.heard(), ["meanwhile"]);
+}
+
+/// Bug stress-9. Every subscription comes before the last one's search has been answered.
+#[test]
+fn a_client_that_keeps_subscribing_gets_its_snapshots_meanwhile() {
+    let mut world = watching(WEST, None, &[]);
+    world.rig.latency = Duration::from_millis(60);
+    for query in ["around", "track"].repeat(15) {
+        world.subscribe(query, []);
+        world.pass_briefly(2);
+    }
+    assert!(world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh).count() >= 15);
+}
+
+/// Bug ledger-1.
+#[test]
+fn a_snapshot_is_no_older_than_any_of_its_mirrors_however_quiet_one_is() {
+    let mut world = watching(WEST, None, &[]);
+    [MIDDLE, EAST].into_iter().for_each(|zone| mirror_for_another(&mut world, zone));
+    put_up(&mut world, MIDDLE, 6, "elsewhere");
+    world.insert(EAST, world.row("sign", 7, &[("at", at(1030)), ("text", text("long gone"))]));
+    world.update(world.row("sign", 7, &[("text", text("present"))]));
+    world.pass(3);
+    world.subscribe("near", [at(1024)]);
+    world.pass(1);
+    assert_eq!(world.heard(), ["present"]);
+}
+
+/// Bug ledger-5. Another answer comes before each closing does.
+#[test]
+fn a_client_that_keeps_calling_does_not_outrun_the_closing_that_its_snapshot_waits_for() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(EAST))]);
+    for count in 0..100 {
+        world.silent = Vec::from_iter((count % 10 != 0).then_some(EAST));
+        shout(&mut world, 256, "busy");
+        world.answer = world.head(WEST);
+        let (number, born) = (count + 1, zonedb_model::Timestamp(world.rig.now.0));
+        let call = zonedb_protocol::Call {
+            number,
+            name: "act".into(),
+            args: Cells::default(),
+            settled_below: 0,
+            born,
+        };
+        world.send(ClientMessage::Call(call));
+        world.pass_briefly(1);
+    }
+    assert!(world.token().frontier.contains(EAST));
+}
+
+/// Bug ledger-2.
+#[test]
+fn a_lull_within_the_retention_does_not_force_a_backlog_into_one_frame() {
+    let mut world = World::new(GAME, |it| (it.limits.snapshot_bytes, it.limits.changes_a_frame) = (500, 16));
+    world.insert(WEST, world.row("player", 1, &[("at", at(500))]));
+    world.subscribe("around", []);
+    world.pass(1);
+    let token = world.token();
+    for _ in 0..100 {
+        shout(&mut world, 500, "one of many");
+        world.pass_briefly(4);
+    }
+    world.resume(Token { subscriptions: Vec::new(), ..token.clone() }, Frontier::default());
+    world.rig.token = None;
+    mirror_for_another(&mut world, MIDDLE);
+    world.told.clear();
+    world.rig.token = Some(token);
+    world.rig.connect_session(1, 3, Some(1));
+    world.pass(3);
+    assert_eq!(world.heard().len(), 100);
+}
+
+/// Bug ledger-3.
+#[test]
+fn a_change_of_shared_tables_that_has_stopped_halfway_holds_up_no_zone() {
+    let mut world = World::new(GAME, |it| it.limits.changes_a_frame = 2);
+    world.insert(WEST, world.row("player", 1, &[("at", at(256))]));
+    ["around", "shop"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    for key in 0..20 {
+        world.insert(SHARED, world.row("ware", key, &[("text", text("half"))]));
+        world.need_next(SHARED);
+    }
+    shout(&mut world, 256, "meanwhile");
+    world.pass(3);
+    assert_eq!(world.heard(), ["meanwhile"]);
+}
+
 /// Each try of the snapshot first waits for the middle to close, and only then finds that it lacks the east.
 #[test]
 fn a_snapshot_that_waits_for_a_stopped_zone_says_so_between_closings_of_another() {

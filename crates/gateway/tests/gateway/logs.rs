@@ -269,8 +269,12 @@ impl World {
     }
 
     pub fn land(&mut self, from: ShardId, transit: Transit) {
-        let to = transit.to;
         self.arrive(from, &transit);
+        self.release(from, transit);
+    }
+
+    pub fn release(&mut self, from: ShardId, transit: Transit) {
+        let to = transit.to;
         self.log(from).outline.transits.retain(|other| *other != transit);
         self.commit(from, Some(Change::Release(transit)), Some((to, None)));
     }
@@ -396,7 +400,7 @@ fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer,
 }
 
 impl Log {
-    fn close(&mut self, shard: ShardId, stamp: Stamp) -> Answer {
+    pub fn close(&mut self, shard: ShardId, stamp: Stamp) -> Answer {
         if self.outline.stamp < stamp {
             (self.outline.position, self.outline.stamp) = (self.outline.position.next(), stamp);
             self.txns.push(Txn { stamp, ..Txn::default() });

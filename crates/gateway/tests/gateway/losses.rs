@@ -2,8 +2,8 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::ShardId;
-use zonedb_protocol::ServerMessage;
+use zonedb_model::{Frontier, ShardId, Stamp};
+use zonedb_protocol::{Reset, ServerMessage};
 
 fn put_up(world: &mut World, zone: ShardId, key: u64, words: &str) {
     let metres = if zone == WEST { 510 } else { 514 };
@@ -54,4 +54,46 @@ fn a_zone_that_comes_back_with_all_it_had_disturbs_nobody() {
     world.pass(1);
     assert_eq!((world.heard(), is_sent_away(&world)), (vec!["first".to_owned()], false));
     assert_eq!(world.rig.gateway.diverged_shard(), None);
+}
+
+/// Whether a client that has kept the lost sign is reset, once the west has filled its position again.
+fn is_reset_after_a_loss(mut world: World) -> bool {
+    let token = world.token();
+    world.stopped.clear();
+    world.resume(token, Frontier::default());
+    world.pass(2);
+    world.frames().any(|frame| frame.reset == Some(Reset::BadToken))
+}
+
+/// Bug queries-2420. No frame passes the west's last time, so the middle cannot take the seal's horizon along.
+#[test]
+fn a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_gone_on() {
+    let mut world = after_a_loss();
+    put_up(&mut world, WEST, 8, "first");
+    put_up(&mut world, MIDDLE, 10, "beside");
+    world.pass(2);
+    assert!(is_reset_after_a_loss(world));
+}
+
+/// This part of queries-2420 is open.
+#[test]
+#[should_panic(expected = "the token was believed")]
+fn a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gone_on() {
+    let mut world = after_a_loss();
+    put_up(&mut world, WEST, 8, "first");
+    world.insert(SHARED, world.row("ware", 1, &[("text", text("later"))]));
+    world.subscribe("shop", []);
+    world.pass(2);
+    assert_eq!(world.heard(), ["lost", "later"]);
+    assert!(is_reset_after_a_loss(world), "the token was believed");
+}
+
+/// This part of streams-3 is open.
+#[test]
+#[should_panic(expected = "the token was believed")]
+fn a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset() {
+    let mut world = after_a_loss();
+    (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
+    world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+    assert!(is_reset_after_a_loss(world), "the token was believed");
 }

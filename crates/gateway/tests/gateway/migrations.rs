@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, ShardId, Value};
-use zonedb_protocol::ServerMessage;
+use zonedb_protocol::{Features, ServerMessage};
 use zonedb_script::Sources;
 
 const HERE: ShardId = ShardId(0);
@@ -19,6 +19,7 @@ const FIRST: &str = r#"import { migrate, query, t, table } from "zonedb";
     export const first = query({}, (q) => near(q, letter.with("text")).orderBy("text").limit(1));
     export const places = query({}, (q) => near(q, letter.with("at")));
     export const around = query({}, (q) => q.from(letter.with("text")).within(5).of(letter, q.caller));
+    export const own = query({}, (q) => q.from(letter.with("text")).keys(q.caller));
     export const reply = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.caller).next));"#;
 const MIGRATION: &str = "export const convert = migrate(letter, () => ({}));";
 
@@ -114,7 +115,7 @@ fn no_snapshot_shows_orders_or_aims_by_a_value_that_is_replaced_in_its_own_colum
 }
 
 #[test]
-fn a_query_that_a_migration_does_not_redefine_waits_and_misses_no_change_however_short_its_frames() {
+fn a_query_that_a_migration_does_not_redefine_goes_on_and_misses_no_change_however_short_its_frames() {
     let mut world = World::new(FIRST, |config| config.limits.changes_a_frame = 2);
     [1, 2].into_iter().for_each(|key| world.insert(HERE, world.row("letter", key, &[("at", at(500))])));
     world.subscribe("texts", []);
@@ -123,7 +124,7 @@ fn a_query_that_a_migration_does_not_redefine_waits_and_misses_no_change_however
     world.migrate(1, &[]);
     let words = ["a", "b", "c", "d", "e", "f", "g", "h"];
     words.into_iter().for_each(|word| world.update(world.row("letter", 1, &[("text", text(word))])));
-    world.expect(&[HERE], &[]);
+    world.expect(&[], &words);
     world.migrate(2, &[]);
     world.expect(&[], &words);
     assert!(world.frames().all(|frame| frame.reset.is_none()));
@@ -141,9 +142,7 @@ fn a_view_waits_only_while_an_unmigrated_row_is_within_it() {
     }
 }
 
-/// This part of leads-1 is open.
 #[test]
-#[should_panic(expected = "private")]
 fn a_new_filter_on_a_column_that_is_migrated_in_place_reveals_no_row_that_comes_late() {
     for resumes in [false, true] {
         let mut world = World::with_letters(&[(NEXT, 900, "private")]);
@@ -157,5 +156,77 @@ fn a_new_filter_on_a_column_that_is_migrated_in_place_reveals_no_row_that_comes_
         world.expect(&[HERE], &[]);
         world.migrate(1, &[("secret", Value::Int(10))]);
         world.expect(&[], &[]);
+    }
+}
+
+impl World {
+    fn resume_with_partial_resets(&mut self) {
+        self.rig.features = Features::PARTIAL_RESETS;
+        self.resume(self.token(), Frontier::default());
+    }
+
+    fn dropped(&self) -> Vec<u32> {
+        assert!(self.frames().all(|frame| frame.reset.is_none()));
+        self.frames().flat_map(|frame| &frame.ended).map(|id| id.0).collect()
+    }
+
+    fn write(&mut self, key: u64, words: &str) {
+        self.update(self.row("letter", key, &[("text", text(words))]));
+    }
+}
+
+/// Bug cuts-4.
+#[test]
+fn a_client_that_is_away_during_a_migration_catches_up_in_as_many_frames_as_it_takes() {
+    let mut world = World::new(FIRST, |it| (it.limits.snapshot_bytes, it.limits.changes_a_frame) = (500, 16));
+    world.insert(HERE, world.row("letter", 1, &[("at", at(500))]));
+    world.subscribe("texts", []);
+    world.pass(1);
+    (0..200).for_each(|count| world.write(1, &count.to_string()));
+    world.publish_migration(FIRST);
+    world.migrate(1, &[]);
+    world.resume(world.token(), Frontier::default());
+    world.pass(3);
+    assert_eq!((world.dropped(), world.heard().len()), (vec![], 200));
+}
+
+/// Bug cuts-5, for a query that the publish redefines.
+#[test]
+fn a_snapshot_that_waits_for_a_failed_row_lets_the_other_queries_go_on() {
+    let mut world = World::with_letters(&[(HERE, 9, "mine"), (HERE, 500, "failed")]);
+    ["own", "board"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world.resume_with_partial_resets();
+    world.pass(1);
+    world.publish_migration(&retyped());
+    world.write(1, "meanwhile");
+    world.pass(3);
+    world.expect(&[HERE], &["meanwhile"]);
+    world.migrate(2, &[("secret", Value::Bool(false))]);
+    world.expect(&[], &["meanwhile", "failed"]);
+    assert_eq!(world.dropped(), [2]);
+}
+
+/// The same for a result that meets such a row later. A client that cannot lose a result waits, but misses nothing.
+#[test]
+fn a_result_that_meets_a_failed_row_costs_the_other_queries_no_change() {
+    for takes_partial_resets in [true, false] {
+        let mut world = World::with_letters(&[(HERE, 9, "mine"), (HERE, 9, "failed")]);
+        world.publish_migration(FIRST);
+        world.migrate(1, &[]);
+        ["own", "texts"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        world.rig.features = if takes_partial_resets { Features::PARTIAL_RESETS } else { Features(0) };
+        world.resume(world.token(), Frontier::default());
+        world.pass(1);
+        world.update(world.row("letter", 2, &[("at", at(500))]));
+        world.write(1, "meanwhile");
+        world.pass(1);
+        world.log(HERE).trimmed = world.head(HERE).1.0 as usize;
+        world.pass(70);
+        world.expect(&[HERE], &["meanwhile"][..usize::from(takes_partial_resets)]);
+        world.migrate(2, &[]);
+        world.expect(&[], &["meanwhile", "failed"]);
+        assert_eq!(world.dropped(), Vec::from_iter(takes_partial_resets.then_some(2)));
     }
 }

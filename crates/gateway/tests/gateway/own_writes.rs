@@ -310,6 +310,23 @@ fn a_zone_that_a_frame_has_shown_the_player_to_have_left_holds_up_no_snapshot() 
     assert_snapshot_without(&mut world, WEST);
 }
 
+/// A frame can pass the arrival only once the west has been heard that far, so the west falls silent just after that.
+#[test]
+fn a_zone_whose_release_the_gateway_never_hears_of_holds_up_no_snapshot() {
+    let mut world = watching(WEST, None, &["around"]);
+    let transit = world.depart(WEST, EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
+    be_answered_in(&mut world, WEST);
+    world.arrive(WEST, &transit);
+    let before = world.head(WEST);
+    while world.head(WEST) == before {
+        world.pass_briefly(1);
+    }
+    world.silent.push(WEST);
+    world.release(WEST, transit);
+    world.pass(1);
+    assert_snapshot_without(&mut world, WEST);
+}
+
 #[test]
 fn a_zone_that_has_released_its_rows_since_the_stream_left_it_holds_up_no_snapshot() {
     let mut world = watching(WEST, None, &["around"]);

@@ -316,9 +316,8 @@ fn a_frame_ends_a_result_whose_query_is_dropped_while_it_waits_to_be_replaced() 
     assert_eq!(world.frames().count(), before + 1);
 }
 
-/// Open bug record-4.
+/// Bug record-4.
 #[test]
-#[should_panic(expected = "an unchanged query has lost events")]
 fn a_publish_loses_no_event_of_an_unchanged_query_however_many_were_missed() {
     use crate::resuming::{GAME, key_at_home_in, shout};
     let mut world = World::new(GAME, |it| (it.limits.snapshot_bytes, it.limits.changes_a_frame) = (500, 16));
@@ -332,4 +331,41 @@ fn a_publish_loses_no_event_of_an_unchanged_query_however_many_were_missed() {
     world.resume(world.token(), Frontier::default());
     world.pass(3);
     assert_eq!(world.heard().len(), 200, "an unchanged query has lost events");
+    assert_eq!(world.frames().next().unwrap().ended, [zonedb_protocol::SubscriptionId(2)]);
+    let fresh = world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh);
+    assert_eq!(Vec::from_iter(fresh.map(|section| section.subscription.0)), [2]);
+}
+
+/// Bug core-2.
+#[test]
+fn a_new_default_a_wider_parameter_or_another_order_of_filters_redefines_no_query() {
+    const GAME: &str = r#"import { query, t, table } from "zonedb";
+        export const hero = table({ id: t.key(), at: t.position(), level: t.u32(), rank: t.u8(), pal: t.key() });
+        export const strong = query({ least: t.u8().default(1) }, (q, { least }) =>
+          q.from(hero).keys([1, 2]).where("level", ">=", least).where("rank", "==", 0).orderBy("level").limit(1));
+        export const pal = query({}, (q) => q.from(hero).keys(q.row(hero, q.caller).pal));"#;
+    for (old, new, is_redefined) in [
+        ("level: t.u32()", "level: t.u32().default(1)", false),
+        ("pal: t.key()", "pal: t.key().optional()", false),
+        ("least: t.u8()", "least: t.float()", false),
+        (
+            r#""level", ">=", least).where("rank", "==", 0"#,
+            r#""rank", "==", 0).where("level", ">=", least"#,
+            false,
+        ),
+        (r#""==", 0"#, r#""==", 1"#, true),
+    ] {
+        for is_away in [false, true] {
+            let mut world = World::new(GAME, |_| {});
+            ["strong", "pal"].into_iter().for_each(|query| world.subscribe(query, []));
+            world.pass(1);
+            world.schema = World::new(&GAME.replace(old, new), |_| {}).schema;
+            match is_away {
+                true => world.resume(world.token(), Frontier::default()),
+                false => world.rig.publish(world.schema.clone()),
+            }
+            world.pass(1);
+            assert_eq!(world.frames().any(|frame| frame.reset.is_some()), is_redefined, "{new}");
+        }
+    }
 }

@@ -58,7 +58,7 @@ pub struct Migration {
 }
 
 /// Lets through only the rows that have been through so many revisions.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MinRevision {
     carrier: ColumnId,
     revisions: NonZeroU32,
@@ -114,12 +114,6 @@ impl Schema {
     /// If any of these columns has the id of a dropped one: the rows that can no longer hold the dropped one's values.
     pub fn min_revision(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
         self.past_last(table, columns, |_| ColumnSet::NONE)
-    }
-
-    /// The rows in which these columns have values at all. One that came with a migration has none before it.
-    pub fn filled_from(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
-        let ids = |fields: &[Field]| ColumnSet::from_iter(fields.iter().map(|field| field.id));
-        self.past_last(table, columns, |migration| ids(&migration.after) & !ids(&migration.before))
     }
 
     /// The rows in which no revision has yet to change these columns. A migration may change any but the place.

@@ -201,6 +201,7 @@ impl Replica {
         let through = through.min(for_followers);
         if through > self.log().base().id.index {
             rare!("node: a log was trimmed");
+            self.feeds.empty_run.note_trim(self.consensus.log(), through);
             self.drive(node, |consensus, host| consensus.trim(host, through));
         }
     }

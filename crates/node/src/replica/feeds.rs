@@ -7,6 +7,7 @@
 use super::{Replica, on_grid};
 use crate::backfill::{Job, Owed};
 use crate::context::NodeContext;
+use crate::empty_runs::EmptyRun;
 use crate::feed_snapshot::{FeedSnapshot, start_of_past};
 use crate::parcel::{Detail, Digests, Parcel};
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub struct Feeds {
     open: Vec<Feed>,
     /// Those that are level are sent nothing before this.
     pump_at: Moment,
+    pub empty_run: EmptyRun,
 }
 
 struct Feed {
@@ -72,7 +74,7 @@ struct Cursor {
 
 impl Feeds {
     pub(super) fn new(group: GroupId, now: Moment) -> Self {
-        Self { group, open: Vec::new(), pump_at: now }
+        Self { group, open: Vec::new(), empty_run: EmptyRun::default(), pump_at: now }
     }
 
     pub fn len(&self) -> usize {
@@ -264,8 +266,15 @@ impl Replica {
             Stage::Queued(since) => {
                 let retained = self.checkpoints.first_retained();
                 let start = since.map_or(u64::MAX, |since| start_of_past(node, log, since, retained));
-                let feed_snapshot =
+                let mut feed_snapshot =
                     FeedSnapshot::take(self.machine.shard(), log, self.applied, start, feed.detail);
+                if let (Some(Since::Position(position)), Peer::Gateway(_)) = (*since, feed.reader)
+                    && !feed_snapshot.has_lull_at(position)
+                    && let Some(blanks) =
+                        self.feeds.empty_run.blanks_after(log, position, feed_snapshot.next_entry() - 1)
+                {
+                    feed_snapshot.begin_with(blanks);
+                }
                 let work = feed_snapshot.work_to_take();
                 feed.stage = Stage::FeedSnapshot(Box::new(feed_snapshot));
                 work

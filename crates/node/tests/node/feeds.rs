@@ -6,6 +6,7 @@ use zonedb_format::log::Batch;
 use zonedb_format::operator::{DirectoryOrder, Order, Role};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_format::request::{Ask, Request};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
@@ -141,6 +142,62 @@ fn a_zone_closes_its_time_once_at_the_stamp_asked_for_and_tells_a_filtered_feed_
     };
     let heard = [last + 7, last + 7, last + 3, u64::MAX, last + 9].map(&mut close);
     assert_eq!(heard, [Some((1, 7)), None, None, None, Some((2, 9))]);
+}
+
+/// Bug streams-3. The folders may have been put back, and a token may know another transaction at that position.
+#[test]
+fn the_first_closing_after_a_restart_is_no_earlier_than_the_restart() {
+    let mut rig = Rig::new(Shape::default());
+    rig.players.active = false;
+    rig.run(ms(3000));
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(8000));
+    let ([writer, ..], last) = (rig.cast(), rig.auditor.last_stamp(ZONE).0);
+    let request = Request { ticket: 1, shard: ZONE, awaiting: None, ask: Ask::Close(ZONE, Stamp(last + 1)) };
+    rig.ask(writer, Message::Request(request));
+    rig.run(ms(300));
+    assert!(rig.auditor.last_stamp(ZONE).0 > last + 1_000_000);
+}
+
+/// Bugs cuts-3 and ledger-4.
+#[test]
+fn a_gateway_gets_blanks_for_the_empty_transactions_that_have_expired() {
+    [ClusterVersion::FIRST, ClusterVersion::NEWEST].into_iter().for_each(assert_blanks_come);
+}
+
+fn assert_blanks_come(cluster_version: ClusterVersion) {
+    let mut rig = Rig::new(Shape { retention: ms(1000), cluster_version, ..Shape::default() });
+    rig.run(ms(2000));
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let ([writer, follower, _], end) = (rig.cast(), rig.auditor.end(ZONE));
+    for _ in 0..150 {
+        rig.ask(
+            writer,
+            Message::Request(Request { ticket: 1, shard: ZONE, awaiting: None, ask: Ask::Head(ZONE) }),
+        );
+        rig.run(ms(100));
+    }
+    assert!(matches!(
+        read(&mut rig, follower, Start::After(end))[..],
+        [FeedEvent::Ended { why: Ending::Trimmed, .. }]
+    ));
+    for (opening, since, is_served) in [(1, end, true), (2, Position(1), false)] {
+        let (feed, start) =
+            (FeedId { shard: ZONE, track: 0, opening }, Start::FeedSnapshot(Some(Since::Position(since))));
+        let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::ALL };
+        let mut messages = rig.ask_as(crate::rig::GATEWAY, follower, Message::FeedRequest(open));
+        rig.run(ms(100));
+        messages.append(&mut rig.received);
+        let past =
+            Vec::from_iter(messages.into_iter().filter_map(feed_event).flat_map(|event| match event {
+                FeedEvent::Part { part: Part::Past(batches), .. } => batches,
+                _ => Vec::new(),
+            }));
+        assert_consecutive(&past);
+        assert_eq!(past[0].first == since.next(), is_served);
+    }
 }
 
 #[test]

@@ -98,7 +98,10 @@ impl Translator {
                 self.subscriptions.insert(id, (subscription.clone(), false));
                 ClientMessage::Subscribe(subscription)
             }
-            Incoming::Unsubscribe { id } => ClientMessage::Unsubscribe(id),
+            Incoming::Unsubscribe { id } => {
+                self.unwanted.extend(self.subscriptions.contains_key(&id).then_some(id));
+                ClientMessage::Unsubscribe(id)
+            }
             Incoming::Ping => ClientMessage::Ping,
         })
     }

@@ -25,7 +25,7 @@ pub use unambiguous::{Unambiguous, read_unambiguous};
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
 use bookmark::{Bookmark, BookmarkText};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, SessionId, Timestamp};
@@ -41,6 +41,8 @@ pub struct Translator {
     schema: Option<Arc<Schema>>,
     /// Asked for and not yet failed or ended, so bounded by the gateway's limit.
     subscriptions: BTreeMap<SubscriptionId, (Subscription, Begun)>,
+    /// Those of them that the client has ended. A frame that lists any other drops only its result.
+    unwanted: BTreeSet<SubscriptionId>,
     /// The highest position of every shard that any frame has named.
     seen: Frontier,
     seal: Vec<u8>,
@@ -61,6 +63,7 @@ impl Translator {
             known: None,
             schema: None,
             subscriptions: BTreeMap::new(),
+            unwanted: BTreeSet::new(),
             seen: Frontier::default(),
             seal: Vec::new(),
             latest_time: Timestamp(0),
@@ -77,7 +80,12 @@ impl Translator {
         for section in &frame.sections {
             self.subscriptions.entry(section.subscription).and_modify(|(_, begun)| *begun = true);
         }
-        self.subscriptions.retain(|id, _| !frame.ended.contains(id));
+        for id in &frame.ended {
+            self.subscriptions.entry(*id).and_modify(|(_, begun)| *begun = false);
+            if self.unwanted.remove(id) {
+                self.subscriptions.remove(id);
+            }
+        }
         for (shard, position) in frame.frontier.iter().chain(frame.left.iter()) {
             self.seen.raise(shard, position);
         }

@@ -42,6 +42,7 @@ impl Translator {
             }
             ServerMessage::SubscriptionFailed { id, error } => {
                 self.subscriptions.remove(id);
+                self.unwanted.remove(id);
                 ("subscription_failed", json!({ "id": id, "error": error_to_json(error) }))
             }
             ServerMessage::Stalled(shards) => ("stalled", json!({ "shards": shards })),

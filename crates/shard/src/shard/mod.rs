@@ -267,6 +267,7 @@ impl Shard {
         self.writer = Some(Box::new(Writer {
             limits,
             clock: None,
+            first_clock: None,
             tail: Tail::new(&self.state),
             indexes: Indexes::default(),
             agenda: Agenda::of(&self.state),
@@ -340,7 +341,8 @@ impl Shard {
     /// Writer: the transactions of the next input get this logical timestamp, or later ones.
     #[inline]
     pub fn set_clock(&mut self, reading: Stamp) {
-        self.writing().1.clock = Some(reading);
+        let (_, writer) = self.writing();
+        (writer.clock, writer.first_clock) = (Some(reading), writer.first_clock.or(Some(reading)));
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {

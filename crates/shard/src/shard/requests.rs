@@ -86,7 +86,8 @@ fn close(mut tx: Transaction, stamp: Stamp) -> Held {
     if stamp > STAMP_MAX {
         return tx.reply(Err(Decline::Early));
     }
-    tx.txn.stamp = stamp;
+    // If the log has been put back, a token knows another transaction at this position, and only a later stamp tells it so.
+    tx.txn.stamp = stamp.max(tx.writer.first_clock.unwrap_or_default());
     let lull =
         tx.state.present_lull().unwrap_or(Lull { after: position, stamp: tx.state.stamp, last: position });
     tx.note(SystemChange::Lull(Some(Lull { last: tx.position(), ..lull })));

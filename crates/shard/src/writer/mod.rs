@@ -48,6 +48,8 @@ pub struct Writer {
     pub limits: Limits,
     /// What logical timestamps go by. Without it they go by the wall clock.
     pub clock: Option<Stamp>,
+    /// Its first reading.
+    pub first_clock: Option<Stamp>,
     pub tail: Tail,
     pub indexes: Indexes,
     pub agenda: Agenda,

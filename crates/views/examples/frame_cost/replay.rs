@@ -156,6 +156,7 @@ impl Gateway {
             budget: Duration::from_micros(50),
             longest_budget: Duration::from_micros(250),
             even_if_empty: false,
+            may_drop_results: false,
         };
         let mut has_more = !stream.is_current(&self.zones);
         while has_more {

@@ -50,6 +50,11 @@ impl IndexRange {
         Self { by: SortedBy { table: table.id, grouped_by, key }, group, values, first, last }
     }
 
+    /// Keeps only its order. The rest follows from the selection's filters.
+    pub(super) fn forget_filters(&mut self) {
+        (self.by.grouped_by, self.group, self.first, self.last) = Default::default();
+    }
+
     /// The part of an index with only some of these columns that has all the same rows.
     pub fn within(&self, by: SortedBy) -> Self {
         let place = |column| self.by.grouped_by.iter().position(|it| it == column).expect("it is coarser");

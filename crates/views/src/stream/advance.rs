@@ -66,6 +66,16 @@ impl Stream {
 
     /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
+        self.release_snapshots(|zone| !request.mirrors.is_late(zone));
+        let mut outcome = self.try_frame(request, workbench);
+        if let Outcome::Wait(waits) | Outcome::Frame(Progress { waits, .. }) = &mut outcome {
+            waits.extend(self.waits_of_held(request.mirrors));
+        }
+        outcome
+    }
+
+    #[inline]
+    fn try_frame(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         let mirrors = request.mirrors;
         let mut waits = self.shared_wait(mirrors).map_or(Vec::new(), |wait| vec![wait]);
         let needs_shared = || {
@@ -78,7 +88,7 @@ impl Stream {
         }
         let mut underway = match self.underway.take() {
             Some(underway) => *underway,
-            None if self.awaits_snapshots() && !self.has_snapshots_ready() => return Outcome::Wait(waits),
+            None if self.awaits_snapshots() && !self.choose_snapshots() => return Outcome::Wait(waits),
             None => Underway { terms: self.first_terms(request), draft: None },
         };
         loop {
@@ -96,8 +106,11 @@ impl Stream {
                 Err(_) => unreachable!("the draft begins again after any other stop"),
             };
             let mut terms = std::mem::take(&mut underway).terms;
-            if more.iter().any(|wait| matches!(wait, Wait::Migration { is_live: true, .. })) {
-                (self.awaited, self.spans_migration) = (None, true);
+            if more.iter().any(|wait| matches!(wait, Wait::Migration { .. } | Wait::RowTransfer(_))) {
+                self.choose_snapshots_again();
+            }
+            if let Some(&Wait::Migration { live: live @ Some(_), .. }) = more.last() {
+                (self.awaited, self.spans_migration) = (None, live);
                 waits.extend(more);
                 return Outcome::Wait(waits);
             }
@@ -134,12 +147,12 @@ impl Stream {
         let cap = awaited
             .cap
             .into_iter()
-            .chain(self.end_of_stride(request).filter(|_| !self.spans_migration))
+            .chain(self.end_of_stride(request).filter(|_| self.spans_migration.is_none()))
             .min()
             .filter(|_| !self.awaits_snapshots());
         // A shorter frame may not reach the same shards.
         let awaited = if cap.is_some() && cap < awaited.cap { Terms::default() } else { awaited };
-        Terms { with_snapshots: cap.is_none() && self.has_snapshots_ready(), cap, ..awaited }
+        Terms { with_snapshots: cap.is_none() && self.choose_snapshots(), cap, ..awaited }
     }
 
     /// The timestamp of the first change beyond the stride in any shard, if there is one.
@@ -151,7 +164,10 @@ impl Stream {
                 .filter(|it| (it.history.oldest()..it.head()).contains(&after))?;
             let most = (STRIDE_TIMES_LIMIT * request.limits.changes_a_frame)
                 .max(STRIDE_TIMES_ROWS * mirror.row_count());
-            mirror.history.stamp_beyond(after, mirror.head(), self.stride.min(most))
+            // No frame passes half a change of the shared tables, so that must not limit the zones.
+            let is_shared = shard == request.mirrors.grid().shared_shard();
+            let upto = if is_shared { mirror.whole_near(mirror.head(), after)? } else { mirror.head() };
+            mirror.history.stamp_beyond(after, upto, self.stride.min(most))
         });
         ends.min()
     }
@@ -172,10 +188,10 @@ impl Stream {
                     let start = self.readable_frontier(mirrors);
                     *draft = None;
                     self.verify_token(&start, request)?;
-                    if self.awaits_snapshots() && !self.has_snapshots_ready() {
+                    if self.awaits_snapshots() && !self.choose_snapshots() {
                         return Err(Stop::Wait(Vec::new()));
                     }
-                    terms.sought.retain(|row| !self.has_found(*row));
+                    terms.sought.retain(|row| self.named_sighting(*row).is_none());
                     if !terms.sought.is_empty() {
                         mirrors.work().add(Step::Change, terms.sought.len());
                         let mut waits = vec![Wait::Rows(terms.sought.clone())];
@@ -184,18 +200,26 @@ impl Stream {
                         );
                         return Err(Stop::Wait(waits));
                     }
-                    terms.with_snapshots &= self.has_snapshots_ready();
+                    terms.with_snapshots = terms.with_snapshots && self.choose_snapshots();
                     if terms.with_snapshots {
+                        self.note_heads(&terms.joining, mirrors);
                         self.thin_sources(mirrors, request.limits.anchors)?;
                     }
-                    Draft::begin(self, start, terms, request, workbench, draft)?
+                    match Draft::begin(self, start, terms, request, workbench, draft) {
+                        Err(Stop::HoldBack(id, zone)) => {
+                            *terms = self.terms_without(id, zone);
+                            continue;
+                        }
+                        begun => begun?,
+                    }
                 }
             };
             let current = draft.as_mut().expect("it has an end");
             let Err(stop) = current.proceed(self, &end, terms.cap, request, workbench) else {
                 return Ok(end);
             };
-            let ends_too_soon = self.spans_migration && matches!(stop, Stop::EndAt(_) | Stop::TooLarge);
+            let ends_too_soon =
+                self.spans_migration.is_some() && matches!(stop, Stop::EndAt(_) | Stop::TooLarge);
             match stop {
                 Stop::Budget => {
                     current.suspend(&end);
@@ -207,6 +231,7 @@ impl Stream {
                     merge(&mut terms.joining);
                     terms.sought = rows;
                 }
+                Stop::HoldBack(id, zone) => *terms = self.terms_without(id, zone),
                 Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
                 Stop::TooLarge => {
                     self.stride /= STRIDE_TIMES_LIMIT;
@@ -218,12 +243,22 @@ impl Stream {
                 }
             }
             if ends_too_soon || terms.cap.is_some() && self.awaits_snapshots() {
-                self.reset(Reset::Redefined);
-                *terms = Terms { with_snapshots: true, ..Terms::default() };
+                if request.may_drop_results && self.reset.is_none() {
+                    self.drop_obstacles();
+                } else {
+                    self.reset(Reset::Redefined);
+                    *terms = Terms { with_snapshots: true, ..Terms::default() };
+                }
             }
             *draft = None;
             request.check_budget()?;
         }
+    }
+
+    /// Holds a snapshot back, and returns the terms on which the others begin again.
+    fn terms_without(&mut self, id: SubscriptionId, zone: ShardId) -> Terms {
+        self.hold_back(id, zone);
+        Terms { with_snapshots: true, ..Terms::default() }
     }
 
     /// Moves the stream to the end of a finished draft.
@@ -301,7 +336,10 @@ impl Stream {
         if has_snapshots || is_reshaped || anchors_travelled {
             self.outdate_seal();
         }
-        (self.frontier, self.awaited, self.spans_migration) = (frontier, None, false);
+        (self.frontier, self.awaited, self.spans_migration) = (frontier, None, None);
+        if underway.terms.with_snapshots {
+            self.choose_snapshots_again();
+        }
         self.remove_all(&draft.too_large);
         if has_snapshots || draft.has_lost_part {
             self.drop_unused_anchors();
@@ -314,7 +352,7 @@ impl Stream {
             left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
             self.owes_frame = false;
             self.cut.clear();
-            let (reset, ended) = (self.reset.take(), std::mem::take(&mut self.ended));
+            let (reset, ended) = (self.reset.take(), self.take_ended());
             let seal = self.seal(request, workbench);
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
         });

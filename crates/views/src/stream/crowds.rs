@@ -20,9 +20,9 @@ const LOG_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Crowds {
-    /// By the plan's fingerprint: the last changes that were written, with their start, their end and their number.
+    /// By the plan's hash: the last changes that were written, with their start, their end and their number.
     sections: FastMap<u64, (Frontier, Frontier, Bytes, usize)>,
-    /// By the plan's fingerprint and the zone.
+    /// By the plan's hash and the zone.
     logs: FastMap<(u64, ShardId), Log>,
     now: Moment,
 }
@@ -70,27 +70,26 @@ impl Crowds {
 
     /// The changes of a frame that another client has just had too. The plan is then worth a log from there on.
     pub fn same_section(&mut self, plan: &Plan, reader: &Reader) -> Option<(Bytes, usize)> {
-        let section = self.sections.get(&plan.fingerprint);
+        let section = self.sections.get(&plan.hash);
         let (.., ops, changes) =
             section.filter(|(start, end, ..)| start == reader.start && *end == reader.end.frontier)?;
         if let Some((shard, _, last)) = only_shard(reader).filter(|_| self.logs.len() < LOGS_MAX) {
             let since = reader.end.at(shard).0.history.stamp_at(last);
             let log = || Log { since, last, ops: Vec::new(), index: Vec::new(), used: self.now };
-            self.logs.entry((plan.fingerprint, shard)).or_insert_with(log);
+            self.logs.entry((plan.hash, shard)).or_insert_with(log);
         }
         Some((ops.clone(), *changes))
     }
 
     pub fn note_section(&mut self, plan: &Plan, reader: &Reader, ops: &Bytes, changes: usize) {
         let section = (reader.start.clone(), reader.end.frontier.clone(), ops.clone(), changes);
-        self.sections.insert(plan.fingerprint, section);
+        self.sections.insert(plan.hash, section);
     }
 
     /// Copies the frame's first changes from the plan's log, if that reaches back to its start. Returns how far they go.
     pub fn copy_log(&mut self, plan: &Plan, reader: &Reader, out: &mut Output) -> Option<Position> {
         let (shard, start, end) = only_shard(reader)?;
-        let (log, history) =
-            (self.logs.get_mut(&(plan.fingerprint, shard))?, &reader.end.at(shard).0.history);
+        let (log, history) = (self.logs.get_mut(&(plan.hash, shard))?, &reader.end.at(shard).0.history);
         if history.stamp_at(start) < log.since || start > log.last {
             return None;
         }
@@ -106,7 +105,7 @@ impl Crowds {
     /// Appends to the plan's log the runs that a walk has written after the position `logged`.
     pub fn extend_log(&mut self, plan: &Plan, reader: &Reader, logged: Position, out: &Output) {
         let Some((shard, _, end)) = only_shard(reader) else { return };
-        let Some(log) = self.logs.get_mut(&(plan.fingerprint, shard)).filter(|log| log.last == logged) else {
+        let Some(log) = self.logs.get_mut(&(plan.hash, shard)).filter(|log| log.last == logged) else {
             return;
         };
         let first = out.runs.first().map_or(out.bytes.len(), |(_, offset)| *offset);

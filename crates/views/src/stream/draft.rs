@@ -13,7 +13,7 @@ use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::steady::Steady;
 use super::wants::{Reads, merge};
-use super::{Closing, Query, Request, Search, Stream, Wait, Workbench, migrations};
+use super::{Closing, Query, Request, Sighting, Stream, Wait, Workbench, migrations};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use smallvec::SmallVec;
@@ -82,18 +82,22 @@ impl Draft {
         request: &Request<'a>,
         workbench: &mut Workbench,
         slot: &mut Option<Self>,
-    ) -> Result<Cut<'a>, Wait> {
+    ) -> Result<Cut<'a>, Stop> {
         let (mirrors, shared) = (request.mirrors, request.mirrors.grid().shared_shard());
         let is_held = start.len() < stream.frontier.len();
         let live = stream.live.iter().filter(|query| !(is_held && query.plan.is_shared()));
-        let starting =
-            stream.starting.iter().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
+        let starting = stream.due().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
         let (mut lowest, mut reads_shared) = (start.clone(), false);
         stream.check_mirrors(&start, mirrors)?;
-        for selection in starting.clone().flat_map(|query| &query.plan.selections) {
+        let selections =
+            starting.clone().flat_map(|it| it.plan.selections.iter().map(|each| (it.subscription.id, each)));
+        for (id, selection) in selections {
             let mut found = Vec::new();
             for row in selection.anchors() {
-                let Some(&Search::Found { shard, position, .. }) = stream.searches.get(row) else { continue };
+                let Sighting { shard, position, .. } = stream.goal.sightings[row];
+                if stream.must_hold_back(id, shard, request) {
+                    return Err(Stop::HoldBack(id, shard));
+                }
                 let (since, feed_filter) =
                     (Some(Since::Position(position)), selection.feed_filter() | FeedFilter::of_row(*row));
                 lowest.raise(shard, position);
@@ -109,13 +113,14 @@ impl Draft {
         }
         // Those that have come are asked for too, or their mirrors would be dropped while the rest come.
         if !terms.joining.iter().all(|want| mirrors.has(want)) {
-            return Err(Wait::Mirrors(terms.joining.clone()));
+            return Err(Wait::Mirrors(terms.joining.clone()).into());
         }
         for want in terms.joining.iter().filter(|want| !start.contains(want.shard)) {
-            lowest.raise(want.shard, stream.floors.get(want.shard).unwrap_or_default());
+            let head = stream.goal.heads.get(want.shard).filter(|_| terms.with_snapshots);
+            lowest.raise(want.shard, head.max(stream.floors.get(want.shard)).unwrap_or_default());
         }
         // Only a snapshot of a shared table can show a write to one.
-        for (shard, position) in stream.answered.iter().filter(|_| terms.with_snapshots) {
+        for (shard, position) in stream.goal.answered.iter().filter(|_| terms.with_snapshots) {
             if lowest.contains(shard) && (reads_shared || shard != shared) {
                 lowest.raise(shard, position);
             }
@@ -128,7 +133,7 @@ impl Draft {
             && !has_moved(&start, &end.frontier)
             && let Some(closing) = Closing::of(mirrors, &lowest, terms.cap.unwrap_or(Time::END.stamp))
         {
-            return Err(Wait::Closing(closing));
+            return Err(Wait::Closing(closing).into());
         }
 
         let has_references = live.clone().chain(starting.clone()).any(|query| query.plan.has_references);
@@ -295,7 +300,13 @@ impl Draft {
                 &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
             workbench.prefetches.fetch_burst();
             room += part.bytes();
-            match part.walk(stream.query(part.id), reader, room, workbench) {
+            let known = reader.findings.mirrors.len();
+            let result = part.walk(stream.query(part.id), reader, room, workbench);
+            let mut lacking = reader.findings.mirrors[known..].iter().filter(|_| part.is_snapshot);
+            if let Some(late) = lacking.find(|want| stream.must_hold_back(part.id, want.shard, request)) {
+                return Err(Stop::HoldBack(part.id, late.shard));
+            }
+            match result {
                 Err(Stop::TooLarge) if stream.stride == 0 => {
                     self.too_large.push(part.id);
                     self.has_lost_part = true;

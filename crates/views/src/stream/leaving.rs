@@ -84,6 +84,9 @@ impl Stream {
         if left.is_empty() {
             return None;
         }
+        if self.awaits_snapshots() && request.may_drop_results {
+            self.drop_obstacles();
+        }
         if self.awaits_snapshots() {
             self.reset(Reset::Redefined);
             return None;
@@ -95,7 +98,7 @@ impl Stream {
         self.outdate_seal();
         self.frontier.retain(|shard| !left.contains(shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
-        let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
+        let (seal, ended) = (self.seal(request, workbench), self.take_ended());
         Some(Frame { frontier: self.frontier.clone(), left, seal, ended, ..Frame::default() })
     }
 }

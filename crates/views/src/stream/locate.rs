@@ -6,7 +6,7 @@
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts, point_of};
 use super::reader::{Reader, Time};
-use super::{Closing, Search, Wait};
+use super::{Closing, Sighting, Wait};
 use crate::mirror::{Clue, Kind};
 use crate::work::Step;
 use zonedb_format::FeedFilter;
@@ -19,11 +19,11 @@ impl<'a> Reader<'_, 'a> {
     pub fn locate(&mut self, row: RowId, time: Time, cut: &Cut<'a>) -> Result<Option<Anchor>, Wait> {
         cut.work.add(Step::Lookup, 2);
         let (stream, grid) = (self.stream, self.request.mirrors.grid());
-        let searches = stream.searches.get(&row).filter(|_| time == Time::END);
+        let sighting = stream.goal.sightings.get(&row).copied().filter(|_| time == Time::END);
         let located = if let Some(anchor) = stream.anchor(row) {
             self.trace_forward(anchor, Trace::from(self.start, row, anchor.whereabouts, grid), cut)?
-        } else if let Some(&Search::Found { shard, position, exists }) = searches.or(stream.named.get(&row)) {
-            self.trace_from_search(row, (shard, position, exists), time, cut)?
+        } else if let Some(sighting) = sighting.or_else(|| stream.named_sighting(row)) {
+            self.trace_from_search(row, sighting, time, cut)?
         } else {
             rare!("gateway: a frame waits for a row that a column names");
             self.findings.rows.push(row);
@@ -42,7 +42,7 @@ impl<'a> Reader<'_, 'a> {
     fn trace_from_search(
         &mut self,
         row: RowId,
-        (shard, position, exists): (ShardId, Position, bool),
+        Sighting { shard, position, exists }: Sighting,
         time: Time,
         cut: &Cut<'a>,
     ) -> Result<Option<Anchor>, Wait> {

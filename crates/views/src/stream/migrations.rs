@@ -1,4 +1,4 @@
-//! The rule that no frame ends where a query would go by a value that a migration has yet to replace.
+//! The rule that no frame ends where a query would go by a row that lacks a migration which its subscription requires.
 //!
 //! A gateway runs no script, so it cannot know what such a row will become, nor whether that passes a filter. A snapshot
 //! therefore waits until every row in its scope has been rewritten. So does the frame of a live query, which may meet such
@@ -12,23 +12,12 @@ use super::follow::Anchor;
 use super::part::Part;
 use super::{Query, Stream, Wait};
 use crate::mirror::{Mirror, Spot, Unmigrated};
-use crate::plan::{Plan, Requirement, Scope, Selection};
+use crate::plan::{Requirement, Scope, Selection};
 use zonedb_model::{Grid, Point, Position, Rect, RowId, ShardId, TableId, rare};
 use zonedb_protocol::SubscriptionId;
 
 const EVERYWHERE: Rect =
     Rect { min: Point { x: i32::MIN, y: i32::MIN }, max: Point { x: i32::MAX, y: i32::MAX } };
-
-/// Takes the requirements of a new game's plan for a subscription that the game has not redefined.
-pub fn require_migrations(stream: &mut Stream, id: SubscriptionId, plan: Plan) {
-    let mut queries = stream.live.iter_mut().chain(&mut stream.starting).chain(&mut stream.behind_reset);
-    if let Some(query) =
-        queries.find(|it| it.subscription.id == id && it.plan.requirements != plan.requirements)
-    {
-        query.plan.requirements = plan.requirements;
-        stream.discard_work();
-    }
-}
 
 /// The snapshots that must be left for a later frame. Fails if that is all of them, or one that the frame must have.
 pub(super) fn check_snapshots(
@@ -43,7 +32,7 @@ pub(super) fn check_snapshots(
         rare!("gateway: a snapshot waits for a migration");
         waiting.push(part.id);
         if stream.cut.contains(&part.id) || waiting.len() == snapshots.clone().count() {
-            return Err(Wait::Migration { shard, is_live: false });
+            return Err(Wait::Migration { shard, live: None });
         }
     }
     Ok(waiting)
@@ -56,7 +45,7 @@ pub(super) fn check_live_queries(stream: &Stream, end: &Cut, draft: &Draft, grid
         let moved = draft.resolution.as_ref().and_then(|it| it.anchors.as_deref()).unwrap_or_default();
         if let Some(shard) = unmigrated_shard(query, &draft.parts, moved, end, grid) {
             rare!("gateway: a frame waits for a migration");
-            return Err(Wait::Migration { shard, is_live: true });
+            return Err(Wait::Migration { shard, live: Some(query.subscription.id) });
         }
     }
     Ok(())

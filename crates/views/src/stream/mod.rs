@@ -35,9 +35,11 @@ mod request;
 mod resolution;
 mod scan;
 mod sealer;
+mod searches;
 mod section;
 mod shared_tables;
 mod sources;
+mod starting;
 mod steady;
 mod token;
 mod verify;
@@ -47,7 +49,6 @@ mod workbench;
 
 pub use advance::{Outcome, Progress};
 pub use closing::Closing;
-pub use migrations::require_migrations;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};
 pub use token::Resumed;
@@ -59,7 +60,9 @@ use band::Band;
 use binding::Binding;
 use draft::{Draft, Terms};
 use follow::Anchor;
+use searches::{Search, Sighting};
 use smallvec::SmallVec;
+use starting::{Goal, Turn};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -93,9 +96,17 @@ pub struct Stream {
     behind_reset: Vec<Query>,
     /// The search for each anchor of those that are starting.
     searches: BTreeMap<RowId, Search>,
+    /// How often its searches have been taken. The subscriptions of one round have come together.
+    round: u64,
+    /// The client has been told that it waits for a shard.
+    pub is_stalled: bool,
+    /// What the snapshots that are due must reach.
+    goal: Goal,
     /// The search for each row that a column has come to name, until a frame makes it an anchor.
     named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
+    /// The subscriptions that go on, and whose results the next frame drops unless it replaces them.
+    dropped: Vec<SubscriptionId>,
     reset: Option<Reset>,
     /// The subscriptions whose results the next frame must replace, because of that reset or of a new game.
     cut: Vec<SubscriptionId>,
@@ -129,8 +140,8 @@ pub struct Stream {
     underway: Option<Box<Underway>>,
     /// If the next frame has had to wait: where it ends, and what it is known to need.
     awaited: Option<Box<Terms>>,
-    /// The next frame has met a row that lacks a migration, and must reach beyond that row's rewrite.
-    spans_migration: bool,
+    /// A subscription that has met a row which lacks a migration. The next frame must reach beyond that row's rewrite.
+    spans_migration: Option<SubscriptionId>,
 }
 
 /// One subscription, and how its query is evaluated.
@@ -147,6 +158,9 @@ pub struct Query {
     concerned: Cell<u8>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
+    /// Until then too: the stream's round when it was started.
+    round: u64,
+    turn: Turn,
 }
 
 impl Query {
@@ -159,6 +173,8 @@ impl Query {
             bands: SmallVec::new(),
             concerned: Cell::new(1),
             answered: None,
+            round: 0,
+            turn: Turn::Waiting,
         }
     }
 
@@ -181,18 +197,6 @@ impl Query {
     pub fn anchor_count(&self) -> usize {
         self.anchors().count()
     }
-}
-
-enum Search {
-    Wanted,
-    Asked,
-    /// A subscription came after the question went out, and must not be older than that.
-    AskAgain,
-    Found {
-        shard: ShardId,
-        position: Position,
-        exists: bool,
-    },
 }
 
 fn anchors_of(queries: &[Query]) -> FastSet<RowId> {
@@ -284,18 +288,6 @@ impl Stream {
         self.anchors.iter().find_map(|anchor| anchor.point)
     }
 
-    /// Where the anchors of the subscriptions that are starting have been found.
-    pub fn sightings(&self) -> impl Iterator<Item = (RowId, ShardId)> {
-        self.found().map(|(row, shard, _)| (row, shard))
-    }
-
-    fn found(&self) -> impl Iterator<Item = (RowId, ShardId, Position)> {
-        self.searches.iter().filter_map(|(row, search)| match search {
-            Search::Found { shard, position, .. } => Some((*row, *shard, *position)),
-            _ => None,
-        })
-    }
-
     /// Whether the client has been shown, or answered from, beyond this position.
     pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
         [&self.frontier, &self.floors, &self.answered].iter().any(|seen| seen.get(shard) > Some(position))
@@ -332,18 +324,11 @@ impl Stream {
     }
 
     fn start(&mut self, subscription: Subscription, plan: Plan) {
-        self.discard_unresolved_snapshots();
-        for row in plan.anchors() {
-            let search = self.searches.entry(row).or_insert(Search::Wanted);
-            *search = if matches!(search, Search::Asked | Search::AskAgain) {
-                Search::AskAgain
-            } else {
-                Search::Wanted
-            };
-        }
+        let round = self.round;
+        plan.anchors().for_each(|row| self.searches.entry(row).or_default().wanted = round);
         let bindings = vec![Binding::default(); plan.selections.len()];
         let answered = self.answered_when_asked.clone();
-        self.starting.push(Query { answered, ..Query::new(subscription, plan, bindings) });
+        self.starting.push(Query { answered, round, ..Query::new(subscription, plan, bindings) });
     }
 
     /// The next frame says that it has ended.
@@ -379,6 +364,7 @@ impl Stream {
             .or_else(|| take(&mut self.starting))
             .or_else(|| take(&mut self.behind_reset))?;
         self.awaited = None;
+        self.spans_migration.take_if(|other| *other == id);
         match self.underway.as_mut().and_then(|underway| underway.draft.as_mut()) {
             Some(draft) if draft.resolution.is_some() => draft.remove(id),
             _ => self.underway = None,
@@ -429,6 +415,7 @@ impl Stream {
     /// Gives up all that it has worked out for its next frame.
     fn discard_work(&mut self) {
         (self.underway, self.awaited) = (None, None);
+        self.choose_snapshots_again();
     }
 
     /// Its next frame is a snapshot of everything, no older than its last.
@@ -438,7 +425,9 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
-        self.lulled = Frontier::default();
+        (self.lulled, self.spans_migration) = (Frontier::default(), None);
+        self.cut.append(&mut self.dropped);
+        self.release_snapshots(|_| true);
         (self.is_unverified, self.reach_searches) = (false, None);
         self.outdate_seal();
         for query in std::mem::take(&mut self.live) {
@@ -446,52 +435,6 @@ impl Stream {
             self.start(query.subscription, query.plan);
         }
         (self.reset, self.owes_frame) = (Some(why), true);
-    }
-
-    fn has_found(&self, row: RowId) -> bool {
-        matches!(self.named.get(&row), Some(Search::Found { .. }))
-    }
-
-    /// Searches for the rows of a `Wait::Rows`, as far as `may_search` allows for each new one.
-    pub fn want_rows(&mut self, rows: &[RowId], mut may_search: impl FnMut() -> bool) {
-        for row in rows {
-            if !self.named.contains_key(row) && may_search() {
-                self.named.insert(*row, Search::Wanted);
-            }
-        }
-    }
-
-    /// Up to `most` of the rows that the writers should now be asked about.
-    pub fn take_searches(&mut self, most: usize) -> Vec<RowId> {
-        let wanted = self
-            .searches
-            .iter_mut()
-            .chain(&mut self.named)
-            .filter(|(_, search)| matches!(search, Search::Wanted));
-        wanted.take(most).map(|(row, search)| (*search = Search::Asked, *row).1).collect()
-    }
-
-    /// `found` is `None` if the search failed, or has gone stale.
-    pub fn end_search(&mut self, row: RowId, found: Option<(ShardId, Position, bool)>) {
-        if found.is_none() && self.searches.contains_key(&row) {
-            self.discard_unresolved_snapshots();
-        }
-        for search in self.searches.get_mut(&row).into_iter().chain(self.named.get_mut(&row)) {
-            *search = match (found, &*search) {
-                (Some(_), Search::Found { .. }) => continue,
-                (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },
-                _ => Search::Wanted,
-            };
-        }
-    }
-
-    /// The rows that have not been found yet.
-    pub fn open_searches(&self) -> impl Iterator<Item = RowId> {
-        self.searches
-            .iter()
-            .chain(&self.named)
-            .filter(|(_, search)| !matches!(search, Search::Found { .. }))
-            .map(|(row, _)| *row)
     }
 
     /// Whether some subscription is waiting for its snapshot.
@@ -502,11 +445,6 @@ impl Stream {
     /// How many rows it follows or is looking for.
     pub fn anchor_count(&self) -> usize {
         self.anchors.len() + self.searches.len() + self.named.len()
-    }
-
-    pub fn has_snapshots_ready(&self) -> bool {
-        !self.starting.is_empty()
-            && self.searches.values().all(|search| matches!(search, Search::Found { .. }))
     }
 
     /// Whether it can have no frame without snapshots.

@@ -19,6 +19,8 @@ pub struct Request<'a> {
     pub longest_budget: Duration,
     /// Make a frame even if it would say only that the frontier has moved.
     pub even_if_empty: bool,
+    /// A frame may drop the result of a subscription that goes on.
+    pub may_drop_results: bool,
 }
 
 impl Request<'_> {
@@ -45,8 +47,8 @@ pub enum Wait {
     Closing(Closing),
     /// A row transfer that set out for this shard has not reached an owner whose rows the client has asked for.
     RowTransfer(ShardId),
-    /// This shard has a row that lacks a migration, in the scope of a live query or else of a snapshot.
-    Migration { shard: ShardId, is_live: bool },
+    /// This shard has a row that lacks a migration, in the scope of this live query or else of a snapshot.
+    Migration { shard: ShardId, live: Option<SubscriptionId> },
     /// This mirror does not reach far enough back.
     Past(ShardId, Since),
     /// History no longer reaches to where this row was found.
@@ -73,6 +75,8 @@ pub enum Stop {
     },
     /// The draft must begin again, and end no later than this.
     EndAt(Stamp),
+    /// The draft must begin again without this snapshot, which needs this late zone.
+    HoldBack(SubscriptionId, ShardId),
     /// A subscription's changes have outgrown the frame.
     TooLarge,
 }

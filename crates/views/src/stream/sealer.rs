@@ -56,12 +56,14 @@ impl TokenKeys {
         SipHasher24::new_with_key(&self.admission).hash(bytes)
     }
 
+    /// Those of a plan's definition and of its meaning.
     #[inline]
-    pub(super) fn fingerprint(&self, plan: &Plan) -> u64 {
-        match self.has_fingerprints {
-            true => plan.fingerprint,
-            false => SipHasher13::new_with_key(&self.secret).hash(&plan.definition),
-        }
+    pub(super) fn fingerprints(&self, plan: &Plan) -> [[u8; 8]; 2] {
+        let fingerprints = [&plan.definition, &plan.meaning].map(|it| match self.has_fingerprints {
+            true => it.fingerprint,
+            false => SipHasher13::new_with_key(&self.secret).hash(&it.bytes),
+        });
+        fingerprints.map(u64::to_le_bytes)
     }
 }
 

@@ -79,7 +79,7 @@ impl Stream {
 
     /// Those that the next snapshots must read. No call sends a row to a shared table.
     pub(super) fn sources_to_read(&self) -> &[ShardId] {
-        if self.starting.iter().all(|query| query.plan.is_shared()) { &[] } else { &self.sources }
+        if self.due().all(|query| query.plan.is_shared()) { &[] } else { &self.sources }
     }
 
     /// Every feed filter lets departures and needs through, so these mirrors need no rows. Shared tables send nothing.
@@ -138,7 +138,10 @@ impl Stream {
             }
             let dependencies =
                 mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
-            dependencies.chain(arrivals.iter()).for_each(|(other, position)| answered.raise(other, position));
+            for (other, position) in dependencies.chain(arrivals.iter()) {
+                answered.raise(other, position);
+                self.goal.answered.raise(other, position);
+            }
             noted += mirror.dependencies().len();
             false
         });
@@ -152,8 +155,9 @@ impl Stream {
         if self.is_closing() || !self.starting.iter().any(is_cut) {
             return;
         }
+        let is_new = |query: &mut Query| !is_cut(query) && !self.dropped.contains(&query.subscription.id);
         let before = self.behind_reset.len();
-        self.behind_reset.extend(self.starting.extract_if(.., |query| !is_cut(query)));
+        self.behind_reset.extend(self.starting.extract_if(.., is_new));
         if self.behind_reset.len() > before {
             rare!("gateway: new subscriptions wait behind a reset");
             self.discard_draft();

@@ -9,7 +9,7 @@ use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
 use super::sealer::{DATED, Sealer, TokenKeys, seal_id};
 use super::{Query, Request, Stream, Workbench};
-use crate::plan::{Plan, Resolved};
+use crate::plan::{Plan, Requirement, Resolved};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -41,8 +41,55 @@ struct SealedQuery {
     id: SubscriptionId,
     checksum: [u8; 4],
     fingerprint: [u8; 8],
-    /// What its bindings have beyond what follows from its plan and the mirrors.
+    /// What its bindings have beyond what follows from its plan and the mirrors, and then any `Addendum`.
     bindings: SmallVec<[u8; 24]>,
+}
+
+/// What release 0.3 neither writes nor reads of a query. An empty one is left out.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Addendum {
+    /// The fingerprint of the plan's meaning, unless that is its definition.
+    meaning: Option<[u8; 8]>,
+    requirements: Vec<Requirement>,
+}
+
+impl SealedQuery {
+    fn new(query: &Query, keys: &TokenKeys, scratch: &mut Vec<u8>) -> Self {
+        let Query { subscription, plan, checksum, .. } = query;
+        let [fingerprint, meaning] = keys.fingerprints(plan);
+        let meaning = (meaning != fingerprint).then_some(meaning);
+        let addendum = Addendum { meaning, requirements: plan.requirements.clone() };
+        scratch.clear();
+        append_bindings(query, scratch);
+        if addendum != Addendum::default() {
+            codec::append(&addendum, scratch);
+        }
+        Self { id: subscription.id, checksum: *checksum, fingerprint, bindings: scratch[..].into() }
+    }
+
+    /// Returns the query's bindings and gives `plan` its requirements, unless that plan means something else.
+    fn resume(
+        &self,
+        plan: &mut Plan,
+        keys: &TokenKeys,
+        anchors: &[Anchor],
+        grid: &Grid,
+    ) -> Option<Vec<Binding>> {
+        let mut bytes = &self.bindings[..];
+        let bindings = take_bindings(plan, &mut bytes, anchors, grid)?;
+        let addendum = if bytes.is_empty() { Addendum::default() } else { codec::decode(bytes).ok()? };
+        let [fingerprint, meaning] = keys.fingerprints(plan);
+        (self.fingerprint == fingerprint || addendum.meaning.unwrap_or(self.fingerprint) == meaning).then(
+            || {
+                let sealed = Some(addendum.requirements).filter(|it| !it.is_empty());
+                let requirements = sealed.unwrap_or_else(|| plan.least_requirements.clone());
+                if requirements != plan.requirements {
+                    plan.require(requirements, &keys.secret);
+                }
+                bindings
+            },
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,18 +158,18 @@ fn append_bindings(query: &Query, out: &mut Vec<u8>) {
     }
 }
 
-/// Reads what `append_bindings` wrote for a plan with the same fingerprint. The anchors must have every row that the
+/// Reads what `append_bindings` wrote, if it was for the same plan. The anchors must have every row that the
 /// bindings follow. Only a seal that was forged with a leaked secret could lack one.
-fn take_bindings(plan: &Plan, mut bytes: &[u8], anchors: &[Anchor], grid: &Grid) -> Option<Vec<Binding>> {
+fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid) -> Option<Vec<Binding>> {
     let anchor =
         |row| anchors.binary_search_by_key(&row, |anchor| anchor.row).ok().map(|index| anchors[index]);
     let bindings = plan.selections.iter().map(|selection| {
         let (mut cutoff, mut named) = (None, None::<Resolved>);
         if selection.limit.is_some() {
-            cutoff = codec::take(&mut bytes).ok()?;
+            cutoff = codec::take(bytes).ok()?;
         }
         if selection.reference.is_some() {
-            named = Some(codec::take(&mut bytes).ok()?);
+            named = Some(codec::take(bytes).ok()?);
         }
         let keys = named.as_ref().map_or(&[][..], |named| &named.keys);
         let target = Target::new(selection, |row| anchor(row)?.point, None, keys, grid);
@@ -167,17 +214,7 @@ impl Stream {
     }
 
     fn token_state(&self, keys: &TokenKeys, scratch: &mut Vec<u8>) -> TokenState {
-        let queries = self.live.iter().map(|query| {
-            scratch.clear();
-            append_bindings(query, scratch);
-            let fingerprint = keys.fingerprint(&query.plan).to_le_bytes();
-            SealedQuery {
-                id: query.subscription.id,
-                checksum: query.checksum,
-                fingerprint,
-                bindings: scratch[..].into(),
-            }
-        });
+        let queries = self.live.iter().map(|query| SealedQuery::new(query, keys, scratch));
         TokenState {
             frontier: self.frontier.clone(),
             horizon: self.horizon,
@@ -205,14 +242,11 @@ impl Stream {
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
                 && queries.is_empty() == state.queries.is_empty();
-            let bindings = queries.iter().map(|(subscription, plan)| {
-                let fingerprint = keys.fingerprint(plan).to_le_bytes();
+            let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
-                match sealed.fingerprint == fingerprint {
-                    true => take_bindings(plan, &sealed.bindings, &anchors, grid).map(Some),
-                    false => (self.takes_partial_resets && sealed.checksum == checksum(subscription))
-                        .then_some(None),
-                }
+                let bindings = sealed.resume(plan, keys, &anchors, grid);
+                let may_be_replaced = self.takes_partial_resets && sealed.checksum == checksum(subscription);
+                (bindings.is_some() || may_be_replaced).then_some(bindings)
             });
             let bindings = bindings.collect::<Option<Vec<_>>>().filter(|_| is_for_these)?;
             anchors.is_sorted_by_key(|anchor| anchor.row).then_some((anchors, bindings, state))

@@ -27,6 +27,14 @@ export const enlist = call(player, { guild: t.key().optional() }, (ctx, { guild 
   if (ctx.get(player, ctx.key)) ctx.update(player, ctx.key, { guild });
   else ctx.insert(player, { id: ctx.key, at: { x: 5, y: 0 }, secret: 0, guild, friends: [] });
 });
+export const befriend = call(player, { pal: t.key(), zone: t.u8() }, (ctx, { pal, zone }) => {
+  const at = { x: zone * 512 + 256, y: 0 };
+  if (ctx.get(player, ctx.key)) ctx.update(player, ctx.key, { at, pal });
+  else ctx.insert(player, { id: ctx.key, at, secret: 0, pal, friends: [] });
+});
+export const craft = call(player, {}, (ctx) => {
+  ctx.insert(thing, { at: { owner: ctx.key }, secret: 0 });
+});
 export const ownGuild = query({}, (q) => q.from(line, decree).ownedBy(guild, q.caller));
 ";
 
@@ -212,5 +220,31 @@ fn a_stream_stalls_while_either_zone_lags_and_its_guilds_events_go_by_the_column
         assert_eq!(play.stalls, [[late]]);
         play.assert_it_hears_from(&[FIRST]);
         assert_eq!(play.stalls, [vec![late], vec![]]);
+    }
+}
+
+/// Bug queries-2641. A player that is its own pal names another, and crosses a border with its things in that transaction.
+#[test]
+fn the_zone_for_which_a_former_owners_rows_depart_gives_just_the_changes_of_the_new_owners() {
+    for pals_zone in [FIRST, SECOND] {
+        let [walker, pal] = [ELSEWHERE, pals_zone].map(key_at_home_in);
+        let scope = Scope::OwnedBy("player", Keys(vec![walker.0], &[("player", "pal")]));
+        let select = Select { tables: vec!["thing"], scope, secret_below: None, order: None, count: 0 };
+        let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![vec![select]], CALLS_OF_A_GUILD);
+        let befriend = |pal: Key, zone: ShardId| [Value::Int(pal.0 as i64), Value::Int(zone.0.into())];
+        play.use_a_plain_gateway();
+        play.call(pals_zone, "befriend", "player", pal, befriend(pal, pals_zone));
+        play.call(ELSEWHERE, "befriend", "player", walker, befriend(walker, ELSEWHERE));
+        play.call(ELSEWHERE, "craft", "player", walker, []);
+        play.connect();
+        play.subscribe();
+        play.settle();
+        play.leave();
+        play.call(ELSEWHERE, "befriend", "player", walker, befriend(pal, FIRST));
+        play.world.settle();
+        play.call(FIRST, "craft", "player", walker, []);
+        play.call(pals_zone, "craft", "player", pal, []);
+        play.return_with_floor_of(FIRST);
+        play.assert_it_hears_from(&[pals_zone]);
     }
 }

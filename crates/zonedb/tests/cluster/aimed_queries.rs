@@ -54,6 +54,13 @@ fn was_sent(player: &Player, text: &str) -> bool {
     })
 }
 
+fn was_reset(player: &Player) -> bool {
+    player.transcript().events().any(|(_, event)| {
+        let Recorded::Received(message) = event else { return false };
+        matches!(&*message, ServerMessage::Frame(frame) if frame.reset.is_some())
+    })
+}
+
 #[tokio::test]
 async fn no_old_token_shows_a_former_member_anything_more() {
     let mut stage = Stage::with_calls(GAME).await;
@@ -79,12 +86,12 @@ async fn no_old_token_shows_a_former_member_anything_more() {
     for (gateway, token) in [(0, &as_a_member), (1, &as_a_member), (0, &before_joining)] {
         member.act(|core, _| core.restore(token.clone()));
         member.go_online(stage.gateway(gateway));
-        assert_eq!(member.came_back().await, None);
         // A snapshot comes only once the stream has passed all that it was away for.
         let friends = member.subscribe(request("friends", [])).await;
         holds(&member, friends, 0).await;
         holds(&member, board, 0).await;
-        member.act(|core, _| core.unsubscribe(friends));
+        // Earlier rounds' subscriptions are not in the token, so the library does not call this a resume.
+        assert!(!was_reset(&member));
         member.go_offline();
     }
     assert!(was_sent(&member, "welcome") && was_sent(&member, "in time") && !was_sent(&member, "secret"));

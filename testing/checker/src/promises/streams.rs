@@ -103,12 +103,9 @@ pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
         }
     }
     let stream = step.stream;
-    for id in step
-        .frame
-        .ended
-        .iter()
-        .filter(|id| stream.watches.contains_key(id) && !stream.unsubscribed.contains(id))
-    {
+    for id in step.frame.ended.iter().filter(|id| {
+        stream.watches.contains_key(id) && !stream.unsubscribed.contains(id) && !stream.may_replace(**id)
+    }) {
         verdict.add(step.breaks(Promise::S2, format!("subscription {} was ended unasked", id.0)));
     }
 }
@@ -217,9 +214,7 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
         None => {
             let mut renewed =
                 step.parts.iter().filter(|part| part.is_fresh() && stream.watches.contains_key(&part.id()));
-            renewed
-                .any(|part| !stream.takes_partial_resets || stream.redefined().all(|id| id != part.id()))
-                .then_some("it was not told of a cut")
+            renewed.any(|part| !stream.may_replace(part.id())).then_some("it was not told of a cut")
         }
         Some(_)
             if matches!(stream.presented, Presented::Bad | Presented::Outdated) || stream.is_redefined() =>

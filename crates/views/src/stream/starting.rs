@@ -1,0 +1,168 @@
+//! Which snapshots the next frame has, so that a subscription waits only for what it needs itself.
+//!
+//! The subscriptions whose rows have been found become *due* together. Later ones do not join them, since each may need
+//! a later closing or a wider mirror, and steady subscribing would then starve them all.
+//! One that would bring a stopped zone into the frontier is held back, since that zone would stall the others.
+//! One that holds up every frame, because the client has a result that cannot go on, has that result dropped.
+
+use super::{Closing, Query, Request, Sighting, Stream, Wait};
+use crate::{Mirrors, Want};
+use std::collections::BTreeMap;
+use zonedb_model::{FastSet, Frontier, RowId, ShardId, Stamp, rare};
+use zonedb_protocol::SubscriptionId;
+
+/// Where a subscription stands until its snapshot.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Turn {
+    Waiting,
+    Due,
+    HeldBy(ShardId),
+}
+
+/// How recent the snapshots that are due must be. Nothing later raises it, or each closing would come too early.
+#[derive(Default)]
+pub struct Goal {
+    /// Where their anchors had been found when they became due.
+    pub sightings: BTreeMap<RowId, Sighting>,
+    /// How far the client had been answered then.
+    pub answered: Frontier,
+    /// The head of each zone that joins the frontier, when a draft first met its mirror. Otherwise a quiet zone would set
+    /// the snapshots' time.
+    pub heads: Frontier,
+}
+
+impl Stream {
+    pub(super) fn note_heads(&mut self, joining: &[Want], mirrors: &dyn Mirrors) {
+        for mirror in joining.iter().filter_map(|want| mirrors.mirror(want.shard)) {
+            if mirror.shard != mirrors.grid().shared_shard() && !self.goal.heads.contains(mirror.shard) {
+                self.goal.heads.set(mirror.shard, mirror.head());
+            }
+        }
+    }
+
+    /// Whether some subscription needs no further search for its snapshot.
+    pub fn has_snapshots_ready(&self) -> bool {
+        self.starting.iter().any(|query| self.has_found_anchors(query))
+    }
+
+    fn has_found_anchors(&self, query: &Query) -> bool {
+        query.plan.anchors().all(|row| self.searches[&row].sighting_for(query.round).is_some())
+    }
+
+    pub(super) fn due(&self) -> impl Iterator<Item = &Query> + Clone {
+        self.starting.iter().filter(|query| query.turn == Turn::Due)
+    }
+
+    /// For each starting subscription, whether it may become due. Those that came together wait for each other's searches
+    /// until the stream is stalled, so that each mirror is fetched once for them all.
+    fn readiness(&self) -> Vec<bool> {
+        let found = Vec::from_iter(self.starting.iter().map(|query| self.has_found_anchors(query)));
+        let queries = self.starting.iter().zip(found);
+        let open: FastSet<_> =
+            queries.clone().filter(|(_, is_found)| !is_found).map(|(it, _)| it.round).collect();
+        let may_go =
+            |query: &Query| query.turn == Turn::Waiting && (self.is_stalled || !open.contains(&query.round));
+        queries.map(|(query, is_found)| is_found && may_go(query)).collect()
+    }
+
+    /// Call it while there is no draft. Returns whether any snapshot is due.
+    #[inline]
+    pub(super) fn choose_snapshots(&mut self) -> bool {
+        if !self.starting.is_empty() && self.due().next().is_none() {
+            let ready = self.readiness();
+            let mut queries = self.starting.iter().zip(&ready);
+            if queries.any(|(query, is_ready)| !is_ready && self.cut.contains(&query.subscription.id)) {
+                return false;
+            }
+            self.goal = Goal { answered: self.answered.clone(), ..Goal::default() };
+            for (query, _) in self.starting.iter_mut().zip(ready).filter(|(_, is_ready)| *is_ready) {
+                query.turn = Turn::Due;
+                let sighting = |row| Some((row, self.searches[&row].sighting_for(query.round)?));
+                self.goal.sightings.extend(query.plan.anchors().filter_map(sighting));
+            }
+        }
+        self.due().next().is_some()
+    }
+
+    /// Lets the later subscriptions join those that are due.
+    pub(super) fn choose_snapshots_again(&mut self) {
+        self.goal = Goal::default();
+        let due = self.starting.iter_mut().filter(|query| query.turn == Turn::Due);
+        due.for_each(|query| query.turn = Turn::Waiting);
+    }
+
+    /// Whether a snapshot that reads this shard must wait for the sake of the other subscriptions.
+    pub(super) fn must_hold_back(&self, id: SubscriptionId, shard: ShardId, request: &Request) -> bool {
+        let is_other = |query: &Query| query.subscription.id != id && !matches!(query.turn, Turn::HeldBy(_));
+        request.mirrors.is_late(shard)
+            && shard != request.mirrors.grid().shared_shard()
+            && !self.frontier.contains(shard)
+            && (!self.cut.contains(&id) || request.may_drop_results && self.reset.is_none())
+            && self.live.iter().chain(&self.starting).any(is_other)
+    }
+
+    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId) {
+        rare!("gateway: a snapshot of a late zone is held back");
+        if self.cut.contains(&id) {
+            self.drop_result(id);
+        }
+        let held = self.starting.iter_mut().filter(|query| query.subscription.id == id);
+        held.for_each(|query| query.turn = Turn::HeldBy(zone));
+    }
+
+    /// The zones for which snapshots are held back.
+    pub fn awaited_zones(&self) -> impl Iterator<Item = ShardId> {
+        self.starting.iter().filter_map(|it| if let Turn::HeldBy(zone) = it.turn { Some(zone) } else { None })
+    }
+
+    /// Tries those snapshots again. Their views may have moved away, or the other subscriptions may have ended.
+    pub fn release_snapshots(&mut self, is_released: impl Fn(ShardId) -> bool) {
+        let held =
+            self.starting.iter_mut().filter(|it| matches!(it.turn, Turn::HeldBy(zone) if is_released(zone)));
+        held.for_each(|query| query.turn = Turn::Waiting);
+    }
+
+    /// What those snapshots wait for. Only a commit shows that a zone has come back.
+    pub(super) fn waits_of_held(&self, mirrors: &dyn Mirrors) -> impl Iterator<Item = Wait> {
+        self.awaited_zones().flat_map(|zone| {
+            let stamp = mirrors.mirror(zone).map(|mirror| Stamp(mirror.head_stamp().0 + 1));
+            let closing = stamp.map(|stamp| Wait::Closing(Closing { stamp, zones: [zone][..].into() }));
+            closing.into_iter().chain([Wait::Progress(zone)])
+        })
+    }
+
+    /// The results that no frame can leave as they are: redefined ones, and one that has met a row which is behind.
+    fn obstacles(&self) -> Vec<SubscriptionId> {
+        let ids = self.starting.iter().map(|query| query.subscription.id);
+        ids.filter(|id| self.reset.is_none() && self.cut.contains(id)).chain(self.spans_migration).collect()
+    }
+
+    /// Whether such results hold up other subscriptions.
+    pub fn is_obstructed(&self) -> bool {
+        (1..self.subscriptions().count()).contains(&self.obstacles().len())
+    }
+
+    /// The next frame drops those results, and their snapshots follow like those of new subscriptions.
+    pub fn drop_obstacles(&mut self) {
+        self.obstacles().into_iter().for_each(|id| self.drop_result(id));
+    }
+
+    fn drop_result(&mut self, id: SubscriptionId) {
+        self.discard_work();
+        if self.is_live(id)
+            && let Some(query) = self.remove(id)
+        {
+            self.start(query.subscription, query.plan);
+        }
+        self.cut.retain(|other| *other != id);
+        self.dropped.push(id);
+        self.report_ended(&[]);
+    }
+
+    /// A frame's `ended`. A snapshot that has come in time replaces its result by itself.
+    pub(super) fn take_ended(&mut self) -> Vec<SubscriptionId> {
+        let (mut ended, dropped) = (std::mem::take(&mut self.ended), std::mem::take(&mut self.dropped));
+        ended.extend(dropped.into_iter().filter(|id| self.starting().any(|it| it.id == *id)));
+        ended
+    }
+}
