@@ -271,7 +271,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
 | [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
 | [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
-| [leads-1](bugs/leads-1-queries-read-unmigrated-values.md) | While a column is retyped, a query's filter shows secret rows to everybody (W23) | partly fixed |
+| [leads-1](bugs/leads-1-queries-read-unmigrated-values.md) | While a column is retyped, a query's filter shows secret rows to everybody (W23) | fixed |
 | [leads-8](bugs/leads-8-load-drops-claims.md) | A subject signs in as another's character after a load or an upgrade (W22) | fixed for exports |
 | [stress-3](bugs/stress-3-uncounted-memory.md) | JSON clients that stop near a frame's end escape the edge's memory limit | fixed |
 | [door-5](bugs/door-5-players-text-in-commands.md) | `zonedb status` prints a player's text raw, with line breaks and terminal escapes | fixed |
@@ -357,7 +357,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [core-5](bugs/core-5-detained-row-stops-searches.md) | One detained player stops a whole zone's indexed searches after a migration | fixed |
 | [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | partly fixed |
 | [core-7](bugs/core-7-waiting-reply-holds-up-another-exchange.md) | A swamped reply holds up another player's exchange for a minute | fixed |
-| [cuts-5](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md) | One row whose migration fails freezes all queries of everybody near it, and they lose events | open |
+| [cuts-5](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md) | One row whose migration fails freezes all queries of everybody near it, and they lose events | fixed |
 | [logics-3](bugs/logics-3-upgraded-game-chokes-on-dead-letters.md) | After the upgrade, a game that ran well chokes on dead letters | open |
 | [tools-5](bugs/tools-5-backup-stops-when-all-nodes-move.md) | After "Move nodes", the backup stops until somebody restarts the agent | fixed |
 | [disks-6](bugs/disks-6-replica-stays-on-a-disk-that-keeps-failing.md) | A replica is never moved off a node whose writes keep failing | open |
@@ -366,9 +366,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [disks-12](bugs/disks-12-gateway-keeps-its-link-to-a-replaced-node.md) | A gateway keeps talking to a replaced node's old process, and refuses its zones' calls | open |
 | [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | fixed |
 | [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | fixed |
-| [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | open |
+| [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | fixed |
 | [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | open |
-| [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | open |
+| [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | fixed |
 | [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | fixed |
 | [disks-8](bugs/disks-8-hung-disk-makes-a-restart-stop-the-world.md) | While one disk has hung, an orderly restart of another node stops all their shards | open |
 | [leads-9](bugs/leads-9-failed-write-stops-the-world.md) | A moment of failed writes stops the world, while another node is away | open |
@@ -416,7 +416,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
 | [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
 | [calls-2442](bugs/calls-2442-http-call-is-closed-before-its-504.md) | A call over HTTP whose exchange took 30 s was closed without its 504 | fixed |
-| [record-4](bugs/record-4-publish-loses-events-of-unchanged-queries.md) | A publish loses the events of queries that it does not change | open |
+| [record-4](bugs/record-4-publish-loses-events-of-unchanged-queries.md) | A publish loses the events of queries that it does not change | fixed |
 | [stress-7](bugs/stress-7-one-transaction-fails-small-subscriptions.md) | One transaction of small updates ends subscriptions as "too large" | open |
 | [upgrades-7](bugs/upgrades-7-corrected-migration-held-to-old-types.md) | A failed migration cannot be corrected by widening the type that was too narrow | fixed |
 | [studio-11](bugs/studio-11-last-good-source-is-accepted-over-migrated-rows.md) | The last good source is accepted over rows that the bad version has migrated | open |
@@ -454,12 +454,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | fixed |
 | [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
 | [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
-| [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | open |
+| [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | fixed |
 | [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | open |
 | [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | open |
-| [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | open |
-| [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | open |
-| [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | open |
+| [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | fixed |
+| [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | fixed |
+| [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | fixed |
 | [keys-5](bugs/keys-5-refused-load-keeps-claims.md) | A refused load keeps its claims, which lock users out | fixed |
 | [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | open |
 | [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | open |
