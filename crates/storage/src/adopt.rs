@@ -42,7 +42,7 @@ pub fn adopt(path: &Path, address: &str, adoption: Adoption) -> Result<NodeId> {
     let mut opened = Log::open(path, &folder.medium());
     // A copy of a running node may be behind its marks.
     if adoption == Adoption::WithAll && opened.as_ref().is_err_and(|error| as_damage(error).is_some()) {
-        mark::remove(&path.join(log::FOLDER)).with_context(cannot_read)?;
+        mark::remove(&path.join(log::FOLDER), &folder.medium()).with_context(cannot_read)?;
         opened = Log::open(path, &folder.medium());
     }
     let (mut log, recovered) = match opened {

@@ -6,7 +6,7 @@
 use super::layout::{FILE_BYTES, HEADER_BYTES};
 use super::log_files::{Engine, LogFiles};
 use super::manifest::{self, Lengths};
-use super::mark::Marker;
+use super::mark::{self, Marker};
 use super::medium::{make_folder, sync_folder};
 use super::purger::Purger;
 use super::{Medium, originals};
@@ -118,6 +118,10 @@ impl Log {
     /// A log that lacks any of what has been `synced` is damaged. An attempt in which a call failed never finds damage.
     pub fn open_again(folder: &Path, medium: &Medium, synced: &Lengths) -> Result<(Self, Recovered)> {
         let opened = Self::recover(folder, medium, synced).and_then(|(mut log, recovered)| {
+            if log.has_lost_marks() {
+                // One that is left would hide the loss if a crash came between the new manifest and the next batch.
+                mark::remove(&folder.join(FOLDER), medium)?;
+            }
             log.files.record_emptied()?;
             log.sync()?;
             // No later sync would look at the manifest before it replaced the marks, which somebody may have put back by then.
@@ -180,13 +184,15 @@ impl Log {
         let recovered = std::thread::scope(|scope| scope.spawn(|| log.read()).join());
         let recovered = recovered.expect("reading does not panic")?;
         if log.has_lost_marks() {
-            tracing::warn!("the marks of how far the log was synced are lost, so it may have lost its end");
+            tracing::warn!(
+                "the last mark of how far the log was synced may be lost, so it may have lost its end"
+            );
         }
         Ok((log, recovered))
     }
 
     pub fn has_lost_marks(&self) -> bool {
-        self.is_marked && !self.files.had_mark()
+        self.is_marked && !self.files.was_end_marked()
     }
 
     pub fn stage(&mut self, op: DiskOp) -> Result<()> {

@@ -3,7 +3,7 @@
 //! It puts a label before each file, which raft-engine does not see. It keeps the manifest in step with the files that
 //! are made and deleted. And it refuses a write that would take the room which the log needs in order to shrink again.
 
-use super::layout::{APPENDED, COPIED, FILE_BYTES, Seal};
+use super::layout::{APPENDED, COPIED, FILE_BYTES, HEADER_BYTES, Seal};
 use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::{self, if_found, sync_folder};
 use super::tail::{self};
@@ -33,7 +33,7 @@ struct Shared {
     /// The lock is held while the manifest is written.
     listing: Mutex<Listing>,
     seal: Seal,
-    had_mark: bool,
+    was_end_marked: bool,
     /// The name of the appended file that was last synced, and its length then.
     synced_end: Mutex<(String, u64)>,
     file_count: AtomicU64,
@@ -86,12 +86,21 @@ impl LogFiles {
                 )?;
             }
         }
+        // A lost mark may have been the later one, which covered one more batch.
+        let may_lack_a_batch = marks.intact.len() < mark::SLOTS.len()
+            && latest.is_some_and(|(_, (name, marked))| {
+                let has_batches = |length: &u64| *length > (HEADER_BYTES - LABEL_BYTES) as u64;
+                lengths.iter().rfind(|it| it.0.ends_with(APPENDED) && has_batches(it.1))
+                    <= Some((name, marked))
+            });
+        // A process that knows what it has synced needs no mark for that.
+        let was_end_marked = !(marks.intact.is_empty() || may_lack_a_batch && synced.is_empty());
         let durable = lengths.into_iter().map(|(name, length)| (name, Arc::new(length.into()))).collect();
         let files = Self(Arc::new(Shared {
             medium: medium.clone(),
             folder: folder.to_owned(),
             seal: tail::new_seal(),
-            had_mark: !marks.intact.is_empty(),
+            was_end_marked,
             synced_end: Mutex::default(),
             file_count: (stored.lengths.len() as u64).into(),
             listing: Mutex::new(Listing { stored, durable }),
@@ -143,9 +152,9 @@ impl LogFiles {
         marker.write(&self.0.folder, &self.0.medium, self.0.seal, end)
     }
 
-    /// Whether the folder had an intact mark when it was opened.
-    pub fn had_mark(&self) -> bool {
-        self.0.had_mark
+    /// Whether its marks showed, when it was opened, that it had lost no batch.
+    pub fn was_end_marked(&self) -> bool {
+        self.0.was_end_marked
     }
 
     /// Writes the manifest again if it is missing or damaged.

@@ -5,6 +5,7 @@
 //! too. A log that ends before its mark is damaged.
 //!
 //! A mark is written in place, where a power cut can tear it. So the two files take turns, and one of them is always intact.
+//! The other is then one batch behind, so each file has its mark twice, a page apart, and damage to one copy loses nothing.
 //! A mark from another run says nothing, since the manifest has the lengths with which this run began.
 
 use super::Medium;
@@ -17,6 +18,9 @@ use zonedb_model::codec;
 
 /// Release 0.3 knows only the first, and leaves the second alone.
 pub const SLOTS: [&str; 2] = ["synced", "synced-2"];
+
+/// Where a file's second copy begins. Release 0.3 wrote only the first.
+const PAGE_BYTES: usize = 4096;
 
 /// The name of a log file, and how much of it is durable.
 type End = (String, u64);
@@ -42,8 +46,7 @@ impl Marker {
         let body = codec::encode::<Stored>(&(seal, name, length.to_le_bytes()));
         for _ in 0..if self.has_written() { 1 } else { SLOTS.len() } {
             let path = folder.join(SLOTS[self.next]);
-            let bytes = [&medium.owner().label(&path, &body)[..], &body].concat();
-            medium.write_in_place(&path, &mut self.open[self.next], &bytes)?;
+            medium.write_in_place(&path, &mut self.open[self.next], &encode(&path, medium.owner(), &body))?;
             self.next = (self.next + 1) % SLOTS.len();
         }
         Ok(())
@@ -52,6 +55,19 @@ impl Marker {
     pub fn has_written(&self) -> bool {
         self.open[0].is_some()
     }
+}
+
+fn encode(path: &Path, owner: Owner, body: &[u8]) -> Vec<u8> {
+    let mut file = [&owner.label(path, body)[..], body].concat();
+    let length = file.len();
+    file.resize(PAGE_BYTES, 0);
+    file.extend_from_within(..length);
+    file
+}
+
+/// The body of the first intact copy. The two differ only if their batch was never acknowledged.
+fn decode<'a>(path: &Path, owner: Owner, file: &'a [u8]) -> Option<&'a [u8]> {
+    file.chunks(PAGE_BYTES).find_map(|page| owner.accept(path, &page[..file.len() % PAGE_BYTES]).ok())
 }
 
 #[derive(Default)]
@@ -66,14 +82,26 @@ pub fn read(folder: &Path, owner: Owner) -> io::Result<Marks> {
     let mut marks = Marks::default();
     for path in SLOTS.map(|slot| folder.join(slot)) {
         let Some(file) = if_found(fs::read(&path))? else { continue };
-        let stored = owner.accept(&path, &file).ok().and_then(|body| codec::decode::<Stored>(body).ok());
+        let stored = decode(&path, owner, &file).and_then(|body| codec::decode::<Stored>(body).ok());
         marks.has_unreadable |= stored.is_none();
         marks.intact.extend(stored.map(|(seal, name, length)| (seal, (name, u64::from_le_bytes(length)))));
     }
     Ok(marks)
 }
 
-/// For a folder that may have been copied while its node wrote, and so have a later mark than log.
-pub fn remove(folder: &Path) -> io::Result<()> {
-    SLOTS.iter().try_for_each(|slot| if_found(fs::remove_file(folder.join(slot))).map(drop))
+/// Gives the intact marks of `from` to the medium's owner.
+pub fn relabel(folder: &Path, from: Owner, medium: &Medium) -> io::Result<()> {
+    for path in SLOTS.map(|slot| folder.join(slot)) {
+        if let Some(file) = if_found(fs::read(&path))?
+            && let Some(body) = decode(&path, from, &file)
+        {
+            medium.replace(&path, &[&encode(&path, medium.owner(), body)])?;
+        }
+    }
+    Ok(())
+}
+
+/// For marks that do not show where the log should end. The log then counts as a copy.
+pub fn remove(folder: &Path, medium: &Medium) -> io::Result<()> {
+    SLOTS.iter().try_for_each(|slot| medium.remove(&folder.join(slot)))
 }

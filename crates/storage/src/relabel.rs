@@ -54,12 +54,12 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
         let inferred = Manifest { lengths: infer_lengths(folder, &names)?, ..Manifest::default() };
         return medium.replace(&path, &[&manifest::encode(folder, to, &inferred)]);
     };
-    for path in mark::SLOTS.into_iter().chain([MANIFEST]).map(|name| folder.join(name)) {
-        if let Some(file) = if_found(fs::read(&path))?
-            && let Ok(body) = from.accept(&path, &file)
-        {
-            medium.replace(&path, &[&to.label(&path, body), body])?;
-        }
+    mark::relabel(folder, from, medium)?;
+    let path = folder.join(MANIFEST);
+    if let Some(file) = if_found(fs::read(&path))?
+        && let Ok(body) = from.accept(&path, &file)
+    {
+        medium.replace(&path, &[&to.label(&path, body), body])?;
     }
     Ok(())
 }

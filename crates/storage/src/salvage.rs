@@ -73,7 +73,7 @@ impl Remains {
             ),
             // What comes before the end is still worth having, and a copy of a running node may be behind its marks.
             Err(_) => {
-                mark::remove(&scratch.join(log::FOLDER)).with_context(cannot_read)?;
+                mark::remove(&scratch.join(log::FOLDER), &medium).with_context(cannot_read)?;
                 match open_log()? {
                     Ok((_, recovered)) => {
                         (recovered, Some("it ends before writes that its node had synced".into()))

@@ -121,7 +121,7 @@ proptest! {
             bytes.extend(junk);
         });
         // The marks would show that these writes had been synced, and so are not torn.
-        crate::mark::remove(&folder.path().join(log::FOLDER)).unwrap();
+        crate::mark::remove(&folder.path().join(log::FOLDER), &Medium::default()).unwrap();
         let mut model = read(folder.path());
         prop_assert!(states.contains(&contents(&model)) && model.groups.values().all(|group| !group.corrupt));
         prop_assert!(!folder.path().join("corrupt").exists());

@@ -486,6 +486,7 @@ fn a_log_that_has_lost_both_marks_is_doubted_until_its_node_has_stored_that() {
     edit(&first, |bytes| bytes[30] ^= 1);
     assert!(!node.open().is_copy);
     node.stop();
+    edit(&first, |bytes| *bytes.last_mut().unwrap() ^= 1);
     fs::remove_file(second).unwrap();
     for _ in 0..2 {
         let found = node.open();
@@ -518,9 +519,8 @@ fn a_damaged_mark_does_not_hide_a_damaged_last_batch() {
     assert_is_noticed_beside_a_damaged_mark(|batch| batch[20] ^= 1);
 }
 
-/// What is open of bug marks-3. The disk is just as if only its older mark had been damaged, one batch earlier.
+/// Bug marks-3.
 #[test]
-#[should_panic(expected = "dropped in silence")]
 fn a_damaged_mark_does_not_hide_a_last_batch_that_has_left_no_trace() {
     assert_is_noticed_beside_a_damaged_mark(|batch| batch.fill(0));
 }
@@ -529,6 +529,44 @@ fn a_damaged_mark_does_not_hide_a_last_batch_that_has_left_no_trace() {
 fn a_damaged_mark_alone_costs_nothing() {
     for slot in crate::mark::SLOTS {
         let (node, found) = with_a_damaged_mark(slot, |_| {});
+        assert!(holds(&found, node.state()) && !found.is_copy);
+    }
+}
+
+const LOSSES_OF_A_FILE: [fn(&Path); 3] = [
+    |path| fs::remove_file(path).unwrap(),
+    |path| edit(path, |bytes| bytes.fill(0)),
+    |path| edit(path, Vec::clear),
+];
+
+/// Bug marks-3.
+#[test]
+fn a_mark_that_is_wholly_lost_does_not_hide_a_last_batch_that_has_left_no_trace() {
+    for (slot, lose) in crate::mark::SLOTS.into_iter().flat_map(|slot| LOSSES_OF_A_FILE.map(|it| (slot, it)))
+    {
+        let (mut node, file, starts) = with_small_batches();
+        node.stop();
+        lose(&node.data().join("log").join(slot));
+        edit(&file, |bytes| bytes.truncate(starts[3]));
+        for _ in 0..2 {
+            let is_noticed = node.open().is_copy || node.data().join("corrupt").exists();
+            assert!(is_noticed, "the last batch was dropped in silence");
+            node.stop();
+        }
+    }
+}
+
+/// A power cut may tear all of the mark that was being written.
+#[test]
+fn a_mark_that_is_wholly_lost_costs_nothing_if_its_batch_is_intact() {
+    for lose in LOSSES_OF_A_FILE {
+        let (mut node, ..) = with_small_batches();
+        let paths = crate::mark::SLOTS.map(|slot| node.data().join("log").join(slot));
+        let (first, op) = (fs::read(&paths[0]).unwrap(), node.draw_append(BUSY, 20));
+        node.write(vec![op]);
+        node.stop();
+        lose(&paths[usize::from(fs::read(&paths[0]).unwrap() == first)]);
+        let found = node.open();
         assert!(holds(&found, node.state()) && !found.is_copy);
     }
 }
