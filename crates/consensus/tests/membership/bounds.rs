@@ -22,7 +22,7 @@ pub struct Bounds {
     pub restores: bool,
     /// Every loss is noticed, so the replica is doubted. Any number of machines may then lose their disks together.
     pub doubts: bool,
-    /// Besides those losses, one machine at a time may go back with nothing to notice it.
+    /// Besides those losses, one machine at a time may go back, or with `twins` be cloned, with nothing to notice it.
     pub unnoticed: bool,
     /// An operator may waive any voters at any time, though they are running, unless a disk has gone back unnoticed.
     pub waivers: bool,
@@ -67,6 +67,8 @@ pub enum Flaw {
     NoVectorWithAnswer,
     /// A starting replica that learns of a successor still counts the superseded process as heard.
     KeepsSupersededAnswer,
+    /// It still counts the answer of a process whose node has since started on a lost disk.
+    KeepsAnswerOfLostDisk,
     NoVectorWithMembership,
     NoVectorWithAcknowledgement,
     /// A starting replica waits until a witness knows of the commit by which the map has retired a voter.

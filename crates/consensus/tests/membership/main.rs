@@ -94,8 +94,10 @@ const TWO_DISKS_IN_A_MOVE: Bounds =
 const AN_UNNOTICED_DISK_AMONG_OTHERS: Bounds =
     Bounds { unnoticed: true, losses: 2, restarts: 1, ..SEVERAL_DISKS };
 const AN_UNNOTICED_DISK_IN_A_MOVE: Bounds = Bounds { unnoticed: true, restores: true, ..TWO_DISKS_IN_A_MOVE };
+const AN_UNNOTICED_CLONE: Bounds = Bounds { twins: true, restarts: 0, ..AN_UNNOTICED_DISK_AMONG_OTHERS };
 
 const SHORT: &[Bounds] = &[
+    AN_UNNOTICED_CLONE,
     AN_UNNOTICED_DISK_AMONG_OTHERS,
     SEVERAL_DISKS,
     TWO_DISKS_AND_A_CRASH,
@@ -151,6 +153,9 @@ const WIDE: &[Bounds] = &[
     Bounds { terms: 3, campaigns: 2, restarts: 0, ..AN_UNNOTICED_DISK_AMONG_OTHERS },
     AN_UNNOTICED_DISK_IN_A_MOVE,
     Bounds { changes: 3, calls: 1, ..AN_UNNOTICED_DISK_IN_A_MOVE },
+    Bounds { restarts: 1, slow_syncs: true, ..AN_UNNOTICED_CLONE },
+    Bounds { losses: 3, ..AN_UNNOTICED_CLONE },
+    Bounds { terms: 3, campaigns: 2, ..AN_UNNOTICED_CLONE },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -250,6 +255,11 @@ fn it_finds_a_replica_that_forgets_whom_to_ignore() {
     finds(Flaw::NoVectorWithAnswer, TWINS_AND_A_WIPE, NOTHING_LOST);
     finds(Flaw::KeepsSupersededAnswer, TWINS_AND_A_WIPE, NOTHING_LOST);
     finds(Flaw::ForgetsSuccessorAtRestart, TWINS_AND_A_WIPE, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_clone_that_relies_on_the_promise_of_an_emptied_disk() {
+    finds(Flaw::KeepsAnswerOfLostDisk, AN_UNNOTICED_CLONE, NOTHING_LOST);
 }
 
 #[test]

@@ -49,6 +49,7 @@ pub enum Step {
     Replace {
         who: Who,
         kept: u8,
+        is_noticed: bool,
     },
     /// The leader reads the acknowledgements that tell it of a successor.
     ReadNews {
@@ -382,7 +383,7 @@ impl Model for Group {
             Step::Accept { who, term, index } => self.accept(&mut state, who, term, index),
             Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,
             Step::Lose { machine, kept, is_noticed } => self.lose(&mut state, machine, kept, is_noticed),
-            Step::Replace { who, kept } => self.replace(&mut state, who, kept),
+            Step::Replace { who, kept, is_noticed } => self.replace(&mut state, who, kept, is_noticed),
             Step::ReadNews { term } => self.read_news(&mut state, term),
             Step::Restart { who } => self.restart(&mut state, who),
             Step::InquireAgain { who } => {

@@ -77,7 +77,14 @@ impl Group {
                 |who: &Who| has(victims, *who) && self.bounds.twins && state.superseded.is_none();
             for who in self.everyone().filter(may_replace) {
                 let most = if self.bounds.restores { state.replicas[who].end.index } else { 0 };
-                steps.extend((0..=most).map(|kept| Step::Replace { who, kept }));
+                steps.extend((0..=most).map(|kept| Step::Replace {
+                    who,
+                    kept,
+                    is_noticed: self.bounds.doubts,
+                }));
+                if self.bounds.unnoticed && are_others_mended {
+                    steps.extend((1..=most).map(|kept| Step::Replace { who, kept, is_noticed: false }));
+                }
             }
         }
     }
@@ -94,14 +101,16 @@ impl Group {
         for (who, index) in self.processes(state).filter(|who| has(victims, *who)).zip(kept) {
             state.replicas[who] = self.old_disk(state, who, index);
             state.replicas[who].is_doubted &= is_noticed || index == 0;
+            self.number_start(state, who);
         }
         self.after_loss(state, victims, is_noticed);
     }
 
-    pub fn replace(&self, state: &mut State, who: Who, kept: u8) {
+    pub fn replace(&self, state: &mut State, who: Who, kept: u8, is_noticed: bool) {
         state.replicas[self.successor()] = self.old_disk(state, who, kept);
+        state.replicas[self.successor()].is_doubted &= is_noticed;
         state.superseded = Some(who as u8);
-        self.after_loss(state, 1 << self.successor(), self.bounds.doubts);
+        self.after_loss(state, 1 << self.successor(), is_noticed);
     }
 
     pub fn after_loss(&self, state: &mut State, victims: Set, is_noticed: bool) {
@@ -200,6 +209,7 @@ impl Group {
         if state.replicas[witness].knows_successor && !bounds.has(Flaw::NoVectorWithAnswer) {
             self.teach(state, me);
         }
+        self.exchange_crash_vectors(state, me, witness);
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
         let recovery_response = self.recovery_response(state, witness, mine, forgets);

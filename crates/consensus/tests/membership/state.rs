@@ -52,6 +52,8 @@ pub struct Replica {
     pub is_vouched_for: bool,
     /// It ignores the superseded process.
     pub knows_successor: bool,
+    /// For each replica, the number of the last loss after which this one knows it to have started. See `twins.rs`.
+    pub crash_vector: [u8; REPLICAS_MAX],
 }
 
 impl Replica {

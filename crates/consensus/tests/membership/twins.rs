@@ -3,6 +3,9 @@
 //! The successor takes one more place in `State::replicas`, and counts as the same voter. There is one such pair in a
 //! run, so a crash vector is one bit: whether a process knows of the successor. Where the server passes that on and
 //! the model does not, as in every packet's header, the model only allows more.
+//!
+//! A successor that is not doubted hears each witness only once. So where a clone can go unnoticed, the vectors also name the
+//! processes that have started on a lost disk, and have thereby forgotten their promise to ignore the superseded one.
 
 use crate::bounds::Flaw;
 use crate::model::Group;
@@ -49,6 +52,29 @@ impl Group {
                 me.hearing.as_mut().filter(|_| !self.bounds.has(Flaw::KeepsSupersededAnswer))
         {
             Arc::make_mut(hearing).forget(group_member(superseded.into()).node);
+        }
+    }
+
+    /// `who` has just started on a lost disk.
+    pub fn number_start(&self, state: &mut State, who: Who) {
+        if self.bounds.twins && self.bounds.unnoticed && !self.bounds.has(Flaw::KeepsAnswerOfLostDisk) {
+            let replica = self.replica_of(state, who);
+            state.replicas[who].crash_vector[replica] = state.spent.losses + 1;
+        }
+    }
+
+    /// The witness stores the listener's start before it answers, and the listener drops the answers of earlier processes.
+    pub fn exchange_crash_vectors(&self, state: &mut State, listener: Who, witness: Who) {
+        let asker = self.replica_of(state, listener);
+        let start = state.replicas[listener].crash_vector[asker];
+        let theirs = &mut state.replicas[witness].crash_vector;
+        theirs[asker] = start.max(theirs[asker]);
+        let (theirs, me) = (*theirs, &mut state.replicas[listener]);
+        for replica in self.everyone().filter(|replica| *replica != asker) {
+            if theirs[replica] > me.crash_vector[replica] {
+                me.crash_vector[replica] = theirs[replica];
+                me.hearing.iter_mut().for_each(|it| Arc::make_mut(it).forget(group_member(replica).node));
+            }
         }
     }
 
