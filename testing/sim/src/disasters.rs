@@ -13,9 +13,10 @@ use crate::network::{node_id, node_index};
 use crate::sim::{Sim, trace};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_format::doubt::Doubt;
 use zonedb_format::operator::{Order, StallCause};
 use zonedb_format::replica::GroupId;
-use zonedb_model::Moment;
+use zonedb_model::{Moment, NodeId};
 use zonedb_node::LogView;
 use zonedb_node::trust::Trust;
 
@@ -129,6 +130,31 @@ impl Sim {
         })
     }
 
+    pub fn note_sound_replicas(&mut self, harmed: usize) {
+        for (index, node) in self.nodes.iter().enumerate() {
+            let cores = node.core.iter().filter(|_| self.scenario.machines[index] != harmed);
+            let sound = cores.flat_map(|core| core.logs()).filter(|log| log.is_sound);
+            self.sound_at_harm.extend(sound.map(|log| (log.group, index, node.process.life)));
+        }
+    }
+
+    /// Whether two faults account for a wait: the doubted disks have really been harmed, and another replica has restarted.
+    /// No operator ends any other wait, so one that does not end by itself fails the run. Nodes that are away will come back.
+    fn is_wait_explained(&self, group: GroupId, cause: &StallCause) -> bool {
+        let StallCause::Doubted { doubted, absent } = cause else { return false };
+        let (unproven, lost): (Vec<_>, Vec<_>) = doubted.iter().partition(|(_, it)| *it == Doubt::Unproven);
+        let index = |(node, _): &(NodeId, Doubt)| node_index(*node);
+        let has_restarted =
+            |it: usize| !self.sound_at_harm.contains(&(group, it, self.nodes[it].process.life));
+        let is_harmed = |it: usize| {
+            self.harmed == Some(self.scenario.machines[it])
+                || self.disaster.as_ref().is_some_and(|disaster| disaster.nodes.contains(&it))
+        };
+        absent.is_empty()
+            && lost.into_iter().map(index).all(is_harmed)
+            && unproven.into_iter().map(index).any(has_restarted)
+    }
+
     /// At every round. The operator runs `zonedb stop-waiting` where a node's report advises it, if its condition is met.
     pub fn write_off_lost_disks(&mut self) {
         if let Some(disaster) = self.disaster.as_mut().filter(|it| it.kept.is_empty()) {
@@ -142,11 +168,9 @@ impl Sim {
         }
         for index in 0..self.nodes.len() {
             let stalls = self.nodes[index].core.iter().flat_map(|core| core.stalls());
-            let advised = stalls.filter_map(|(_, stall)| match &stall.cause {
-                // Those that are away will come back.
-                StallCause::Doubted { absent, .. } if absent.is_empty() => stall.cause.nodes_to_write_off(),
-                _ => None,
-            });
+            let advised = stalls
+                .filter(|(group, stall)| self.is_wait_explained(*group, &stall.cause))
+                .filter_map(|(_, stall)| stall.cause.nodes_to_write_off());
             let without = Vec::from_iter(BTreeSet::from_iter(advised.flatten()));
             // The command is the operator's word that no other machine's disks have gone back.
             let stealthy = self.disaster.as_ref().map_or(&[][..], |it| &it.stealthy);

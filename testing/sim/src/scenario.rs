@@ -74,6 +74,8 @@ pub enum Focus {
     Migrations,
     /// Nodes restart in order while another is away, and disks go back to such stops. No seed draws this.
     Stops,
+    /// Often one replica lags while two machines' disks go bad, and in some seeds replicas are on the move. No seed draws this.
+    Disks,
 }
 
 #[derive(Clone, Debug)]
@@ -285,6 +287,13 @@ impl Scenario {
             Focus::Stops => {
                 self.faults.push((Kind::OrderlyStop, all_faults * dice.pick(&[1, 4])));
                 (self.stormy_for, self.fault_gap) = (millis(14_000), millis(dice.pick(&[1_000, 4_000])));
+            }
+            Focus::Disks => {
+                self.faults.extend([(Kind::Disaster, all_faults), (Kind::Twin, all_faults / 10 + 1)]);
+                (self.stormy_for, self.fault_gap) = (millis(20_000), millis(dice.pick(&[1_000, 4_000])));
+                if dice.chance(0.3) {
+                    return self.into_churning(dice);
+                }
             }
             Focus::Overload => {
                 self.faults.push((Kind::Overload, all_faults));

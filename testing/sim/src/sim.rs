@@ -85,6 +85,8 @@ pub struct Sim {
     pub upgrade: crate::upgrades::Upgrade,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
+    /// The replicas on other machines that were sound when that began, each with its node and the life of its process.
+    pub sound_at_harm: Vec<(zonedb_format::replica::GroupId, usize, u64)>,
     pub disaster: Option<crate::disasters::Disaster>,
     /// Wrong clocks have been half of some jury, so nothing is promised of transactions' times.
     pub has_left_clock_model: bool,
@@ -182,6 +184,7 @@ impl Sim {
             auditor: Auditor::new(&scenario),
             commits: Default::default(),
             harmed: None,
+            sound_at_harm: Vec::new(),
             disaster: None,
             has_left_clock_model: false,
             outages: Outages::default(),

@@ -158,7 +158,10 @@ impl Sim {
         if !self.may_harm(nodes[0]) {
             return false;
         }
-        self.harmed = Some(self.scenario.machines[nodes[0]]);
+        let machine = self.scenario.machines[nodes[0]];
+        if self.harmed.replace(machine).is_none() {
+            self.note_sound_replicas(machine);
+        }
         for &index in nodes {
             self.stop_node(index, until);
             self.nodes[index].disk.harm(harm, &mut self.dice);
@@ -203,6 +206,7 @@ impl Sim {
         if self.scenario.nodes_on(machine).iter().all(is_made_good) {
             trace!(self, "machine {machine} is whole again");
             self.harmed = None;
+            self.sound_at_harm.clear();
         }
     }
 
