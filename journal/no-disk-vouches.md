@@ -20,8 +20,12 @@ An operator ends the new wait with `zonedb stop-waiting` for the doubted node, o
 It also holds with three losses (15.8 million states), with slow syncs (2.8 million), with three terms and two campaigns (12.4 million), and during the first two steps of a move (94.6 million). **The other wide bounds have not been run to their end with this rule.**
 A doubted replica's second round of answers is now missed only after an operator's word, so the bounds of that test have waivers.
 
-We also tried an unnoticed clone together with an emptied disk, and the model lost an entry: the clone keeps an answer from the process whose disk is then emptied. The server drops that answer when a crash vector names the later process (reasoned).
-The model has crash vectors for only one pair of processes, so those bounds were not kept.
+An unnoticed clone beside an emptied disk lost an entry at first, and the fault was the model's. The clone of A hears B, which promises to ignore the original. B is emptied, forgets that, and starts on the answers of the original and C.
+The clone then hears C and goes on. The original commits with B, while the clone and C elect each other.
+
+The server does not go on there. C has stored B's new incarnation before it answered B, and its answer to the clone has that in its crash vector, so the clone drops B's old answer. If C answers the clone first, its answer to B names the clone instead.
+The model had a crash vector only for the clone. With one for each start on a lost disk it holds, in 4.5 million states, and it finds that trace again if the old answer is kept.
+`a_start_that_is_not_doubted_drops_the_answer_of_a_node_that_has_since_started_again` shows the same step on the real cores.
 
 ## Witnessed stops are gone
 
@@ -38,9 +42,12 @@ To the three voters that trace looks like a slow shutdown of the whole cluster a
 | A new field in the answer to an inquiry | The rule would be off until an upgrade is finalized. The field that witnessed stops used already differs for a doubted replica. A replica of release 0.3 counts as doubted until it is sound, which it becomes by its own rule |
 | A mark of the log's end that is not synced | It survives a killed process, but a power cut can lose the marks of many batches |
 | Setting a log aside if both marks are lost | With one replica that would cost a restore. The folder is doubted like a copy, and can be adopted |
-| Peers keep the last version of each of a node's starts | It needs a new record, and misses a snapshot that was taken at a stop. A lineage in the version's count needs neither |
+| Peers keep the last version of each of a node's starts | It needs a new record, and misses a snapshot that was taken at a stop. A range of the version's count for stand-ins needs neither |
+| A lineage in the count, which an ordinary restart keeps | It excused every version that it could not place ([marks-4](bugs/marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md)) |
 
 Seed 15 of the simulator, with churn and no detours, found that the status named only one of two doubted replicas on the two sides of a swap, so that its advice never ended the wait. It now names them all.
+
+The tests' operators at first obeyed any advice, so a false doubt would have passed. The simulator's now gives its word only if the named disks were harmed and the waiting replica has restarted. The node's tests say which disks the advice must name.
 
 ## What no server can tell apart
 

@@ -12,9 +12,9 @@ A later process that a peer had heard of could have been a replacement, whose fo
 
 ## Fix
 
-The highest byte of a version's count now names a lineage. An ordinary restart keeps it, and a folder that is doubted or adopted begins a new one. A later version in a folder's own lineage is a rollback, which no adoption lifts.
+A version now says whether its disk only stood in for an earlier one. Any other later version is a rollback, which no adoption lifts.
 
-A process of release 0.3, or one that began with a doubted replica, still looks like a replacement. Adopting a folder from before such a process is a false word, as in [replication-1046](replication-1046-replacing-two-machines-at-once.md).
+The first fix gave each version a lineage, which an ordinary restart kept. That missed the processes of release 0.3, and [marks-4](marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md) replaced it.
 
 ## Test
 

@@ -29,3 +29,6 @@ None.
 ## Review
 
 An independent review agrees. No system can keep a call whose only disk is gone, and the other three exceptions lose no committed call with one machine.
+
+A second review, by reading, agrees too, and separates the loss from a silent one. A shard whose only disk is emptied or damaged waits, and so does one whose rollback any peer reports (`the_only_replica_stops_when_peers_report_its_rollback_however_late`).
+Only a rollback in place that no peer has heard of goes on in silence. That disk is the same in every byte as after a crash at the time of its snapshot, which must heal by itself.

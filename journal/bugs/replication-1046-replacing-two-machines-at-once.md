@@ -1,8 +1,20 @@
 # replication-1046: The runbook for replacing a machine, used on two at once, loses committed calls
 
-**Status:** fixed
+**Status:** partly fixed
 
-## How it ended
+## Where it stands
+
+`zonedb adopt` no longer clears a folder once a peer has heard of a later state of it, or of a successor whose replicas had all caught up ([marks-4](marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md)).
+`a_folder_whose_successor_has_caught_up_cannot_be_adopted`, in `crates/node/tests/node/old_disks.rs`, lost calls before that.
+
+A false adoption beside a second bad disk still loses calls in two cases:
+
+- No node that answers has heard of a later state. [Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) then leave the same disks, and the command exists for the harmless one. No fix is possible. `a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail.
+- The last version that they have heard is that of a replacement which has taken part in some shards and waits in others. A peer keeps only the greatest version, so it has forgotten how far the former folder came, and it never knew in which shards the replacement took part.
+
+Two lost disks of three need a restore even if the third has everything, since that disk is the same whether or not the other two committed without it.
+
+## How the first cases ended
 
 Every empty, copied or moved folder is now doubted at any address, and a group does not start on a doubted majority. `any_two_of_empty_folders_and_old_copies_wait_at_any_address`, in `crates/node/tests/node/doubts.rs`, has the cases that had remained, and `crates/zonedb/tests/cluster/adopting.rs` runs them on real processes. [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 

@@ -144,18 +144,23 @@ pub struct DiskVersion {
 }
 
 impl DiskVersion {
+    /// Where the counts of a stand-in and of a whole disk begin, 34 years apart. Those of release 0.3 begin at 0.
+    const STAND_IN: u32 = 1 << 30;
+    const WHOLE: u32 = 1 << 31;
+
     pub fn first_of(process: Incarnation) -> Self {
         Self { moves: process.moves, start: process.start, count: 0 }
     }
 
-    /// The count's highest byte. A process keeps that of the one before it, if it goes on from that one's disk with no doubt.
-    /// Release 0.3 leaves it at 0, which says nothing.
-    pub fn lineage(self) -> u8 {
-        self.count.to_be_bytes()[0]
+    /// Whether its disk stood in for one that may still have the last copy of a call.
+    pub fn is_of_stand_in(self) -> bool {
+        (Self::STAND_IN..Self::WHOLE).contains(&self.count)
     }
 
-    pub fn in_lineage(self, lineage: u8) -> Self {
-        Self { count: u32::from_be_bytes([lineage, 0, 0, 0]), ..self }
+    /// The next version of the same process. One that has been whole never stands in again.
+    pub fn next(self, stands_in: bool) -> Self {
+        let least = if stands_in { Self::STAND_IN } else { Self::WHOLE };
+        Self { count: self.count.max(least) + 1, ..self }
     }
 }
 

@@ -4,9 +4,9 @@
 //! the last. Once a replica has taken part, the disk's version rises once a second. Peers store the greatest that they
 //! hear, and say it back in every header. A version that this disk never had belongs to a later state of the node.
 //!
-//! `zonedb adopt` is the operator's word against all of that, except a later version in this disk's own lineage, or any
-//! version since the adopted disk began to run. A disk that is doubted or adopted begins a new lineage, since the one that it
-//! stands in for may still have the last copy of a call.
+//! A disk that is doubted or adopted only *stands in* for its node until all its replicas are sound, since an earlier disk may
+//! still have the last copy of a call. Its versions say so. `zonedb adopt` is the operator's word against a copy, a move and
+//! a stand-in's versions, unless those are from since the adopted disk began to run. No word counts against any other version.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::writes::Writes;
@@ -22,8 +22,6 @@ use zonedb_model::{Moment, NodeId, codec};
 const STORE_EVERY: Duration = Duration::from_secs(1);
 /// A peer that has been away for this many of the node's starts can no longer show that its disk went back before them.
 const VERSIONS_KEPT: usize = 8;
-/// Lineages run from 1 to this and begin again, which leaves a count room for decades.
-const LINEAGE_MAX: u8 = 127;
 
 #[derive(Default)]
 pub struct Trust {
@@ -196,7 +194,7 @@ impl Trust {
     pub(crate) fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
-            None if self.is_ancestor_of(heard) => Some(Doubt::RolledBack),
+            None if self.is_superseded_by(heard) => Some(Doubt::RolledBack),
             None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
             None if self.is_adopted() && heard.moves != self.record.adopted_as.moves => None,
@@ -207,18 +205,15 @@ impl Trust {
         }
     }
 
-    /// Whether a process that this disk does not know of went on from one that it does.
-    fn is_ancestor_of(&self, heard: DiskVersion) -> bool {
-        let before = self.record.versions.iter().rfind(|own| **own < heard);
-        heard.lineage() != 0
-            && before.is_some_and(|own| (own.moves, own.lineage()) == (heard.moves, heard.lineage()))
+    /// Whether a process that this disk does not know of came after one that it does, and had all that this disk has.
+    fn is_superseded_by(&self, heard: DiskVersion) -> bool {
+        !heard.is_of_stand_in() && self.record.versions.first().is_some_and(|first| *first < heard)
     }
 
-    /// The lineage of this process's versions.
-    fn choose_lineage(&self) -> u8 {
-        let own = self.version().lineage();
-        let is_new = own == 0 || self.check.has_doubted || self.check.found.is_some() || self.is_adopted();
-        if is_new { own.max(self.check.lost.lineage()) % LINEAGE_MAX + 1 } else { own }
+    /// Whether an earlier disk may have what this one lacks, for as long as any of its replicas is not sound.
+    fn may_stand_in(&self) -> bool {
+        let Check { has_doubted, found, .. } = self.check;
+        has_doubted || found.is_some() || self.is_adopted() || self.version().is_of_stand_in()
     }
 
     fn synced_version(&self, writes: &Writes) -> DiskVersion {
@@ -243,26 +238,31 @@ impl Trust {
             return;
         }
         let (mut any, mut all) = (false, true);
+        // A peer's newer map may give it further replicas.
+        let mut is_whole = self.check.unanswered.is_empty();
         for log in logs {
             (any, all) = (any || log.has_started, all && log.has_started);
             self.check.has_doubted |= log.is_doubted;
+            is_whole &= log.is_sound;
         }
         let begins = any && !is_counting;
         if !self.is_stored(writes) || !is_due && !begins {
             return;
         }
         let durable = self.version();
+        let stands_in = !is_whole && self.may_stand_in();
         if begins {
-            let lineage = self.choose_lineage();
             // The default version stands for a disk that has never taken part.
             self.record.versions.extend(self.record.versions.is_empty().then(DiskVersion::default));
-            self.record.versions.push(first.in_lineage(lineage));
+            self.record.versions.push(first);
             if self.record.adopted_at.take().is_some() {
                 self.record.adopted_as = first;
             }
         }
         let versions = &mut self.record.versions;
-        versions.last_mut().into_iter().for_each(|it| it.count += u32::from(any && !writes.is_cramped));
+        if let Some(last) = versions.last_mut().filter(|_| begins || any && !writes.is_cramped) {
+            *last = last.next(stands_in);
+        }
         if any && all {
             versions.drain(..versions.len().saturating_sub(VERSIONS_KEPT));
         }

@@ -179,7 +179,7 @@ fn an_override_lapses_for_a_node_that_starts_again() {
     rig.run(ms(3000));
     assert_eq!(rig.role(behind), Some(Role::Starting));
     rig.lose_nothing();
-    rig.write_off_lost_disks();
+    rig.write_off(&[follower]);
     rig.finish();
 }
 
@@ -260,7 +260,7 @@ fn a_folder_that_has_caught_up_since_its_move_is_not_doubted_beside_an_empty_rep
     rig.until("it has moved", ms(10_000), |rig| rig.is_ready() && rig.hosts[moved].is_synced());
     (0..3).for_each(|node| rig.restart(node));
     start_elsewhere(&mut rig, replaced, Recovered::default());
-    rig.write_off_lost_disks();
+    rig.write_off(&[replaced]);
     rig.finish();
 }
 
@@ -341,7 +341,7 @@ fn a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_ad
     }
     // The true folder has not been moved or copied, and nothing has taken part in its place.
     start_in_place(&mut rig, restored, folder);
-    rig.write_off_lost_disks();
+    rig.write_off(&[empty]);
     rig.finish();
 }
 
@@ -437,7 +437,7 @@ fn a_rollback_is_noticed_when_its_only_witness_returns_after_several_restarts() 
     let Some(StallCause::Doubted { doubted, .. }) = stall.map(|it| it.cause) else { panic!("no doubt") };
     assert!(doubted.contains(&(NodeId(restored as u32), Doubt::RolledBack)), "{doubted:?}");
     start_adopted(&mut rig, empty, folder);
-    rig.write_off_lost_disks();
+    rig.write_off(&[restored]);
     rig.finish();
 }
 
@@ -510,7 +510,7 @@ fn a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk() {
     others.iter().chain([&refilled]).for_each(|node| rig.restart(*node));
     start_in_place(&mut rig, empty, Recovered::default());
     rig.run(ms(2000));
-    rig.write_off_lost_disks();
+    rig.write_off(&[empty, refilled]);
     rig.until("the zone has a writer", ms(10_000), |rig| !rig.nodes_that_are(Role::Writer).is_empty());
 }
 
@@ -551,7 +551,7 @@ fn an_adoption_does_not_hide_a_later_rollback() {
     assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
     rig.restart(absent);
     start_adopted(&mut rig, empty, folder);
-    rig.write_off_lost_disks();
+    rig.write_off(&[restored]);
     rig.finish();
 }
 

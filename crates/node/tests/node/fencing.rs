@@ -84,6 +84,21 @@ fn a_start_is_answered_only_when_a_power_cut_cannot_erase_its_incarnation() {
     assert_eq!(known(&mut rig, slow, restarted), incarnation);
 }
 
+/// The start may be that of a clone. The emptied node has forgotten its promise to ignore the original, and may commit with it.
+#[test]
+fn a_start_that_is_not_doubted_drops_the_answer_of_a_node_that_has_since_started_again() {
+    let mut rig = one_zone();
+    let [witness, emptied, clone] = rig.cast();
+    rig.lose(move |from, to, _| (from, to) == (clone, witness));
+    rig.restart(clone);
+    rig.run(ms(1000));
+    rig.hosts[emptied].paused = true;
+    announce_later_process(&mut rig, emptied, &[witness]);
+    rig.lose_nothing();
+    rig.run(ms(3000));
+    assert_eq!(rig.role(clone), Some(Role::Starting));
+}
+
 #[test]
 fn a_wiped_replica_does_not_take_the_answer_of_a_superseded_process() {
     let mut rig = one_zone();
@@ -308,7 +323,7 @@ fn a_machine_that_was_replaced_during_the_upgrade_does_not_oust_its_replacement(
     let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());
     rig.hosts[0].disk = Recovered::default();
     rig.restart(0);
-    rig.write_off_lost_disks();
+    rig.write_off(&[0]);
     rig.until("it has taken over the id", ms(10_000), Rig::is_ready);
     let replacement = core(&rig, 0).incarnation();
 

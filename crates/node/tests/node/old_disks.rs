@@ -48,6 +48,30 @@ fn assert_is_rolled_back(rig: &mut Rig, node: usize) {
     assert!(is_named && cause.nodes_to_write_off().is_none(), "{cause:?}");
 }
 
+#[test]
+fn any_one_bad_disk_heals_with_no_operator() {
+    let harms: [fn(Recovered) -> Recovered; 4] = [
+        |_| Recovered::default(),
+        |old| old,
+        |old| Recovered { is_copy: true, ..old },
+        |mut old| {
+            old.groups.get_mut(&ZONE.into()).unwrap().corrupt = true;
+            old
+        },
+    ];
+    for (harm, case) in harms.into_iter().flat_map(|harm| (0..4).map(move |case| (harm, case))) {
+        let mut rig = one_zone();
+        let (node, moves) = (rig.cast()[case % 2], case >= 2);
+        let old = rig.hosts[node].disk.clone();
+        commit_more(&mut rig);
+        if moves {
+            rig.hosts[node].config.address = "elsewhere:7400".into();
+        }
+        start_in_place(&mut rig, node, harm(old));
+        rig.finish();
+    }
+}
+
 /// Bug replication-1483.
 #[test]
 fn a_disk_that_has_gone_back_unnoticed_waits_beside_an_empty_one() {
@@ -209,6 +233,73 @@ fn a_disk_from_before_a_restart_cannot_be_adopted() {
     for start in [start_in_place, start_adopted] {
         start(&mut rig, restored, copy.clone());
         assert_is_rolled_back(&mut rig, restored);
+    }
+}
+
+/// Makes every version on a stopped node's disk one that release 0.3 could have stored.
+fn as_of_the_last_release(disk: &mut Recovered) {
+    let mut trust = Trust::restore(disk);
+    let record = &mut trust.record;
+    record.versions.iter_mut().chain(record.heard.values_mut()).for_each(|it| it.count &= 0xffff);
+    disk.apply(trust.transcribe());
+}
+
+/// Bug marks-4.
+#[test]
+fn a_disk_from_before_the_upgrade_cannot_be_adopted() {
+    let mut rig = one_zone();
+    let [empty, restored, _] = rig.cast();
+    for host in &mut rig.hosts {
+        host.crash();
+        as_of_the_last_release(&mut host.disk);
+    }
+    rig.run(ms(100));
+    let copy = rig.hosts[restored].disk.clone();
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(3000));
+    start_in_place(&mut rig, empty, Recovered::default());
+    start_adopted(&mut rig, restored, copy);
+    assert_is_rolled_back(&mut rig, restored);
+}
+
+/// Bug replication-1046. The node has since run on an empty folder, on a copy, or on an adopted copy.
+#[test]
+fn a_folder_whose_successor_has_caught_up_cannot_be_adopted() {
+    let successors: [fn(&mut Rig, usize, Recovered); 3] = [
+        |rig, node, _| start_in_place(rig, node, Recovered::default()),
+        |rig, node, copy| start_in_place(rig, node, Recovered { is_copy: true, ..copy }),
+        start_adopted,
+    ];
+    for (start_successor, moves) in successors.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = one_zone();
+        let [empty, restored, behind] = rig.cast();
+        stop(&mut rig, restored);
+        let former = rig.hosts[restored].disk.clone();
+        if moves {
+            rig.hosts[restored].config.address = "elsewhere:7400".into();
+        }
+        start_successor(&mut rig, restored, former.clone());
+        rig.until("it has caught up", ms(10_000), Rig::is_ready);
+        rig.run(ms(3000));
+        rig.hosts[behind].deaf = true;
+        commit_more(&mut rig);
+        start_in_place(&mut rig, empty, Recovered::default());
+        start_adopted(&mut rig, restored, former);
+        rig.hosts[behind].deaf = false;
+        assert_is_rolled_back(&mut rig, restored);
+    }
+}
+
+/// What is open of bug replication-1046. No disk that is left differs from one on which nothing followed the copy.
+#[test]
+#[should_panic(expected = "the zone has gone on")]
+fn a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state() {
+    let (mut rig, [(restored, copy, _), (empty, ..)]) = with_copies_that_are_as_old_as_the_third();
+    start_in_place(&mut rig, empty, Recovered::default());
+    start_adopted(&mut rig, restored, copy);
+    for _ in 0..8000 {
+        rig.run(ms(1));
+        assert!(core(&rig, restored).logs().all(|log| !log.is_sound), "the zone has gone on");
     }
 }
 

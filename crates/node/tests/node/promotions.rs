@@ -105,7 +105,7 @@ fn a_swap_waits_for_the_disks_of_two_that_may_have_ended_it() {
     let zone = folder.groups[&ZONE.into()].clone();
     rig.hosts[writer].disk.groups.insert(ZONE.into(), zone);
     rig.restart(writer);
-    rig.write_off_lost_disks();
+    rig.write_off(&[NEW]);
     rig.finish();
 }
 

@@ -36,9 +36,9 @@ fn with_the_only_copy_away(is_copy: bool) -> (Rig, [usize; 3]) {
 #[test]
 fn a_shard_waits_for_the_only_copy_of_a_committed_call() {
     for is_copy in [false, true] {
-        let (mut rig, [writer, ..]) = with_the_only_copy_away(is_copy);
+        let (mut rig, [writer, _, restored]) = with_the_only_copy_away(is_copy);
         rig.restart(writer);
-        rig.write_off_lost_disks();
+        rig.write_off(&[restored]);
         rig.finish();
     }
 }
@@ -52,7 +52,7 @@ fn no_operator_can_end_the_wait() {
     rig.run(ms(5000));
     assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
     rig.restart(writer);
-    rig.write_off_lost_disks();
+    rig.write_off(&[restored]);
     rig.finish();
 }
 
@@ -76,7 +76,7 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
     rig.run(ms(5000));
     assert_eq!((rig.role(behind), rig.role(restored)), (Some(Role::Electing), Some(Role::CatchingUp)));
     rig.restart(writer);
-    rig.write_off_lost_disks();
+    rig.write_off(&[restored]);
     rig.finish();
 }
 

@@ -449,13 +449,15 @@ impl Rig {
         self.running().into_iter().for_each(|node| _ = self.order(node, Order::AcceptTime));
     }
 
-    /// Gives the nodes time to report a wait for doubted disks, and runs `zonedb stop-waiting` if their reports advise it.
-    pub fn write_off_lost_disks(&mut self) {
-        self.run(ms(8000));
-        let without = Vec::from_iter(self.advice().flatten());
-        if !without.is_empty() {
-            self.stop_waiting(&without);
-        }
+    /// Groups must come to wait for just these disks. An operator then runs `zonedb stop-waiting`, as their reports advise.
+    #[track_caller]
+    pub fn write_off(&mut self, lost: &[usize]) {
+        let lost = Vec::from_iter(lost.iter().map(|node| NodeId(*node as u32)));
+        self.until("the reports advise it", ms(8000), |rig| {
+            let named = Vec::from_iter(rig.advice().flatten());
+            named.iter().all(|node| lost.contains(node)) && lost.iter().all(|node| named.contains(node))
+        });
+        self.stop_waiting(&lost);
     }
 
     /// The nodes that each stalled replica advises an operator to write off.
