@@ -79,8 +79,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trades-2](bugs/trades-2-former-folder-is-a-witness.md) | `restore --from-folders` counts a replaced node's former folder, and loses calls with no warning | fixed |
 | [leads-6](bugs/leads-6-backup-misses-a-shard-that-went-back.md) | A backup misses that one shard has gone back, and expires its only copy of the calls (x-timeline-floor) | fixed |
 | [apps-2](bugs/apps-2-unchecked-gateway-signs.md) | A gateway without the signing secret makes guests while shard 0 is stopped, and they are lost | fixed |
-| [marks-3](bugs/marks-3-damaged-mark-hides-a-damaged-batch.md) | A damaged mark hides a damaged last write | partly fixed |
-| [marks-4](bugs/marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md) | `adopt` clears a snapshot from before the upgrade | open |
+| [marks-3](bugs/marks-3-damaged-mark-hides-a-damaged-batch.md) | A damaged mark hides a damaged last write | fixed |
+| [marks-4](bugs/marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md) | `adopt` clears a snapshot from before the upgrade | fixed |
 | [tools-1](bugs/tools-1-restore-takes-a-cut-log-for-whole.md) | `restore --from-folders` takes a log with a damaged end for a whole one | fixed |
 | [tools-10](bugs/tools-10-removed-follow-up-leaves-no-dead-letter.md) | An exchange whose follow-up was removed loses its value, and leaves no dead letter | fixed |
 | [x-witnessed-clone](bugs/x-witnessed-clone-stop-counts-twice.md) | A clone used a witnessed stop, and calls were lost | fixed |
