@@ -36,31 +36,17 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
   ctx.update(player, ctx.caller, { at: to });
 });
 
-const LONGEST_TTL = 60;
-const CHAT_BYTES_EACH = 1 << 20;
-const LEAST_LINE_BYTES = 1 << 10;
-/** A player may always have this much chat in a zone. One who has signed in may have more while the zone's is under `CHAT_BYTES_A_ZONE`. */
-const CHAT_BYTES_FREE = 4 << 10;
-const CHAT_BYTES_A_ZONE = 3 << 19;
-/** Guests' keys begin here (docs/guides/sign-in.md). Anybody can make many guests, so they may say less. */
-const FIRST_GUEST = 2 ** 51 + 2 ** 50;
-
-const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>
-  lines.reduce((sum, { payload }) => sum + Math.max(payload.length, least), 0);
+const CHAT = { bytesEach: 4096, shortestTtl: 1, longestTtl: 60, leastLineBytes: 64 };
 
 /** Everybody nearby must download what is said, so a player's lines are limited in each zone, and all of them fade. */
 function limitChat(ctx: Context, payload: Uint8Array, ttl: number) {
-  if (ttl > LONGEST_TTL) ctx.reject(`a line lasts at most ${LONGEST_TTL} seconds`);
+  if (ttl > CHAT.longestTtl) ctx.reject(`a line lasts at most ${CHAT.longestTtl} seconds`);
+  // A line that faded at once would never be counted.
+  if (ttl < CHAT.shortestTtl) ctx.reject("a line lasts at least a second");
+  // It reads only the speaker's own lines, so that others cannot make it slow.
   const own = [{ payload }, ...ctx.find(chat, "from", ctx.caller)];
-  if (ctx.caller >= FIRST_GUEST) {
-    // A line that faded at once would never be counted.
-    if (ttl < 1) ctx.reject("a guest's line lasts at least a second");
-    if (bytesOf(own) > CHAT_BYTES_FREE) ctx.reject("say less, or wait until some of your lines have faded");
-  }
-  if (bytesOf(own, LEAST_LINE_BYTES) > CHAT_BYTES_EACH)
-    ctx.reject("wait until some of your lines have faded");
-  if (bytesOf(own) > CHAT_BYTES_FREE && bytesOf([{ payload }, ...ctx.all(chat)]) > CHAT_BYTES_A_ZONE)
-    ctx.reject("it is too loud here: say less");
+  const bytes = own.reduce((sum, line) => sum + Math.max(line.payload.length, CHAT.leastLineBytes), 0);
+  if (bytes > CHAT.bytesEach) ctx.reject("say less, or wait until some of your lines have faded");
 }
 
 export const say = call(

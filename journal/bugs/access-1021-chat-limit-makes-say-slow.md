@@ -1,6 +1,6 @@
 # access-1021: Dozens of players get others' short lines refused in Driftmere
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -13,18 +13,15 @@ That fix had each line beyond a player's 4 KiB read all the zone's chat. With 3,
 
 ## Fix
 
-A guest may have no more than its 4 KiB, so its lines never read those of others.
-
-What is left: dozens of players who have signed in can still do this. A running total would need a new table, which every line of the benchmarks would write.
-An index of the long lines would need a new column, which the checkers would have to foresee. Neither was built.
+Nobody may have more than 4 KiB in a zone, so no line reads those of others. At first only guests had this rule.
 
 ## Test
 
-In `crates/script/tests/logic/driftmere.rs`, `no_line_of_a_guest_reads_all_the_chat` fails without the fix. `no_line_of_a_signed_in_player_reads_all_the_chat` is expected to fail.
+In `crates/script/tests/logic/driftmere.rs`, `no_line_of_a_guest_reads_all_the_chat` and `no_line_of_a_signed_in_player_reads_all_the_chat` fail without the fix.
 
 ## Cost
 
-A guest can no longer have up to 1 MiB of chat in a quiet zone.
+A player can no longer have up to 1 MiB of chat in a quiet zone.
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createConnection, createServer, type Socket } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -213,9 +213,9 @@ test("on a running cluster", async (t) => {
   });
 
   await t.test("a snapshot of 40 KB loads at 64 kbit/s", async (t) => {
-    const speaker = await dev.player({ token: tokenOf(16) });
-    await speaker.call("join", { at: { x: 1, y: 1 } });
-    await speaker.call("say", { payload: new Uint8Array(40_000), ttl: 60 });
+    const row = { at: { x: 1, y: 1 }, from: 16, payload: Buffer.alloc(40_000).toString("base64") };
+    writeFileSync(join(dev.folder, "line.ndjson"), JSON.stringify({ table: "chat", row }));
+    dev.run("load", "line.ndjson");
     const client = await dev.player({ WebSocket: await slowWebSocket(t) });
     const city = client.subscribe("city", { min: { x: 0, y: 0 }, max: { x: 2, y: 2 }, kinds: ["chat"] });
     assert.equal(await outcome(city.ready), "resolved");

@@ -1,7 +1,6 @@
 """The game that is played: Driftmere with post.ts, in editions that follow one another."""
 
 import re
-import shutil
 import time
 from pathlib import Path
 
@@ -25,7 +24,9 @@ def write(cluster, edition, harm=("", "")):
     source = re.sub("export const express_1 .*", f"{handlers}const newest = express_{edition};", source)
     folder = cluster.folder / "game"
     folder.mkdir(exist_ok=True)
-    shutil.copy(AUDIT.parents[1] / "games/driftmere/index.ts", folder / "driftmere.ts")
+    # The criers say far more than a player may.
+    before, after = (AUDIT.parents[1] / "games/driftmere/index.ts").read_text().split("bytesEach: 4096")
+    (folder / "driftmere.ts").write_text(f"{before}bytesEach: 1 << 20{after}")
     (folder / "index.ts").write_text(source)
     return folder
 

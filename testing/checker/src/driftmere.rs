@@ -8,6 +8,12 @@ use zonedb_format::request::Outcome;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Row, RowId, TableId, Value};
 
+/// Driftmere's source with room for far more chat, since loads make large and short-lived rows by talking.
+pub fn with_loud_chat(source: &str) -> String {
+    let (before, after) = source.split_once("bytesEach: 4096, shortestTtl: 1,").expect("it limits chat");
+    format!("{before}bytesEach: 1 << 20, shortestTtl: 0,{after}")
+}
+
 /// The reasons that the game itself gives. It may also be stopped by the runtime's limits.
 pub const REJECTIONS: [&str; 8] = [
     "join the game first",

@@ -27,6 +27,7 @@ mod truth;
 mod verdict;
 
 pub use deliveries::{Deed, Deeds, Delivery, Owed};
+pub use driftmere::with_loud_chat;
 pub use ledger::Stock;
 pub use promises::TIMER_GRACE;
 pub use record::{FeedSnapshot, Outage, Record, Rules, Setting, ShardLog};

@@ -4,6 +4,7 @@ use crate::revisions::{GROWING, compile_sequence};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock, OnceLock};
+use zonedb_checker::with_loud_chat;
 use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
@@ -55,8 +56,9 @@ impl Edition {
     /// The revision to publish as this `game_version`. Unless the game evolves, every other one redefines the view
     /// and the city, and nothing else changes. An evolving game stays at its last revision.
     pub fn game(self, version: u64) -> &'static Arc<Game> {
-        static PAIRS: LazyLock<[[Arc<Game>; 2]; 2]> =
-            LazyLock::new(|| [DRIFTMERE, &(extended() + HOOKS)].map(|source| sources(source).map(compile)));
+        static PAIRS: LazyLock<[[Arc<Game>; 2]; 2]> = LazyLock::new(|| {
+            [&with_loud_chat(DRIFTMERE), &(extended() + HOOKS)].map(|source| sources(source).map(compile))
+        });
         type Sequences = [OnceLock<Vec<Arc<Game>>>; GROWING as usize + 1];
         static EVOLVING: LazyLock<[Sequences; COMPILER_BUGS.len() + 1]> = LazyLock::new(Default::default);
         static TICKING: LazyLock<[Arc<Game>; 2]> =
@@ -102,7 +104,7 @@ impl Edition {
 fn extended() -> String {
     [
         "import { event, onConnect, onDisconnect } from \"zonedb\";",
-        DRIFTMERE,
+        &with_loud_chat(DRIFTMERE),
         include_str!("extension.ts"),
         include_str!("exchanges.ts"),
         include_str!("ordered.ts"),

@@ -123,7 +123,7 @@ fn one_player_cannot_fill_a_place_with_chat() {
     let others = Cells::numbered([at(0), Value::Int(2), Value::Bytes(vec![0; 63_000])]);
     world.zone.rows.insert(RowId::new(TableId(4), Key(77)), others);
     let mut said = |bytes| (0..1100).take_while(|_| world.call("say", line(bytes, 60.0)).is_ok()).count();
-    assert_eq!([said(63_000), said(0)], [16, 39]);
+    assert_eq!([said(63_000), said(1500), said(0)], [0, 2, 17]);
     assert_says(world.call("say", line(0, 1.0)), &["have faded"]);
 }
 
@@ -155,14 +155,14 @@ fn a_few_players_cannot_fill_a_place_with_chat_or_silence_others() {
 /// Bug access-500. A view of a corner overlaps four zones.
 #[test]
 fn hundreds_of_players_cannot_fill_a_place_with_chat() {
-    assert!(4 * chat_of(360) < 16 << 20, "too much chat");
+    assert!(4 * chat_of(700) < 16 << 20, "too much chat");
 }
 
 /// The rest of bug access-500, which is open.
 #[test]
 #[should_panic(expected = "too much chat")]
-fn seven_hundred_players_cannot_fill_a_place_with_chat() {
-    assert!(4 * chat_of(700) < 16 << 20, "too much chat");
+fn over_a_thousand_players_cannot_fill_a_place_with_chat() {
+    assert!(4 * chat_of(1100) < 16 << 20, "too much chat");
 }
 
 const GUEST: Key = Key(3 << 50);
@@ -194,9 +194,8 @@ fn a_guest_cannot_flood_others_with_lines_that_fade_at_once() {
     assert_eq!(bytes_said_in_a_second(GUEST), 4000);
 }
 
-/// The rest of bug access-1020, which is open.
+/// Bug access-1020.
 #[test]
-#[should_panic(expected = "a flood of chat")]
 fn a_signed_in_player_cannot_flood_others_with_lines_that_fade_at_once() {
     assert!(bytes_said_in_a_second(Key(1)) < 256 << 10, "a flood of chat");
 }
@@ -211,8 +210,7 @@ fn reads_all_chat(caller: Key) -> bool {
     let answers: Vec<_> =
         (0..100).map(|_| world.call("say", [Value::Bytes(vec![0]), Value::Float(60.0)])).collect();
     assert!(answers[..64].iter().all(Result::is_ok));
-    // Only a run that has added up the zone's chat can say this.
-    answers.into_iter().filter_map(Result::err).any(|reason| reason.contains("too loud"))
+    world.zone.scans.get() > 0
 }
 
 /// Bug access-1021.
@@ -221,9 +219,8 @@ fn no_line_of_a_guest_reads_all_the_chat() {
     assert!(!reads_all_chat(GUEST));
 }
 
-/// The rest of bug access-1021, which is open.
+/// Bug access-1021.
 #[test]
-#[should_panic(expected = "all the chat was read")]
 fn no_line_of_a_signed_in_player_reads_all_the_chat() {
     assert!(!reads_all_chat(Key(1)), "all the chat was read");
 }

@@ -22,6 +22,8 @@ pub struct Zone {
     /// Is called when a run asks for its caller, row or sender, the time, chance or a row.
     pub on_read: Option<std::rc::Rc<dyn Fn()>>,
     pub minted: u64,
+    /// How often runs have read a whole table.
+    pub scans: std::cell::Cell<usize>,
 }
 
 impl Zone {
@@ -62,6 +64,7 @@ impl Host for Zone {
     }
 
     fn all(&self, table: TableId, paging: Paging) -> Vec<Row> {
+        self.scans.update(|count| count + 1);
         self.select(table, paging, |_| true)
     }
 

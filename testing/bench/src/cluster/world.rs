@@ -26,7 +26,8 @@ pub async fn found_world(plan: &Plan, operator: &Operator, gateways: usize) -> R
 
 /// Publishes Driftmere and loads the rows. Returns how many there were.
 pub async fn fill_world(plan: &Plan, operator: &Operator) -> Result<u64> {
-    let game = zonedb_script::driftmere();
+    let sources = zonedb_script::Sources::single(&zonedb_checker::with_loud_chat(zonedb_script::DRIFTMERE));
+    let game = zonedb_script::compile(&sources, None).expect("Driftmere compiles");
     let driftmere = Driftmere::new(game.schema.clone());
     operator.publish(game, 0).await.context("publishing Driftmere")?;
     operator.load(plan.rows(&driftmere)).await.context("loading the rows")
