@@ -115,6 +115,15 @@ namespace ZoneDb
             }
         }
 
+        /// <summary>For bindings: a member of a struct. It throws if the struct has none of that name, which would otherwise seem null or the default.</summary>
+        public Value Declared(string member)
+        {
+            var parts = (Parts)Expect(ValueKind.Struct).reference;
+            int index = Array.IndexOf(parts.Names, member);
+            if (index < 0) throw new InvalidCastException($"the value no longer has the field `{member}`, so generate the bindings again");
+            return parts.Values[index];
+        }
+
         /// <summary>A copy of all the members of a struct.</summary>
         public Arguments Members
         {

@@ -154,6 +154,10 @@ namespace ZoneDb.Tests
             var mules = game.Queries.Stable().Mule;
             Until("the mule has come", () => mules.Count == 1);
             Check.Throws<InvalidCastException>(() => mules.Single().Grade.ToString());
+            // Bug kits-7: the same goes for the fields of structs and variants, also those with a default.
+            var renamed = ZoneDb.Value.Variant("carry", new Arguments { { "paw", 1L } });
+            Check.Throws<InvalidCastException>(() => new HireOrder(renamed).AsCarry.Value.Hand.ToString());
+            Check.Throws<InvalidCastException>(() => new HireOrder(ZoneDb.Value.Variant("carry", new Arguments { { "hand", renamed } })).AsCarry.Value.Hand.Value.Grade.ToString());
             var tickets = game.Queries.Queries_().Subscription_;
             Until("the missing table is reported", () => reported.OfType<InvalidCastException>().Any());
             Check.Throws<InvalidCastException>(() => tickets.ToList());

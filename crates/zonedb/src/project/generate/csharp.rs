@@ -181,7 +181,7 @@ fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -
     }
     let shown = table.columns.iter().filter(|column| is_shown(column));
     let properties: String =
-        shown.map(|column| property(names, &mut members, column, &cell_of_row(column))).collect();
+        shown.map(|column| property(names, &mut members, column, &cell(column, column.optional))).collect();
     format!(
         "
     public readonly struct {name}
@@ -194,14 +194,11 @@ fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -
     )
 }
 
-/// The expression that reads a field from the member `Untyped`.
-fn cell(field: &Field) -> String {
-    format!("Untyped[{}]", literal(&field.name))
-}
-
-/// The same for a column. One that is optional must not pass for null after a publish has renamed it.
-fn cell_of_row(column: &Field) -> String {
-    if column.optional { format!("Untyped.Declared({})", literal(&column.name)) } else { cell(column) }
+/// The expression that reads a field from the member `Untyped`. One that `may_be_absent` must not pass for null or for
+/// its default after a publish has renamed it.
+fn cell(field: &Field, may_be_absent: bool) -> String {
+    let name = literal(&field.name);
+    if may_be_absent { format!("Untyped.Declared({name})") } else { format!("Untyped[{name}]") }
 }
 
 fn property(names: &Compounds, members: &mut Scope, field: &Field, cell: &str) -> String {

@@ -135,7 +135,7 @@ fn record(names: &Compounds, name: &str, fields: &[Field], has_factory: bool) ->
 
 /// A value that the program has made lacks the fields that it left out.
 fn cell_or_default(field: &Field) -> String {
-    let cell = cell(field);
+    let cell = cell(field, field.optional || field.default.is_some());
     let Some(default) = &field.default else { return cell };
     format!("({cell}.Kind == global::ZoneDb.ValueKind.Missing ? {} : {cell})", constant(&field.kind, default))
 }
