@@ -4,10 +4,12 @@
 //! as `[node]` to that verb alone. A key that no verb knows is an error, since it is likely a typo.
 //! So is a list for a flag that takes one value, of which clap would keep the first item.
 //!
-//! clap does not count a default as given, so a flag that needs another must be checked after parsing.
+//! clap does not count a default as given, so a flag that needs another must be checked after parsing. For the same
+//! reason, conflicts between flags are settled here.
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::{ArgAction, Command, Parser};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use toml::{Table, Value};
@@ -24,15 +26,47 @@ const PLAYERS: [&str; 2] = ["call", "subscribe"];
 
 pub fn parse<Cli: Parser>(words: Vec<OsString>) -> Result<Cli> {
     let mut command = Cli::command();
-    if let Some((path, verbs)) = file(&command, &words) {
+    let given = command.clone().ignore_errors(true).try_get_matches_from(&words).unwrap_or_default();
+    if let Some((path, verbs)) = file(&given) {
         let about = || format!("in the config file {}", path.display());
         let mut table = parse_toml(&path, &std::fs::read_to_string(&path).with_context(about)?)?;
         if PLAYERS.contains(&verbs[0].as_str()) {
             share_jwt_settings(&mut table);
         }
         command = with_defaults(command, &table, Some(&verbs)).with_context(about)?;
+        settle_conflicts(&mut command, &Cli::command(), &given).with_context(about)?;
     }
     Ok(Cli::from_arg_matches(&command.get_matches_from(words)).unwrap_or_else(|error| error.exit()))
+}
+
+/// A key gives way to a `given` flag that conflicts with it, and two keys that conflict are an error. `plain` is the
+/// command without the file's defaults.
+fn settle_conflicts(command: &mut Command, plain: &Command, given: &ArgMatches) -> Result<()> {
+    if let Some((verb, flags)) = given.subcommand() {
+        let both = command.find_subcommand_mut(verb).zip(plain.find_subcommand(verb));
+        return both.map_or(Ok(()), |(command, plain)| settle_conflicts(command, plain, flags));
+    }
+    let excludes = |one: &Arg, other: &Arg| plain.get_arg_conflicts_with(one).contains(&other);
+    let conflict = |one: &Arg, other: &Arg| excludes(one, other) || excludes(other, one);
+    let is_given = |flag: &&Arg| given.value_source(flag.get_id().as_str()) > Some(ValueSource::DefaultValue);
+    let is_in_file = |flag: &&Arg| {
+        let mut defaults = command.get_arguments().filter(|it| it == flag).map(Arg::get_default_values);
+        defaults.any(|it| {
+            it != flag.get_default_values() && (flag.get_action().takes_values() || it != ["false"])
+        })
+    };
+    let name = |flag: &Arg| flag.get_long().unwrap_or_default().to_owned();
+    let mut kept = Vec::<&Arg>::new();
+    for key in Vec::from_iter(plain.get_arguments().filter(is_in_file)) {
+        if plain.get_arguments().filter(is_given).any(|flag| conflict(key, flag)) {
+            *command = std::mem::take(command).mut_arg(key.get_id(), |_| key.clone());
+        } else if let Some(other) = kept.iter().find(|other| conflict(key, other)) {
+            bail!("`{}` cannot be used with `{}`", name(key), name(other));
+        } else {
+            kept.push(key);
+        }
+    }
+    Ok(())
 }
 
 /// Makes what `[gateway]` asks of a JWT apply to the verbs that sign one.
@@ -44,8 +78,7 @@ fn share_jwt_settings(table: &mut Table) {
 }
 
 /// The config file, and the names that lead to the verb that is being run.
-fn file(command: &Command, words: &[OsString]) -> Option<(PathBuf, Vec<String>)> {
-    let matches = command.clone().ignore_errors(true).try_get_matches_from(words).ok()?;
+fn file(matches: &ArgMatches) -> Option<(PathBuf, Vec<String>)> {
     let (verb, flags) = matches.subcommand()?;
     let path = flags.get_one::<PathBuf>("config").cloned().or_else(|| {
         let dev = Path::new(DEV_DATA).join(DEV_CONFIG);
@@ -139,4 +172,24 @@ fn no_item_of_a_list_is_dropped() {
         read("status", "join = ['a:1', 'b:1']\nsecret = ['one']\njwt-roles-claim = ['one', 'other']")
             .unwrap();
     assert_eq!(status.subcommand().unwrap().1.get_many::<String>("join").unwrap().len(), 2);
+}
+
+/// Bug ops-6.
+#[test]
+fn a_key_gives_way_to_a_flag_that_conflicts_with_it() {
+    let has = |text: &str, flags: &str, id: &str| {
+        let plain = <crate::Cli as clap::CommandFactory>::command();
+        let words = Vec::from_iter(["zonedb", "restore"].into_iter().chain(flags.split(' ')));
+        let given = plain.clone().ignore_errors(true).get_matches_from(&words);
+        let mut command =
+            with_defaults(plain.clone(), &text.parse().unwrap(), Some(&["restore".into()])).unwrap();
+        settle_conflicts(&mut command, &plain, &given).ok()?;
+        Some(command.get_matches_from(words).subcommand().unwrap().1.contains_id(id))
+    };
+    let at = "at = '2027-01-05T09:30:00Z'";
+    assert_eq!(has(at, "--from a", "at"), Some(true));
+    assert_eq!(has(at, "--from a --before-publish 2", "at"), Some(false));
+    assert_eq!(has(at, "--from-folders a", "at"), Some(false));
+    assert_eq!(has("from-folders = ['b']", "--from a", "from_folders"), Some(false));
+    assert_eq!(has(&format!("{at}\nbefore-publish = 2"), "--from a", "at"), None);
 }
