@@ -1,15 +1,24 @@
 //! `zonedb dead-letters`: prints the messages that nobody would take, and clears them.
 
 use super::log_json;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{FileType, fstat, fsync};
+use rustix::io::ioctl_fionread;
 use std::io::Write;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+use tokio::io::Interest;
+use tokio::net::unix::pipe::Sender;
+use tokio::time::timeout;
 use zonedb_model::{Position, ShardId};
 use zonedb_server::access::Access;
 use zonedb_server::printing::json_line;
 
 const FORMAT: &str = "\
 Each line is a message, with the shard that keeps it, the position at which it died, and why.
-A message may carry something of value, so save what --clear prints. Only what has been printed is cleared.";
+A message may carry something of value, so save what --clear prints. A letter is cleared only once it has been
+printed, and is on the disk if that is to a file, or has been read if that is to a pipe.";
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -45,11 +54,35 @@ pub async fn run(args: Args) -> Result<()> {
             && let Some(last) = page.last()
         {
             after = last.position;
-            let mut out = std::io::stdout().lock();
+            let mut out = std::io::stdout();
             page.iter().try_for_each(|it| {
                 writeln!(out, "{}", json_line(log_json::dead_letter(&map.game.schema, shard, it)))
             })?;
+            // The next request clears this page.
+            if args.clear {
+                out.flush()?;
+                hand_over(out.as_fd())
+                    .await
+                    .context("the last letters were not saved, and so are not cleared")?;
+            }
         }
+    }
+    Ok(())
+}
+
+/// Returns once all that was written is on a file's disk, or has been read from a pipe.
+async fn hand_over(out: BorrowedFd<'_>) -> Result<()> {
+    match FileType::from_raw_mode(fstat(out)?.st_mode) {
+        FileType::RegularFile => fsync(out)?,
+        FileType::Fifo => {
+            let pipe = Sender::from_owned_fd_unchecked(out.try_clone_to_owned()?)?;
+            let mut has_ended = false;
+            while ioctl_fionread(out)? > 0 {
+                ensure!(!has_ended, "the program that was to read them has ended");
+                has_ended = timeout(LOOK_EVERY, pipe.ready(Interest::ERROR)).await.is_ok();
+            }
+        }
+        _ => {}
     }
     Ok(())
 }

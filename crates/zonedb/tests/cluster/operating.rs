@@ -247,6 +247,23 @@ async fn dead_letters_are_counted_printed_and_cleared() {
     let number = |line| serde_json::from_str::<Json>(line).unwrap()["message"]["args"]["0"].as_u64().unwrap();
     assert!(listed.lines().map(number).eq(0..300));
     fails(&cluster, &["dead-letters", "4"], "shards 0 to 3").await;
+    // Bug ops-5: the pipe's reader ends without having read anything.
+    let mut clearing = tokio::process::Command::from(crate::harness::zonedb());
+    clearing.args([
+        "dead-letters",
+        "--clear",
+        "--join",
+        &cluster.join(),
+        "--admin-token",
+        crate::harness::ADMIN_TOKEN,
+    ]);
+    let mut clearing = clearing.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let pipe = clearing.stdout.take().unwrap();
+    nix::fcntl::fcntl(&pipe, nix::fcntl::F_SETPIPE_SZ(1 << 20)).unwrap();
+    eventually("output", async || rustix::io::ioctl_fionread(&pipe).ok().filter(|bytes| *bytes > 0)).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    drop(pipe);
+    assert!(!clearing.wait().await.unwrap().success());
     assert_eq!(succeeds(&cluster, &["dead-letters", "--clear"]).await, listed);
     assert!(!succeeds(&cluster, &["status"]).await.contains("DEAD LETTERS"));
     let writer = cluster.writer(ShardId(0)).await;
