@@ -16,6 +16,8 @@ An independent tester of the operator's tools (a model) found it on real process
 
 For every verb, a key of the config file gives way to a flag or variable that conflicts with it, and two keys that conflict are an error. The conflicts are those that the flags declare.
 
+The test found that `restore --from-folders` also took `--at` and `--before-publish`, and ignored them. Its conflict named a group of flags that was empty. It now refuses them.
+
 ## Test
 
 `a_key_gives_way_to_a_flag_that_conflicts_with_it` in `crates/zonedb/src/config.rs`. The tester's script failed without the fix, and holds.
