@@ -642,8 +642,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
 | [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
 | [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | partly fixed |
-| [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | partly fixed |
-| [access-1021](bugs/access-1021-chat-limit-makes-say-slow.md) | Dozens of players get others' short lines refused in Driftmere | partly fixed |
+| [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | fixed |
+| [access-1021](bugs/access-1021-chat-limit-makes-say-slow.md) | Dozens of players get others' short lines refused in Driftmere | fixed |
 | [access-1022](bugs/access-1022-reconnecting-renews-the-burst-of-calls.md) | A guest passes its limit on calls by reconnecting | fixed |
 | [logic-1040](bugs/logic-1040-a-row-that-is-found-gives-up-its-place.md) | A row that every search finds gives up its place, and its messages wait for its stopped home | fixed |
 | [replication-1041](bugs/replication-1041-snapshots-never-finish-over-a-slow-link.md) | Over a link of limited bandwidth a replica's snapshots never finish | fixed |
