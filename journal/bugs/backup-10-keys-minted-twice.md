@@ -47,3 +47,5 @@ Only keys of over 53 bits, which JavaScript clients cannot hold, or a registry t
 
 The argument above is sound, so the sentence of B1 that no key is minted twice was withdrawn, and the test that was expected to fail was deleted. A key is unique within one world. Where two worlds meet, a collision is now refused ([keys of two worlds](../keys-of-two-worlds.md)).
 The tests are `an_export_is_refused_by_another_world_that_has_minted_one_of_its_keys` and `inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from_a_stranger`, in `crates/zonedb/tests/cluster`.
+
+The argument was checked once more, and holds. `worlds_that_are_restored_from_two_backups_can_never_mint_the_same_key`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.

@@ -20,3 +20,4 @@ Running earlier logic on a later schema would be a new feature. A game's program
 ## Test
 
 `testing/known-bugs/backup/last_good_source_refused.py` showed the refusal up to commit 77cd9168. It was deleted, because the runbook describes that refusal.
+`backup::files::the_last_good_source_can_be_published_after_one_that_added_a_table` shows it again, and is expected to fail.

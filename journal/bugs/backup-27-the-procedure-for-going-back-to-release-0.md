@@ -21,3 +21,8 @@ None. A script followed the old advice with a build of release 0.1, and was dele
 ## Cost
 
 None.
+
+## A way back for the rows
+
+Releases 0.1 and 0.2 refuse an exported line for its member `cluster`. On real processes, release 0.2 loaded a small export, with a chosen and a generated key, once each line had only `table` and `row`. Release 0.1 refused the generated key. The manual now gives that way.
+Timers, messages and claims cannot go back, and the stop remains, since those releases cannot be changed.

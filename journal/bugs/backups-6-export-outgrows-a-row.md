@@ -1,18 +1,23 @@
 # backups-6: An export cannot be loaded once a struct has gained a field
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of backups (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of backups (a model) added a field with a default to a struct, of which a row had 3,000. The export could not be loaded, because that row was too large.
 
-- **Class:** PROMISE. **Takes:** plain use, with a long list of structs. **Script:** `6_export_outgrows_a_row.py`.
-- **Promise:** "`zonedb load` takes the files back, in any order, into a world of any grid" (`docs/operating/restore.md`). The fix of backup-21 is incomplete.
-- **Seen:** A row has 3,000 structs of two small integers. A publish adds a field with a default to the struct. Loading the export fails with "it takes more than 65536 bytes", which refuses the whole file. It showed in 4 of 4 runs, and in none of 4 controls. The control adds no field.
-- **Cause:** The export writes the defaults inside structs (`Typed::object` in `crates/protocol/src/json/typed.rs`). `new_row` (`crates/protocol/src/json/fields.rs`) drops only whole columns that equal their defaults.
-- **Elsewhere (from reading):** `share`, the fields of enums' variants, and lists of integers that were widened to floats.
-- **Fix:** Give an oversized row its smallest encoding at every depth.
+## Cause
+
+An export writes every default, and a load dropped only those of whole columns.
+
+## Fix
+
+A row that is too large gets its smallest encoding at every depth: no value that equals its default, and integers for whole floats. `share` reads rows with the same function.
 
 ## Test
 
-`testing/known-bugs/backups/6_export_outgrows_a_row.py` is expected to fail.
+`backup::files::a_world_with_a_past_and_a_start_hook_moves_unchanged_to_a_larger_grid` has a struct, a variant and a widened list.
+
+## Cost
+
+None.

@@ -1,14 +1,23 @@
 # leads-25: An empty cell is refused once a string's default has been removed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) removed a string's default. A sheet's empty cell was then refused as missing.
 
-PROMISE, in 3 runs of 3: "A string that has neither is empty" (`docs/guides/spreadsheets.md`). A new world with the same game accepts the file.
-By reading, `is_required` in `crates/zonedb/src/operate/spreadsheet/header.rs` takes the old rows' default for the present one. Ask as `new_row` does.
+## Cause
+
+The reader of headings took the default of old rows for the declared one.
+
+## Fix
+
+It is given the table with the defaults that a new row gets.
 
 ## Test
 
-`testing/known-bugs/leads/25_empty_cell_is_refused_after_a_publish.py` is expected to fail.
+`backup::files::a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default`.
+
+## Cost
+
+None.

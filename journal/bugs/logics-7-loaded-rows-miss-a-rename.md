@@ -1,6 +1,6 @@
 # logics-7: An exported value is loaded into the column that has taken its column's name
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,18 @@ An independent tester of the fixes (a model) renamed `gold` to `copper`, added a
 
 ## Cause
 
-An export names columns only by their names, and the check of [studio-10](studio-10-loaded-rows-miss-their-migration.md) compares only migrations. A column or a table that is dropped and declared again has the same fault.
+An export names columns only by their names, and the check of [studio-10](studio-10-loaded-rows-miss-their-migration.md) compared only migrations. A column or a table that is dropped and declared again had the same fault.
 
 ## Fix
 
-None has been made. An export could state the ids of its table and columns, and its revision, for a load into a related world to compare.
+A publish records each name that a table, key or column gives up. When another takes it, exports list a tag such as `gold#2` among the table's migrations. `load` and `share` refuse a row that uses the name without the present tag. A world without that past ignores the tag, so an export still moves to a new world.
+
+Comparing columns' ids was rejected. A staging world that is made afresh from the same source has other ids, and nothing tells it from a restored copy. The records are strings in the list of skipped migrations, which release 0.3 decodes and passes on, so they need no gate.
 
 ## Test
 
-`backup::migrations::an_exported_value_is_not_loaded_into_a_column_that_has_taken_its_columns_name` is expected to fail.
+`backup::migrations::an_exported_value_is_not_loaded_into_a_column_that_has_taken_its_columns_name` and `backup::files::an_export_is_refused_just_if_a_name_in_it_has_since_got_another_meaning`.
 
 ## Cost
 
-None so far.
+A world that has used a name again needs `--ignore-migrations` for the exports of one that has not. A name that was given up by a publish of release 0.3 is not known.

@@ -1,18 +1,23 @@
 # studio-12: `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who worked as a studio would (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who worked as a studio would (a model) loaded twenty rows without keys or places. A call found all 20 in a test, and 5 on a cluster.
 
-- **Class:** PROMISE. **Takes:** plain use. **Script:** `12_test_loads_rows_into_other_zones_than_a_cluster.py`.
-- **Promise:** "Only the network, the disk and the clock are replaced" (`docs/testing.md`).
-- **Seen:** Twenty rows without keys or places are loaded. A call in zone 0 finds all 20 in a test, and 5 on a cluster with the same grid. So a test hides the mistake of taking a table for global. 3 of 3 runs. With keys, the control, both find 5 in 3 of 3.
-- **Cause:** `Cluster::load` in `crates/testbed/src/operator.rs` sends such rows to shard 0. `route` in `crates/operator/src/load.rs` spreads them.
-- **Elsewhere (from reading):** The test's copy also lacks the check of all rows before the first is made.
-- **Direction:** Use `route` in both.
+## Cause
+
+The testbed had its own copy of the routing, and made rows without trying them first.
+
+## Fix
+
+Both use `NewRow::first_zone`. `world.load` also tries all rows before it makes any.
 
 ## Test
 
-`testing/known-bugs/studio/12_test_loads_rows_into_other_zones_than_a_cluster.py` is expected to fail.
+`backup::files::a_games_test_spreads_loaded_rows_as_a_cluster_does_and_loads_all_or_none`.
+
+## Cost
+
+A game's test that relied on finding such rows in zone 0 now fails, as the game would.

@@ -1,18 +1,24 @@
 # studio-8: A dead letter does not say which argument is which
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who worked as a studio would (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who worked as a studio would (a model) sent 1 gem and 500 gold to a handler of `{ gems, gold }`. The dead letter had `{"0": 500, "1": 1}`.
 
-- **Class:** PROMISE. **Takes:** plain use. **Script:** `8_dead_letter_hides_which_argument_is_which.py`.
-- **Promise:** "A message may carry something of value, so save what --clear prints" (`zonedb dead-letters --help`). "Parameters go by name, so you may reorder them" (`docs/game-api.md`).
-- **Seen:** A handler declares `{ gems, gold }`, of which `gems` came with a later publish. A message of 1 gem and 500 gold is printed as `{"0": 500, "1": 1}`. An operator who goes by the source refunds 500 gems. 3 of 3 runs. Without the earlier version, the control, the numbers follow the source in 3 of 3.
-- **Cause:** `row_message` in `crates/zonedb/src/operate/log_json.rs` has no names for handlers' parameters, and prints ids that depend on the world's history.
-- **Elsewhere:** Structs' fields and enums' variants in those arguments are ids too, which was seen once. `zonedb log` prints messages with the same function.
-- **Direction:** Take the names and types from the game's signatures, as is done for calls.
+## Cause
+
+The schema does not list handlers, so the tools printed numbers that depend on the game's history.
+
+## Fix
+
+Messages in `dead-letters` and `log` have `named_args`, with the names of parameters, fields and variants from the game's signatures. Those include removed handlers.
+`args` stays by number, because that is documented and programs read it. The tester's script looks only there, so it does not see the fix.
 
 ## Test
 
-`testing/known-bugs/studio/8_dead_letter_hides_which_argument_is_which.py` is expected to fail.
+`backup::files::a_dead_letter_names_its_arguments_and_the_log_has_the_values_of_added_columns`.
+
+## Cost
+
+A message takes about twice the bytes for its arguments. A variant without fields is shown as `{"kind": NAME}`.

@@ -1,17 +1,24 @@
 # tools-4: The export of a game with a start hook cannot be loaded into a new world
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the operator's tools (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the operator's tools (a model) exported a world whose start hook makes chests. A new world with the same game refused the file, for keys that it had generated too.
 
-- **Class:** PROMISE. **Takes:** plain use. It was a lead of studio.
-- **Promise:** LD6: "`zonedb load` takes the files back, in any order, into a world of any grid".
-- **Cause:** A load needs a published game. The publish runs the hook, which generates the export's first keys, so `IncomingKeys::check` (crates/operator/src/keys.rs) refuses the file. An export does not say which hooks have run.
-- **Siblings:** A tick that creates rows. If the hook's first rows have all been deleted, the load passes and they are back.
-- **Direction:** Let a world be filled before its logic starts, or document publishing empty hooks of the same names first.
+## Cause
+
+A load needs a published game, and the publish ran the hook. Ticks make rows in the same way.
+
+## Fix
+
+`zonedb publish --for-load` publishes a world's first game with empty start hooks and no ticks. The refusal and the manual name it.
+Letting the load pass after a plain publish was rejected: the world would have the hook's rows beside the export's, and those that players had removed would be back. The tester's script publishes without the flag, so its load is still refused.
 
 ## Test
 
-`testing/known-bugs/tools/4_export_cannot_be_loaded_beside_a_start_hook.py` is expected to fail.
+`backup::files::a_world_with_a_past_and_a_start_hook_moves_unchanged_to_a_larger_grid`.
+
+## Cost
+
+A move takes two publishes. New zones need a start hook under a new name.

@@ -8,12 +8,16 @@ use crate::{Cells, HistoryId, Key, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// A key without a [`Minter`] vouches for its shard's keys from the start of its block of this many. A restored world begins
+/// two blocks or more beyond its ancestor's keys, so its exports claim none that the ancestor is about to mint.
+const BLOCK: u64 = 1 << 27;
+
 /// The world that some rows were exported from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     pub cluster: HistoryId,
-    /// In an export of release 0.3: the clusters from which it descends by restores. Any key may be one of theirs.
+    /// In an export of release 0.3: the clusters from which it descends by restores. Its keys may be theirs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<HistoryId>,
     /// Who has minted the rows' keys. Those that none of these reaches are `cluster`'s own.
@@ -43,7 +47,9 @@ impl Source {
 
     /// `None` for a chosen key.
     pub fn minter_of(&self, key: Key) -> Option<Minter> {
-        let own = Minter { from: Key::minted(key.minter()?, 0), cluster: Some(self.cluster) };
+        let shard = key.minter()?;
+        let from = Key::minted(shard, key.minted_count(shard)? / BLOCK * BLOCK);
+        let own = Minter { from, cluster: Some(self.cluster) };
         Some(
             self.minters
                 .iter()

@@ -1,6 +1,6 @@
 //! A row, and what decides which shard holds it.
 
-use crate::{Cells, ColumnSet, Key, Point, RowId, TableId, Value};
+use crate::{Cells, ColumnSet, Grid, Key, Point, RowId, ShardId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,4 +42,20 @@ pub struct NewRow {
     /// `None` mints one.
     pub key: Option<Key>,
     pub cells: Cells,
+}
+
+impl NewRow {
+    /// The zone that must create it, given its number in its load. From there it goes to its place, or waits for its owner.
+    /// The error is a sentence for an operator.
+    pub fn first_zone(&self, grid: Grid, number: u64) -> Result<ShardId, &'static str> {
+        if self.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
+            return Err("its key is too large");
+        }
+        let without_key = match self.cells.place() {
+            Place::At(point) => grid.shard_at(point).ok_or("its position is outside the world")?,
+            Place::Home => ShardId((number % grid.zone_count() as u64) as u16),
+            Place::With(owner) => grid.home(owner.key()),
+        };
+        Ok(self.key.map_or(without_key, |key| grid.home(key)))
+    }
 }

@@ -5,8 +5,9 @@ mod encoding;
 mod evolution;
 mod extension;
 mod for_clients;
+mod former_names;
 
-pub use compound::{Enum, Struct, Variant};
+pub use compound::{Enum, Struct, Variant, smallest};
 pub use evolution::{Evolution, Migration, MigrationProgress, MinRevision, Revision};
 pub use extension::Extension;
 

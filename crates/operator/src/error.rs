@@ -43,7 +43,8 @@ pub enum Error {
     JobHasOtherRows(String),
     #[error(
         "the rows name the key {key} of cluster {cluster}, which this world has minted too, or is given by a third. It may \
-         stand for another row here. Leave such keys out, or use a world that does not have them. If you are sure that they \
+         stand for another row here. Leave such keys out, or use a world that does not have them. A new \
+         world mints none if its game is published with --for-load. If you are sure that they \
          mean the same rows, delete the cluster's name from the file"
     )]
     KeyOfTwoWorlds { key: Key, cluster: HistoryId },

@@ -76,10 +76,12 @@ impl IncomingKeys {
             let spans = KeySpan::merge(known.into_iter().chain(claims.spans(map)));
             for (&(cluster, ref ancestors), keys) in &claims.foreign {
                 let clash = |&key: &Key| {
-                    let other = KeySpan::find(&spans, recorded_at(map.world.grid, key)?.1).ok()?.ancestor;
-                    let minter = other.unwrap_or(map.world.history);
-                    (minter != cluster && !ancestors.contains(&minter))
-                        .then_some(Error::KeyOfTwoWorlds { key, cluster })
+                    let span = KeySpan::find(&spans, recorded_at(map.world.grid, key)?.1).ok()?;
+                    let minter = span.ancestor.unwrap_or(map.world.history);
+                    // Release 0.3 does not say which keys are inherited. No descendant mints an ancestor's first keys again,
+                    // but a load may since have moved the ancestor's counter to the descendant's.
+                    let is_inherited = ancestors.contains(&minter) && span.counts.start == 0;
+                    (minter != cluster && !is_inherited).then_some(Error::KeyOfTwoWorlds { key, cluster })
                 };
                 keys.iter().find_map(clash).map_or(Ok(()), Err)?;
             }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
 use zonedb_format::versions::ClusterVersion;
-use zonedb_model::{Key, NewRow, NodeId, Place, Position, RowId, ShardId, Value};
+use zonedb_model::{NewRow, NodeId, Place, Position, RowId, ShardId, Value};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -43,7 +43,7 @@ pub(crate) enum Purpose {
 }
 
 impl Operator {
-    /// An owned row without a key must follow its owner, or another row of that owner. Returns how many rows were loaded.
+    /// Returns how many rows were loaded.
     ///
     /// It sends the rows as they come, so after an error some of them are there. [`Operator::check_load`] checks them all first.
     /// A row with a chosen key is made in that key's home, so it may still be on its way to its zone when this returns.
@@ -105,8 +105,8 @@ pub(crate) struct Cutter<'a> {
     lanes: Vec<Lane>,
     /// How many rows it has been given.
     count: u64,
-    /// The last row that could own any, and its shard.
-    owner: Option<(RowId, ShardId)>,
+    /// The last row that could own any.
+    owner: Option<RowId>,
 }
 
 #[derive(Clone, Default)]
@@ -161,31 +161,19 @@ fn route(
     map: &Map,
     row: &NewRow,
     number: u64,
-    owner: &mut Option<(RowId, ShardId)>,
+    owner: &mut Option<RowId>,
 ) -> std::result::Result<(ShardId, bool), String> {
-    let grid = map.world.grid;
     let table =
         map.game.schema.table(row.table).ok_or("the game has no such table: publish the game first")?;
     if map.game.schema.is_shared(table.id) {
         return Err(format!("`{}` is a shared table: set its rows with `zonedb share`", table.name));
     }
     map.game.schema.check_row(table, &row.cells)?;
-    if row.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
-        return Err("its key is too large".into());
+    let shard = row.first_zone(map.world.grid, number)?;
+    if let Place::With(its_owner) = row.cells.place() {
+        return Ok((shard, row.key.is_none() && *owner == Some(its_owner)));
     }
-    let home = row.key.map(|key| grid.home(key));
-    let shard = match row.cells.place() {
-        Place::At(point) => home.unwrap_or(grid.shard_at(point).ok_or("its position is outside the world")?),
-        Place::Home => home.unwrap_or(ShardId((number % grid.zone_count() as u64) as u16)),
-        // It is made in its own key's home, and then finds its owner or waits for it.
-        Place::With(_) if let Some(home) = home => return Ok((home, false)),
-        Place::With(its_owner) => {
-            let (_, with_owner) =
-                owner.filter(|(id, _)| *id == its_owner).ok_or("it must come right after its owner")?;
-            return Ok((with_owner, true));
-        }
-    };
-    *owner = row.key.map(|key| (RowId::new(row.table, key), shard));
+    *owner = row.key.map(|key| RowId::new(row.table, key));
     Ok((shard, false))
 }
 

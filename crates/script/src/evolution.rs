@@ -84,12 +84,13 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
             Some(_) if evolution.is_dropped => {}
             Some(old) if gone.contains(&table.id) => {
                 check_dropped_table(old, drops)?;
-                evolution = Evolution { is_dropped: true, ..unchanged.clone() };
+                evolution = evolution.dropped(old, table);
             }
             Some(old) => {
                 let new_ids = declared.new_columns.get(&table.id).copied().unwrap_or_default();
                 let change = Change { old, new_ids, used: used_ids(old, previous) };
                 change.record_names_and_defaults(table, &mut evolution);
+                evolution.record_names(old, table, new_ids);
                 change.record_revision(table, &added, drops, &mut evolution)?;
                 table.columns.iter().for_each(|column| widen_in_migrations(column, &mut evolution.revisions));
             }

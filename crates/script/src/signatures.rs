@@ -63,7 +63,26 @@ impl Signatures {
 
     /// The name of a call's parameter, also if the parameter or the call has since been removed.
     pub fn call_param(&self, call: &str, id: ColumnId) -> Option<&str> {
-        self.0[self.position(Role::Call, call)?].params.get(usize::from(id.0)).map(String::as_str)
+        self.name(Role::Call, call, id.0.into())
+    }
+
+    /// The same for a handler or a request.
+    pub fn handler_param(&self, handler: &str, id: ColumnId) -> Option<&str> {
+        self.name(Role::Handler, handler, id.0.into())
+    }
+
+    /// The same for a field of the struct or variant at a path such as `handler.param.variant`.
+    pub fn field_name(&self, path: &str, id: ColumnId) -> Option<&str> {
+        self.name(Role::Fields, path, id.0.into())
+    }
+
+    /// The same for a variant of any enum.
+    pub fn variant_name(&self, id: VariantId) -> Option<&str> {
+        self.name(Role::Variants, "", id.0.into())
+    }
+
+    fn name(&self, role: Role, of: &str, number: usize) -> Option<&str> {
+        self.0[self.position(role, of)?].params.get(number).map(String::as_str)
     }
 
     /// The number of a parameter, if any game has had it.

@@ -1,6 +1,7 @@
 //! Bugs that are open. Each test states what should hold, and is expected to fail.
 
 use crate::rig::{Rig, SECOND, key_at, keys};
+use crate::timelines::{add_row, expire, live};
 use crate::{before, restore_with_keys};
 use zonedb_backup::Target;
 use zonedb_model::ShardId;
@@ -30,6 +31,39 @@ pub fn outage(seconds: u32, [before_takeover, after_takeover]: [usize; 2]) -> (b
 #[should_panic(expected = "the healthy zone has a gap")]
 fn the_other_zones_are_backed_up_while_one_has_no_writer() {
     assert!(outage(20, [1, 0]).0, "the healthy zone has a gap");
+}
+
+/// backup-11 is open for a whole copy at the world's own addresses, which is just what a restart is.
+#[test]
+#[should_panic(expected = "the world's moments have expired")]
+fn a_whole_copy_never_expires_the_worlds_last_moment() {
+    let (mut rig, ..) = live();
+    rig.backup().record_keep(10 * SECOND).unwrap();
+    let last = rig.agent.status().newest.unwrap();
+    rig.start_world(60);
+    add_row(&mut rig, 1);
+    rig.run(20);
+    expire(&rig, 10).unwrap();
+    assert!(rig.restore(Target::At(last)).is_ok(), "the world's moments have expired");
+}
+
+/// backup-2990 is open for a clock that goes back across a restart.
+#[test]
+#[should_panic(expected = "Forked")]
+fn a_restart_is_no_fork_if_the_next_agents_clock_is_far_behind() {
+    let (mut rig, ..) = live();
+    rig.wall = before(rig.wall, 60 * SECOND);
+    rig.start_world(0);
+    add_row(&mut rig, 1);
+    rig.verify().unwrap();
+}
+
+/// backup-10 is open: two backups of one world do not know of each other.
+#[test]
+#[should_panic(expected = "their ranges overlap")]
+fn worlds_that_are_restored_from_two_backups_can_never_mint_the_same_key() {
+    let [one, other] = [0, u64::MAX].map(keys_of_a_first_restore);
+    assert!(one.end <= other.start, "their ranges overlap");
 }
 
 /// The keys of shard 0 in a world that is the first to be restored from a backup of its own of one and the same world.

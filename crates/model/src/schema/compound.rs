@@ -169,6 +169,29 @@ pub(super) fn reads_same(field: &Field, one: &Cells, other: &Cells) -> bool {
     is_same(&field.kind, &field.read(one), &field.read(other))
 }
 
+/// The same values in the fewest bytes: without any that equals its default, at any depth, and with whole floats as integers.
+pub fn smallest(fields: &[Field], cells: &Cells) -> Cells {
+    let stored = fields.iter().filter(|field| !reads_same(field, cells, &Cells::default()));
+    Cells::new(Vec::from_iter(stored.map(|field| (field.id, smallest_value(&field.kind, field.read(cells))))))
+}
+
+fn smallest_value(kind: &Type, value: Value) -> Value {
+    match (kind, value) {
+        (Type::List(item), Value::List(items)) => {
+            Value::List(items.into_iter().map(|value| smallest_value(item, value)).collect())
+        }
+        (Type::Struct(declared), Value::Struct(cells)) => Value::Struct(smallest(&declared.fields, &cells)),
+        (Type::Enum(choices), Value::Variant(id, cells)) if let Some(variant) = choices.variant(id) => {
+            Value::Variant(id, smallest(&variant.fields, &cells))
+        }
+        (Type::Float, value @ Value::Float(float)) => {
+            let whole = Value::Int(float as i64);
+            if kind.admits(&whole) && is_same(kind, &whole, &value) { whole } else { value }
+        }
+        (_, value) => value,
+    }
+}
+
 fn is_same(kind: &Type, one: &Value, other: &Value) -> bool {
     let all = |fields: &[Field], one, other| fields.iter().all(|field| reads_same(field, one, other));
     match (kind, one, other) {

@@ -7,7 +7,7 @@
 //! The mark is a prefix of the value in one column, the *carrier*, so it needs no column of its own. A table that has had
 //! no revision has no marks.
 
-use super::{Extension, Field, Schema, Table};
+use super::{Extension, Field, Schema, Table, former_names};
 use crate::query::QueryDef;
 use crate::{Cells, CellsRef, ColumnId, ColumnSet, TableId, Value};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,8 @@ pub struct Evolution {
     /// The columns whose declared defaults have changed, each with what a new row is given, unless it must have a value.
     /// `Field::default` never changes, because it says what a row without the cell has.
     pub defaults: Vec<(ColumnId, Option<Value>)>,
-    /// The migrations that came with the table itself, and so had no rows to change.
+    /// The migrations that came with the table itself, and so had no rows to change. It also has the records of the
+    /// names that the table has given up.
     pub skipped: Vec<String>,
     /// It is chosen at the first revision. The table need not have such a column.
     pub carrier: ColumnId,
@@ -121,6 +122,12 @@ impl Schema {
         self.past_last(table, columns, |_| !ColumnSet::of(ColumnId::PLACE))
     }
 
+    /// The rows in which these columns have values at all. One that came with a migration has none before it.
+    pub fn filled_from(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
+        let ids = |fields: &[Field]| ColumnSet::from_iter(fields.iter().map(|field| field.id));
+        self.past_last(table, columns, |migration| ids(&migration.after) & !ids(&migration.before))
+    }
+
     /// The rows that are past the last revision which resets one of `columns`, or whose migration `sets` one.
     fn past_last(
         &self,
@@ -168,20 +175,41 @@ impl Schema {
         fields.find(|field| field.id == column).and_then(|field| field.default.clone()).unwrap_or_default()
     }
 
+    /// What an export of the table lists for [`Schema::check_exported`]: its migrations, and the tags of its names.
+    pub fn exported_past(&self, table: TableId) -> Vec<String> {
+        let tags = self.tags(table).into_iter().map(|(_, tag)| tag);
+        self.migrations_of(table).into_iter().cloned().chain(tags).collect()
+    }
+
     /// See [`Evolution::migrations`].
-    pub fn migrations_of(&self, table: TableId) -> Vec<&String> {
+    fn migrations_of(&self, table: TableId) -> Vec<&String> {
         self.evolution(table).into_iter().flat_map(Evolution::migrations).collect()
     }
 
     /// Checks that a row which was exported after the migrations that it has `had` means the same in `table`. No column
-    /// need show that it does not, since a migration may change only a unit. The error is a sentence for an operator.
-    pub fn check_exported(&self, table: TableId, had: &[String], ignored: &[String]) -> Result<(), String> {
+    /// need show that it does not, since a migration may change only a unit. `has_member` says which columns the row gives.
+    /// The error is a sentence for an operator.
+    pub fn check_exported(
+        &self,
+        table: TableId,
+        has_member: impl Fn(&str) -> bool,
+        had: &[String],
+        ignored: &[String],
+    ) -> Result<(), String> {
         let here = self.migrations_of(table);
         let counts = |name: &&String| !ignored.contains(name);
         if let Some(name) = here.iter().copied().filter(counts).find(|name| !had.contains(name)) {
             return Err(format!("it was exported without the migration `{name}`, which this world has had"));
         }
-        match had.iter().filter(counts).find(|name| !here.contains(name)) {
+        for (member, tag) in self.tags(table) {
+            if member.as_deref().is_none_or(&has_member) && !had.contains(&tag) && !ignored.contains(&tag) {
+                let name = member.map_or("its table's name".into(), |name| format!("the name `{name}`"));
+                return Err(format!(
+                    "it was exported without the migration `{tag}`, by which {name} got another meaning in this world"
+                ));
+            }
+        }
+        match had.iter().filter(counts).find(|name| !here.contains(name) && !former_names::is_tag(name)) {
             Some(name) => {
                 Err(format!("it was exported with the migration `{name}`, which this world has not had"))
             }
@@ -214,7 +242,10 @@ impl Evolution {
     /// The names of the migrations that the table has had, or came with.
     pub fn migrations(&self) -> impl Iterator<Item = &String> {
         let ran = self.revisions.iter().flat_map(|revision| &revision.migration);
-        self.skipped.iter().chain(ran.map(|migration| &migration.name))
+        self.skipped
+            .iter()
+            .filter(|name| !name.starts_with(former_names::PREFIX))
+            .chain(ran.map(|migration| &migration.name))
     }
 
     /// The revisions that a row has yet to go through, in order.

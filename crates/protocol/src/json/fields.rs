@@ -60,9 +60,8 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
         }
     }
     if Row::is_oversized(&cells) {
-        // An export also has the columns that were added after the row was written, and that it does not store.
-        let stored = table.columns.iter().filter(|column| !column.reads_same(&cells, &Cells::default()));
-        cells = Cells::new(stored.map(|column| (column.id, column.read(&cells))).collect::<Vec<_>>());
+        // An export also has the columns and fields that were added after the row was written, and that it does not store.
+        cells = schema::smallest(&table.columns, &cells);
     }
     let cells = evolution.into_iter().fold(cells, |cells, evolution| evolution.marked(table, cells));
     schema.check_row(table, &cells)?;

@@ -72,8 +72,8 @@ impl<'a> SharedRows<'a> {
         })?;
         if source.is_some() || migrations.is_some() {
             let mut migrations = migrations.unwrap_or_default();
-            for name in tables.keys() {
-                self.check_exported(name, &migrations.remove(name).unwrap_or_default())?;
+            for (name, rows) in &tables {
+                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default())?;
             }
         }
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
@@ -98,10 +98,13 @@ impl<'a> SharedRows<'a> {
         Ok(())
     }
 
-    fn check_exported(&self, name: &str, had: &[String]) -> Result<(), String> {
+    fn check_exported(&self, name: &str, rows: &[&RawValue], had: &[String]) -> Result<(), String> {
         let Some(table) = self.schema.table_named(name) else { return Ok(()) };
-        self.schema.check_exported(table.id, had, &[]).map_err(|why| {
-            let list = serde_json::json!({ name: self.schema.migrations_of(table.id) });
+        let has_member = |member: &str| {
+            rows.iter().any(|row| read_unambiguous(row.get()).is_ok_and(|it| it.get(member).is_some()))
+        };
+        self.schema.check_exported(table.id, has_member, had, &[]).map_err(|why| {
+            let list = serde_json::json!({ name: self.schema.exported_past(table.id) });
             format!(
                 "table `{name}`: {why}. Once its rows fit the running game, say so in the file with \"{}\": {list}",
                 Source::MIGRATIONS_MEMBER

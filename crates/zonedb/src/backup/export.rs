@@ -36,7 +36,7 @@ such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
 Each line names its cluster and any other minters of its keys, since a key is unique only within one world. It also names
-any migrations that its row has had.
+any migrations that its row has had. A name that has had another meaning in the world counts as one, such as gold#2.
 A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to keys without rows, and a load
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
@@ -138,7 +138,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
-        let migrations = schema.migrations_of(table.id);
+        let migrations = schema.exported_past(table.id);
         if !migrations.is_empty() {
             shared_migrations
                 .extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
@@ -250,7 +250,7 @@ fn write_table(
     claims: &Claims,
     path: &Path,
 ) -> io::Result<()> {
-    let (name, had) = (json!(table.name).to_string(), schema.migrations_of(table.id));
+    let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
     let migrations = if had.is_empty() { String::new() } else { format!(r#","migrations":{}"#, json!(had)) };
     write_file(path, |out| {
         rows.iter().try_for_each(|row| {

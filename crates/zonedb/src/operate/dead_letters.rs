@@ -11,11 +11,13 @@ use tokio::io::Interest;
 use tokio::net::unix::pipe::Sender;
 use tokio::time::timeout;
 use zonedb_model::{Position, ShardId};
+use zonedb_script::Signatures;
 use zonedb_server::access::Access;
 use zonedb_server::printing::json_line;
 
 const FORMAT: &str = "\
 Each line is a message, with the shard that keeps it, the position at which it died, and why.
+Its `named_args` has its arguments by name. The numbers in `args` depend on the game's history, not on its source.
 A message may carry something of value, so save what --clear prints. A letter is cleared only once it has been
 printed, and is on the disk if that is to a file, or has been read if that is to a pipe.";
 const LOOK_EVERY: Duration = Duration::from_millis(2);
@@ -48,6 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
         super::commands::record(&operator, "dead-letters", &format!("clearing {} shards", shards.len()))
             .await;
     }
+    let signatures = Signatures::of(&map.game);
     for shard in shards {
         let mut after = Position(0);
         while let page = operator.dead_letters(shard, after, args.clear).await?
@@ -56,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
             after = last.position;
             let mut out = std::io::stdout();
             page.iter().try_for_each(|it| {
-                writeln!(out, "{}", json_line(log_json::dead_letter(&map.game.schema, shard, it)))
+                writeln!(out, "{}", json_line(log_json::dead_letter(&map.game.schema, &signatures, shard, it)))
             })?;
             // The next request clears this page.
             if args.clear {

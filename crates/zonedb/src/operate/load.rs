@@ -23,7 +23,7 @@ const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}
   {"table": "item", "row": {"at": {"table": "player", "key": 7}, "payload": ""}}
 A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
-Leave a key out to have one minted. An owned row without a key comes right after its owner.
+Leave a key out to have one minted.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
 migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
@@ -210,9 +210,14 @@ fn row(
             )
         })?;
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
-        schema.check_exported(table.id, &migrations.unwrap_or_default(), ignored).map_err(|why| {
-            anyhow!("{why}. Once the rows fit the running game, name that migration with --ignore-migrations")
-        })?;
+        let has_member = |name: &str| row.0.get(name).is_some();
+        schema.check_exported(table.id, has_member, &migrations.unwrap_or_default(), ignored).map_err(
+            |why| {
+                anyhow!(
+                    "{why}. Once the rows fit the running game, name that migration with --ignore-migrations"
+                )
+            },
+        )?;
     }
     let Json::Object(row) = row.0 else {
         bail!("`row` must be an object: see `zonedb load --help` for the format")

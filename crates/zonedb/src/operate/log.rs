@@ -27,10 +27,10 @@ Each shard's lines are in order and have no gaps, through any failover. There is
 A cause has one of these values of `kind`:
   call        It has an `id` (caller, session and number), `name`, `args`, `row`, and either `committed` (the value)
               or `rejected` (the reason).
-  message     It has the `message` as in its sender's `sent`, with `args` by number, and its `fate`: handled,
-              forwarded, returned or dead, with a `reason`. The `id`, `to` and `from` stay the same on every hop, and
-              on the way back the message is `returning`. One that has to wait in its zone is logged as forwarded to
-              that zone, and again when it goes on.
+  message     It has the `message` as in its sender's `sent`, with `args` by number and `named_args` by name,
+              and its `fate`: handled, forwarded, returned or dead, with a `reason`. The `id`, `to` and `from` stay the
+              same on every hop, and on the way back the message is `returning`. One that has to wait in its zone is
+              logged as forwarded to that zone, and again when it goes on.
   timer       It has the `row` and the `handler`. Setting or cancelling a timer is not printed.
   connect, disconnect
               It has the `row` whose hook ran.
@@ -41,7 +41,8 @@ A cause has one of these values of `kind`:
 
 A change's `columns` depend on its `op`:
   insert, arrive, delete
-              The whole row, without its key. It may lack an optional column, or one added since it was written.
+              The whole row, without its key. It may lack an optional column, or one that a migration has yet to set.
+              A column that was added since the row was written has the value that the game reads there.
   update      The columns that changed. `old` has their former values.
   depart      The whole row, as it goes `to` another shard. `old` is the row before, or null if it is new.
   release     Those of the departure with the same `to` and `seq`, which the shard now forgets.

@@ -6,8 +6,8 @@ use zonedb_format::leg::Leg;
 use zonedb_format::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Story, Transit, Txn};
 use zonedb_format::request::Outcome;
 use zonedb_model::codec::Malformed;
-use zonedb_model::schema::{Field, Schema};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Row, RowId, ShardId};
+use zonedb_model::schema::{Enum, Field, Schema};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Row, RowId, ShardId, Value};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
 
@@ -52,7 +52,7 @@ pub fn batch(
             let sent = story
                 .sent
                 .iter()
-                .map(|sent| with(row_message(schema, &sent.row_message), "via", json!(sent.via)));
+                .map(|sent| with(row_message(schema, signatures, &sent.row_message), "via", json!(sent.via)));
             line["sent"] = sent.collect();
         }
         Ok(line)
@@ -60,8 +60,8 @@ pub fn batch(
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
 }
 
-pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
-    let message = row_message(schema, &dead.row_message);
+pub fn dead_letter(schema: &Schema, signatures: &Signatures, shard: ShardId, dead: &DeadLetter) -> Json {
+    let message = row_message(schema, signatures, &dead.row_message);
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })
 }
 
@@ -77,10 +77,18 @@ fn change(schema: &Schema, change: &Change) -> Option<Json> {
         Change::Arrive(it) => ("arrive", row(schema, it.id, &it.cells)),
         Change::Release(it) => ("release", transit(schema, it)),
         Change::Update { id, old, new } => {
-            ("update", with(row(schema, *id, new), "old", columns(schema, *id, old)))
+            // An update has a mark only if it migrates its row.
+            let had = |column: ColumnSet| match new.view().marks().next() {
+                Some(_) => schema.filled_from(id.table(), column).is_none(),
+                None => schema.min_revision(id.table(), column).is_none(),
+            };
+            let old =
+                with_defaults(schema, *id, old, |it| !(new.view().columns() & it).is_empty() && had(it));
+            let changed = with(row_id(schema, *id), "columns", columns(schema, *id, new));
+            ("update", with(changed, "old", columns(schema, *id, &old)))
         }
         Change::Depart { transit: it, old } => {
-            let old = old.as_ref().map_or(Json::Null, |old| columns(schema, it.row.id, old));
+            let old = old.as_ref().map_or(Json::Null, |old| all_columns(schema, it.row.id, old));
             ("depart", with(transit(schema, it), "old", old))
         }
     };
@@ -103,7 +111,7 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
                 Fate::Returned { reason } => ("returned", Some(reason)),
                 Fate::Dead { reason } => ("dead", Some(reason)),
             };
-            json!({ "kind": "message", "message": row_message(schema, it), "fate": fate, "reason": reason })
+            json!({ "kind": "message", "message": row_message(schema, signatures, it), "fate": fate, "reason": reason })
         }
         Cause::Arrival { origin } => json!({ "kind": "arrival", "origin": origin }),
         Cause::Timer { row, handler } => {
@@ -154,18 +162,47 @@ fn leg(schema: &Schema, leg: &Leg) -> Json {
     }
 }
 
-/// The schema does not list handlers, so their arguments go by number.
-fn row_message(schema: &Schema, row_message: &RowMessage) -> Json {
+fn row_message(schema: &Schema, signatures: &Signatures, row_message: &RowMessage) -> Json {
+    let RowMessage { handler, args, .. } = row_message;
     json!({
         "id": row_message.id,
         "from": row_id(schema, row_message.from),
         "to": row_id(schema, row_message.to),
         "handler": row_message.handler,
-        "args": named(schema, |_| None, &[], &row_message.args),
+        "args": named(schema, |_| None, &[], args),
+        "named_args": by_name(schema, signatures, handler, Signatures::handler_param, args),
         "origin": row_message.origin,
         "returning": row_message.is_returning(),
         "leg": leg(schema, &row_message.leg),
     })
+}
+
+/// The schema does not list handlers. The signatures do, with those that have been removed, which dead letters often are for.
+fn by_name(
+    schema: &Schema,
+    signatures: &Signatures,
+    path: &str,
+    name_of: for<'a> fn(&'a Signatures, &str, ColumnId) -> Option<&'a str>,
+    cells: &Cells,
+) -> Json {
+    let member = |(id, value): (ColumnId, Value)| {
+        let name = name_of(signatures, path, id).map_or_else(|| id.to_string(), str::to_owned);
+        let value = argument(schema, signatures, &format!("{path}.{name}"), &value);
+        (name, value)
+    };
+    cells.view().iter().map(member).collect()
+}
+
+fn argument(schema: &Schema, signatures: &Signatures, path: &str, value: &Value) -> Json {
+    let fields = |path: &str, cells| by_name(schema, signatures, path, Signatures::field_name, cells);
+    match value {
+        Value::List(items) => items.iter().map(|item| argument(schema, signatures, path, item)).collect(),
+        Value::Struct(cells) => fields(path, cells),
+        Value::Variant(id, cells) if let Some(name) = signatures.variant_name(*id) => {
+            with(fields(&format!("{path}.{name}"), cells), Enum::TAG, json!(name))
+        }
+        other => value_to_json(schema, other),
+    }
 }
 
 fn transit(schema: &Schema, transit: &Transit) -> Json {
@@ -174,7 +211,21 @@ fn transit(schema: &Schema, transit: &Transit) -> Json {
 }
 
 fn row(schema: &Schema, id: RowId, cells: &Cells) -> Json {
-    with(row_id(schema, id), "columns", columns(schema, id, cells))
+    with(row_id(schema, id), "columns", all_columns(schema, id, cells))
+}
+
+fn all_columns(schema: &Schema, id: RowId, cells: &Cells) -> Json {
+    let has = |column| schema.filled_from(id.table(), column).is_none_or(|min| min.admits(cells.view()));
+    columns(schema, id, &with_defaults(schema, id, cells, has))
+}
+
+/// Adds what the missing cells of the `wanted` columns stand for. That need not be the default in the game's present source.
+fn with_defaults(schema: &Schema, id: RowId, cells: &Cells, wanted: impl Fn(ColumnSet) -> bool) -> Cells {
+    let all = schema.table(id.table()).into_iter().flat_map(|table| &table.columns);
+    let missing = all.filter(|it| !cells.view().columns().contains(it.id) && wanted(ColumnSet::of(it.id)));
+    cells
+        .view()
+        .patch(Cells::new(Vec::from_iter(missing.filter_map(|it| Some((it.id, it.default.clone()?))))).view())
 }
 
 fn row_id(schema: &Schema, id: RowId) -> Json {

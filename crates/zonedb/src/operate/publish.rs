@@ -4,7 +4,9 @@ use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_format::versions::ClusterVersion;
+use zonedb_model::Position;
 use zonedb_model::schema::Game;
+use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_operator::Operator;
 use zonedb_script::{Consent, Sources};
 use zonedb_server::access::Access;
@@ -17,6 +19,10 @@ pub struct Args {
     /// Only check that it compiles and may follow the running game.
     #[arg(long)]
     check: bool,
+    /// Publish a new world's first game with its start hooks used up and without its ticks, so that it makes no rows
+    /// before another world's export is loaded. Publish it again without this flag after the last load.
+    #[arg(long)]
+    for_load: bool,
     /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
@@ -35,10 +41,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let sources = Sources::read(&args.game)?;
+    let mut sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
     let consent = Consent { drops: args.drop, spent: args.spent };
+    if args.for_load {
+        let whole = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?;
+        sources = sources.at_rest(&whole.schema);
+    }
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
         let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent)
@@ -47,6 +57,11 @@ pub async fn run(args: Args) -> Result<()> {
             })
             .map_err(refusal)?;
         zonedb_script::check_ticks(&map.game, &game, &args.new_ticks).map_err(refusal)?;
+        ensure!(
+            !args.for_load || map.game_version == 0 || game == *map.game,
+            "--for-load is for a world that has had no game, so nothing was published"
+        );
+        check_start_hooks(&operator, &map.game, &game).await.map_err(|why| refusal(format!("{why:#}")))?;
         check_follow_ups(&game, map.cluster_version).map_err(refusal)?;
         check_removed_migrations(&operator, &map.game, &game)
             .await
@@ -66,10 +81,34 @@ pub async fn run(args: Args) -> Result<()> {
         } else if args.check {
             println!("This game may be published.");
         } else {
-            println!("Published as version {}.", operator.publish(game, version).await?);
+            println!("Published as version {}.", operator.publish(game.clone(), version).await?);
+        }
+        for (_, name) in zonedb_script::removed_migrations(&map.game, &game) {
+            eprintln!(
+                "warning: this game lacks the migration `{name}`, and rows stay as that left them. If the game expects \
+                 them as they were, give it a migration that converts them back"
+            );
         }
         return Ok(());
     }
+}
+
+/// A start hook runs once, and waits only for the first version of all shared tables. Nothing says beforehand which it reads.
+async fn check_start_hooks(operator: &Operator, old: &Game, new: &Game) -> Result<()> {
+    let is_new =
+        |it: &&TickDef| it.schedule == Schedule::ZoneStart && old.schema.ticks().all(|had| had != *it);
+    let table =
+        new.schema.declared_tables().find(|it| new.schema.is_shared(it.id) && !old.schema.is_shared(it.id));
+    let Some((hook, table)) = new.schema.ticks().find(is_new).zip(table) else { return Ok(()) };
+    let status = operator.status().await?;
+    ensure!(
+        status.reports.values().all(|it| it.shared_version <= Some(Position(0))),
+        "the start hook `{}` would run before the new shared table `{}` can be filled, and never again: publish the \
+         table without the hook, fill it, and then publish the hook",
+        hook.name,
+        table.name
+    );
+    Ok(())
 }
 
 /// Refuses to remove a migration while a row may still need it. A row that slips past this check, by moving between two

@@ -123,7 +123,8 @@ impl Dialect {
         };
         let mut titles = sheet.records.by_ref().take(index + 1).map(checked).collect::<Result<Vec<_>>>()?;
         let (line, headings) = titles.pop().expect("the headings were found there");
-        sheet.headings = header::read(&headings.cells, line, table).map_err(|why| anyhow!(why))?;
+        sheet.headings =
+            header::read(&headings.cells, line, &as_declared(schema, table)).map_err(|why| anyhow!(why))?;
         sheet.is_spaced = headings.cells.iter().skip(1).all(|heading| heading.starts_with(b" "));
         for (line, record) in titles.iter().map(|(line, title)| (*line, title)).chain([(line, &headings)]) {
             ensure!(!sheet.may_be_several_rows(record), "line {line}: {SEVERAL_ROWS}");
@@ -158,6 +159,15 @@ impl Dialect {
 /// Gives a file of JSON in UTF-8. It takes no `--encoding`, which is meant for the spreadsheets beside it.
 pub fn decode_json<R: Read>(input: R) -> impl BufRead + use<R> {
     Dialect::default().decode(input)
+}
+
+/// The table with the defaults that a new row gets. A schema's own say what an older row without the cell has.
+fn as_declared(schema: &Schema, table: &Table) -> Table {
+    let mut table = table.clone();
+    for (id, default) in schema.evolution(table.id).iter().flat_map(|it| &it.defaults) {
+        table.columns.iter_mut().filter(|it| it.id == *id).for_each(|it| it.default.clone_from(default));
+    }
+    table
 }
 
 fn filled(record: &ByteRecord) -> usize {

@@ -196,7 +196,7 @@ async fn inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from
     fell(&mut old, key).await;
     assert_eq!(load(&old, &[&from_new]).await, 1);
 
-    // Bug backups-1. Each world goes on in its own range after a load, and only a line without its source can end that.
+    // Bug backups-1. Each world goes on in its own range after a load, also of a line without its source.
     for (round, keeps_source) in [("a", true), ("b", false), ("c", true)] {
         for world in [&old, &new] {
             load(world, &[&write_rows(world, round, [tree(None)])]).await;
@@ -204,12 +204,13 @@ async fn inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from
         let all = export(&new, "tree.jsonl").await;
         let mut line: serde_json::Value =
             std::fs::read_to_string(&all).unwrap().lines().last().unwrap().parse().unwrap();
+        let (picked, whole) = (format!("{all}.{round}"), format!("{all}.whole"));
+        std::fs::write(&whole, line.to_string()).unwrap();
         line.as_object_mut().unwrap().retain(|name, _| keeps_source || name != "cluster");
-        let picked = format!("{all}.{round}");
         std::fs::write(&picked, line.to_string()).unwrap();
-        match round {
-            "c" => assert_refused(&old, &picked, "this world has minted too").await,
-            _ => assert_eq!(load(&old, &[&picked]).await, 1),
+        assert_eq!(load(&old, &[&picked]).await, 1);
+        if !keeps_source {
+            assert_refused(&old, &whole, "this world has minted too").await;
         }
     }
 }

@@ -234,9 +234,8 @@ async fn rows_that_a_bad_publish_deleted_come_back_only_with_its_migration() {
     assert_eq!(rows(&live, "price").await, [json!({ "id": 1, "gold": 300 })]);
 }
 
-/// The bug logics-7 is open.
+/// Bug logics-7.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "copper was loaded as gold")]
 async fn an_exported_value_is_not_loaded_into_a_column_that_has_taken_its_columns_name() {
     let source = |columns: &str| {
         format!(

@@ -1,0 +1,97 @@
+//! Names that a table or a column has given up, and that another may take.
+//!
+//! An export knows tables and columns only by name. So it has a *tag*, such as `gold#2`, for each name that has had another
+//! meaning in its world, and a load refuses a row that uses such a name without the present tag.
+
+use super::{Evolution, Schema, Table};
+use crate::{ColumnSet, TableId};
+
+/// Records are kept in [`Evolution::skipped`] behind this prefix, so that earlier releases decode them and pass them on.
+pub(super) const PREFIX: &str = "was:";
+/// The holders that are not a column's id.
+const TABLE: &str = "table";
+const KEY: &str = "key";
+const DROPPED: &str = "dropped";
+
+/// A name that has been given up at least once.
+struct Record {
+    /// What has it, or had it last.
+    holder: String,
+    /// How many meanings it has had.
+    meanings: u32,
+    name: String,
+}
+
+impl Record {
+    fn parse(entry: &str) -> Option<Self> {
+        let (holder, rest) = entry.strip_prefix(PREFIX)?.split_once(':')?;
+        let (meanings, name) = rest.split_once(':')?;
+        Some(Self { holder: holder.into(), meanings: meanings.parse().ok()?, name: name.into() })
+    }
+
+    fn is_for(&self, name: &str, holder: &str) -> bool {
+        self.name == name && (self.holder == TABLE) == (holder == TABLE)
+    }
+}
+
+/// Each name in a table, with its holder.
+fn holders(table: &Table) -> Vec<Record> {
+    let columns = table.columns.iter().map(|column| (&column.name, column.id.to_string()));
+    let all = [(&table.name, TABLE.into()), (&table.key_name, KEY.into())].into_iter().chain(columns);
+    all.map(|(name, holder)| Record { holder, meanings: 1, name: name.clone() }).collect()
+}
+
+impl Evolution {
+    fn records(&self) -> impl Iterator<Item = Record> {
+        self.skipped.iter().filter_map(|entry| Record::parse(entry))
+    }
+
+    /// Records the names that a publish gives up or uses again. `added` are the columns of `new` that continue none of `old`.
+    /// A retyped column keeps its name's meaning, since exports name the migration that comes with it.
+    pub fn record_names(&mut self, old: &Table, new: &Table, added: ColumnSet) {
+        let (before, after, mut records) = (holders(old), holders(new), Vec::from_iter(self.records()));
+        let has = |all: &[Record], one: &Record| all.iter().any(|it| it.is_for(&one.name, &one.holder));
+        for given_up in holders(old).into_iter().filter(|it| !has(&after, it)) {
+            if !has(&records, &given_up) {
+                records.push(given_up);
+            }
+        }
+        let dropped = old.column_ids() & (added | !new.column_ids());
+        for record in &mut records {
+            if dropped.iter().any(|id| id.to_string() == record.holder) {
+                record.holder = DROPPED.into();
+            }
+            if let Some(present) = after.iter().find(|it| record.is_for(&it.name, &it.holder)) {
+                record.meanings += u32::from(record.holder != present.holder && !has(&before, present));
+                record.holder.clone_from(&present.holder);
+            }
+        }
+        self.skipped.retain(|entry| !entry.starts_with(PREFIX));
+        self.skipped
+            .extend(records.iter().map(|it| format!("{PREFIX}{}:{}:{}", it.holder, it.meanings, it.name)));
+    }
+
+    /// What is kept of it when `old` becomes this tombstone.
+    pub fn dropped(mut self, old: &Table, tombstone: &Table) -> Self {
+        self.record_names(old, tombstone, ColumnSet::NONE);
+        self.skipped.retain(|entry| Record::parse(entry).is_some_and(|it| it.holder == TABLE));
+        Self { table: self.table, is_dropped: true, skipped: self.skipped, ..Self::default() }
+    }
+}
+
+impl Schema {
+    /// The tags of a table's names, each with the member of a row that it is for. The table's own is for none.
+    pub(super) fn tags(&self, id: TableId) -> Vec<(Option<String>, String)> {
+        let Some(table) = self.table(id) else { return Vec::new() };
+        let mut of_others = self.evolutions().filter(|it| it.table != id).flat_map(Evolution::records);
+        let own = of_others.any(|it| it.is_for(&table.name, TABLE)).then(|| (None, format!("{TABLE}#{id}")));
+        let records =
+            self.evolution(id).into_iter().flat_map(Evolution::records).filter(|it| it.meanings > 1);
+        records.map(|it| (Some(it.name.clone()), format!("{}#{}", it.name, it.meanings))).chain(own).collect()
+    }
+}
+
+/// Whether an export lists this as a tag, and not as a migration.
+pub(super) fn is_tag(listed: &str) -> bool {
+    listed.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u32>().is_ok())
+}

@@ -1,0 +1,244 @@
+//! What the commands read and print once publishes have changed the game.
+
+use super::games::rows;
+use super::{stderr_of_failure, stdout};
+use crate::harness::{Cluster, Shape, eventually, take_turn};
+use serde_json::{Value as Json, json};
+use std::process::Output;
+use zonedb_model::{Grid, Key, ShardId};
+
+const IMPORTS: &str =
+    "import { call, everyZone, handler, migrate, onZoneStart, shared, t, table } from 'zonedb';";
+
+fn bare() -> Shape {
+    Shape { nodes: 1, replicas: 1, gateways: 0, game: None, ..Shape::default() }
+}
+
+/// Writes the file that the command's second word names, and runs the command.
+async fn give(cluster: &Cluster, command: &[&str], text: impl ToString) -> Output {
+    std::fs::write(cluster.folder().join(command[1]), text.to_string()).unwrap();
+    cluster.cli(command).await
+}
+
+async fn publish(cluster: &Cluster, source: &str, flags: &[&str]) -> Output {
+    give(cluster, &[&["publish", "index.ts"], flags].concat(), format!("{IMPORTS}{source}")).await
+}
+
+async fn exported(cluster: &Cluster, file: &str) -> String {
+    stdout(cluster.cli(&["export", "out"]).await);
+    std::fs::read_to_string(cluster.folder().join("out").join(file)).unwrap()
+}
+
+async fn call(cluster: &mut Cluster, name: &str) {
+    if cluster.gateways.is_empty() {
+        cluster.add_gateway().start();
+        cluster.wait_ready().await;
+    }
+    let client = cluster.client(Key(1)).await;
+    eventually("the call", async || client.schema().call_named(name).map(drop)).await;
+    client.call(name, json!({})).await.unwrap();
+}
+
+/// Bug logics-7. Each history is a list of games, each with what it drops.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_refused_just_if_a_name_in_it_has_since_got_another_meaning() {
+    let first = "export const ware = shared({ id: t.key(), gold: N });";
+    let renamed = "export const ware = shared({ id: t.key(), copper: N.was('gold') });";
+    let other = "export const goods = shared({ id: t.key(), gold: N })";
+    let _turn = take_turn().await;
+    for (history, tag) in [
+        ([(renamed, ""), (&first.replace("gold", "copper: N, gold"), "")], Some("gold#2")),
+        ([(renamed, ""), (&first.replace("N", "N.was('copper')"), "")], None),
+        ([(&first.replace("gold: N", ""), "ware.gold"), (first, "")], Some("gold#2")),
+        ([(other, "ware"), (&format!("{other}; {first}"), "")], Some("table#2")),
+        ([(&format!("{other}.was('ware')"), ""), (&format!("{other}; {first}"), "")], Some("table#1")),
+    ] {
+        let (cluster, mut files) = (Cluster::start_out_of_turn(bare()).await, Vec::new());
+        for (source, dropped) in [(first, "")].into_iter().chain(history) {
+            let flags = if dropped.is_empty() { &[][..] } else { &["--drop", dropped] };
+            stdout(publish(&cluster, &source.replace('N', "t.u32().default(0)"), flags).await);
+            if files.is_empty() {
+                stdout(
+                    give(&cluster, &["share", "a.json"], json!({ "ware": [{ "id": 1, "gold": 5 }] })).await,
+                );
+            }
+            files.push(exported(&cluster, "shared-tables.json").await);
+        }
+        stdout(give(&cluster, &["share", "a.json"], &files[2]).await);
+        if tag.is_some() {
+            stdout(give(&cluster, &["share", "a.json"], &files[1]).await);
+        }
+        let output = give(&cluster, &["share", "a.json"], &files[0]).await;
+        match tag {
+            Some(tag) => assert!(stderr_of_failure(output.clone()).contains(tag), "{output:?}"),
+            None => _ = stdout(output),
+        }
+    }
+}
+
+/// Bugs backups-6 and tools-4.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_world_with_a_past_and_a_start_hook_moves_unchanged_to_a_larger_grid() {
+    let game = |field: &str, number: &str, columns: &str| {
+        format!(
+            "const Slot = t.struct({{ item: t.u16(), {field} }});
+            const Mark = t.enum({{ blank: {{}}, rune: {{ power: t.u8(), {field} }} }});
+            export const chest = table({{
+              id: t.key(), at: t.position(), slots: t.list(Slot), marks: t.list(Mark), counts: t.list({number}), {columns}
+            }});
+            export const weed = table({{ id: t.key() }});
+            const many = (length, one) => Array.from({{ length }}, () => one);
+            export const start = onZoneStart((ctx) => void ctx.insert(chest, {{
+              at: ctx.zone.centre, slots: many(1000, {{ item: 1 }}), marks: many(1000, {{ kind: 'rune', power: 1 }}),
+              counts: many(9000, 1),
+            }}));
+            export const grow = everyZone(100, (ctx) => void (ctx.all(weed).length || ctx.insert(weed, {{}})));"
+        )
+    };
+    let field = format!("origin: t.string().default('{}')", "a".repeat(80));
+    let last = game(&field, "t.float()", "copper: t.u32().default(2), gold: t.u32().default(3)");
+    let _turn = take_turn().await;
+    let old = Cluster::start_out_of_turn(bare()).await;
+    stdout(publish(&old, &game("", "t.u8()", "gold: t.u32().default(1)"), &[]).await);
+    eventually("every zone to start", async || (rows(&old, "weed").await.len() == 4).then_some(())).await;
+    stdout(publish(&old, &game(&field, "t.float()", "copper: t.u32().default(1).was('gold')"), &[]).await);
+    stdout(publish(&old, &last, &[]).await);
+    assert!(stderr_of_failure(publish(&old, &last, &["--for-load"]).await).contains("has had no game"));
+
+    let new =
+        Cluster::start_out_of_turn(Shape { grid: Grid { columns: 3, ..old.shape.grid }, ..bare() }).await;
+    stdout(publish(&new, &last, &["--for-load"]).await);
+    for file in ["chest.jsonl", "weed.jsonl"] {
+        stdout(give(&new, &["load", file], exported(&old, file).await).await);
+    }
+    assert_eq!(rows(&new, "weed").await, rows(&old, "weed").await);
+    stdout(publish(&new, &last, &[]).await);
+    eventually("the ticks to run", async || (rows(&new, "weed").await.len() == 6).then_some(())).await;
+    assert!(rows(&new, "chest").await == rows(&old, "chest").await);
+}
+
+/// Bugs backups-11 and leads-25.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default() {
+    let game = "export const chest = table({ id: t.key(), at: t.position() });
+        export const item = table({ id: t.key(), at: t.owner(chest), lore: t.string() });";
+    let cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, &game.replace("t.string()", "t.string().default('none')"), &[]).await);
+    stdout(publish(&cluster, game, &[]).await);
+    stdout(give(&cluster, &["load", "chest.csv"], "id,at.x,at.y\n7,5,5\n8,105,105\n").await);
+    stdout(give(&cluster, &["load", "item.csv"], "id,at.table,at.key,lore\n,chest,7,\n,chest,8,\n").await);
+    for zone in [0, 3] {
+        eventually("the item", async || (cluster.rows(ShardId(zone)).await.len() == 2).then_some(())).await;
+    }
+    assert_eq!(Vec::from_iter(rows(&cluster, "item").await.iter().map(|it| &it["lore"])), ["", ""]);
+}
+
+/// Bug backups-1. The lines are as release 0.3 exports them from a staging copy of the world.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_export_of_a_copy_is_never_joined_with_the_worlds_own_rows() {
+    let _turn = take_turn().await;
+    let first_version: fn(&mut zonedb_format::map::Map) =
+        |map| map.cluster_version = zonedb_format::versions::ClusterVersion::FIRST;
+    for (shape, is_finalized) in [(bare(), true), (Shape { arrange: first_version, ..bare() }, false)] {
+        let cluster = Cluster::start_out_of_turn(shape).await;
+        let game = "export const tree = table({ id: t.key(), at: t.position(), of: t.key().optional() });";
+        stdout(publish(&cluster, game, &[]).await);
+        let (ancestor, at) = (cluster.operator.map().await.unwrap().world.history, json!({ "x": 5, "y": 5 }));
+        let theirs = |id: Key, of: Key| {
+            let row = json!({ "id": id, "at": at, "of": of });
+            json!({ "table": "tree", "row": row, "cluster": 7, "ancestors": [ancestor] })
+        };
+        let [inherited, first, next] =
+            [0, 1 << 30, (1 << 30) + 1].map(|count| Key::minted(ShardId(0), count));
+        let ours = json!({ "table": "tree", "row": { "at": at } });
+        stdout(give(&cluster, &["load", "a"], &ours).await);
+        stdout(give(&cluster, &["load", "b"], theirs(first, inherited)).await);
+        stdout(give(&cluster, &["load", "c"], &ours).await);
+        assert_ne!(rows(&cluster, "tree").await.iter().any(|it| it["id"] == next.0), is_finalized);
+        assert_eq!(give(&cluster, &["load", "d"], theirs(Key(1), next)).await.status.success(), is_finalized);
+    }
+}
+
+/// Bugs studio-8 and studio-9.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_letter_names_its_arguments_and_the_log_has_the_values_of_added_columns() {
+    let first = "export const player = table({ id: t.key() });
+        export const deliver = handler({ gold: t.u32() }, () => {});";
+    let later =
+        "export const player = table({ id: t.key(), gems: t.u32().default(N), keys: t.u32().default(N) });
+        const Gift = t.struct({ wrap: t.enum({ box: { size: t.u8() } }) });
+        export const deliver = handler({ gifts: t.list(Gift).optional(), gold: t.u32() }, () => {});
+        export const rob = call(player, {}, (ctx) => {
+          ctx.update(player, ctx.key, { gems: 0 });
+          ctx.send(player, 999, deliver, { gifts: [{ wrap: { kind: 'box', size: 2 } }], gold: 500 });
+        });
+        export const quit = call(player, {}, (ctx) => ctx.delete(player, ctx.key));";
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, first, &[]).await);
+    stdout(give(&cluster, &["load", "player.csv"], "id\n1\n").await);
+    for default in ["50", "5"] {
+        stdout(publish(&cluster, &later.replace('N', default), &[]).await);
+    }
+    call(&mut cluster, "rob").await;
+    call(&mut cluster, "quit").await;
+    let letter = async || serde_json::from_str::<Json>(&stdout(cluster.cli(&["dead-letters"]).await)).ok();
+    assert_eq!(
+        eventually("the dead letter", letter).await["message"]["named_args"],
+        json!({ "gold": 500, "gifts": [{ "wrap": { "kind": "box", "size": 2 } }] })
+    );
+    let log = stdout(cluster.cli(&["log"]).await);
+    assert!(
+        log.contains(r#""old":{"gems":50}"#) && log.contains(r#""columns":{"gems":0,"keys":50}"#),
+        "{log}"
+    );
+}
+
+/// Bugs studio-11 and logic-23.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_names_a_migration_that_it_removes_and_refuses_a_hook_beside_an_unfilled_table() {
+    let first = "export const ware = shared({ id: t.key(), gold: t.u32() });";
+    let cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, first, &[]).await);
+    stdout(give(&cluster, &["share", "ware.csv"], "id,gold\n1,7\n").await);
+    let bad =
+        format!("{first} export const toCopper = migrate(ware, (old) => ({{ gold: old.gold * 100 }}));");
+    stdout(publish(&cluster, &bad, &[]).await);
+    let back = async || Some(publish(&cluster, first, &[]).await).filter(|it| it.status.success());
+    assert!(String::from_utf8(eventually("the publish", back).await.stderr).unwrap().contains("`toCopper`"));
+
+    let table = format!("{first} export const site = shared({{ id: t.key() }});");
+    let both = format!("{table} export const pitch = onZoneStart((ctx) => void ctx.all(site));");
+    assert!(stderr_of_failure(publish(&cluster, &both, &[]).await).contains("`pitch` would run before"));
+    stdout(publish(&cluster, &table, &[]).await);
+    stdout(publish(&cluster, &both, &[]).await);
+}
+
+/// The bug backup-22 is open.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "`extra` is gone")]
+async fn the_last_good_source_can_be_published_after_one_that_added_a_table() {
+    let (cluster, good) = (Cluster::start(bare()).await, "export const player = table({ id: t.key() });");
+    for source in [good, &format!("{good} export const extra = table({{ id: t.key() }});"), good] {
+        stdout(publish(&cluster, source, &[]).await);
+    }
+}
+
+/// Bug studio-12.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_games_test_spreads_loaded_rows_as_a_cluster_does_and_loads_all_or_none() {
+    let game = "export const voucher = table({ id: t.key() });
+        export const count = call(voucher, {}, (ctx) => ctx.all(voucher).length);";
+    let test = "import { test } from 'zonedb/test';
+        test('load', { zones: [2, 2], zoneSize: 100 }, async (world) => {
+          world.load('voucher', Array.from({ length: 20 }, () => ({})));
+          console.log('found', (await (await world.connect(1)).call('count')).value);
+          world.load('voucher', [{ id: 300 }]);
+          try { world.load('voucher', Array.from({ length: 1000 }, (_, n) => ({ id: 1000 - n }))); } catch {}
+          console.log('kept', world.rows('voucher').length, 'rows');
+        });";
+    let cluster = Cluster::start(bare()).await;
+    std::fs::write(cluster.folder().join("index.ts"), format!("{IMPORTS}{game}")).unwrap();
+    std::fs::write(cluster.folder().join("index.test.ts"), test).unwrap();
+    let said = stdout(cluster.cli(&["test"]).await);
+    assert!(said.contains("found 5") && said.contains("kept 21 rows"), "{said}");
+}
