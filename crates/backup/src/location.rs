@@ -4,14 +4,19 @@
 //! cannot displace another's moments. A timeline *follows* an earlier one if it descends from it, and began with every
 //! transaction that is stored of it. Times would not show that, because a copy may run while its original is down. The earlier
 //! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
+//!
+//! A shard's disk may be away when a timeline begins, and come back whole. An agent then finds the last stored transaction in
+//! the shard's log, and records that the timeline continues the earlier one all the same.
 
 use crate::agent::back;
 use crate::restore::in_gap;
 use crate::{Backup, Error, Restored, Result, Store, Target, Verified, show_time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage, Segment};
+use zonedb_format::backup::{TimelineStart, Tip};
 use zonedb_format::command::Command;
-use zonedb_model::{HistoryId, Stamp, TimelineId, Timestamp};
+use zonedb_model::{HistoryId, ShardId, Stamp, TimelineId, Timestamp};
 
 /// Two agents' clocks may differ by this much, or by the length of a gap if that is more.
 const CLOCKS_DIFFER: Duration = Duration::from_secs(10);
@@ -35,6 +40,16 @@ pub(crate) struct Timeline<'a> {
     limits: Vec<Limit>,
     /// The timelines that had begun well before its last moment, so that they cannot have come after it.
     outlasted: Vec<TimelineId>,
+    /// The timelines whose worlds have been seen to have all that is stored of it.
+    continued_by: Vec<TimelineId>,
+}
+
+/// An ancestor of the chosen timeline, whose last transactions were not seen in the logs at some start since.
+pub struct Doubt {
+    earlier: TimelineId,
+    last_stamp: Stamp,
+    /// The last stored transaction of each shard in doubt.
+    pub tips: Vec<(ShardId, Tip)>,
 }
 
 impl<'a> Timeline<'a> {
@@ -52,11 +67,16 @@ impl<'a> Timeline<'a> {
                 .map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
             if lineage.is_some() || backup.last.is_some() {
                 let (lineage, limits) = (lineage.unwrap_or_default(), limits.unwrap_or_default());
-                all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted: Vec::new() });
+                let (outlasted, continued_by) = Default::default();
+                all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted, continued_by });
             }
         }
-        let mut beginnings = Vec::new();
+        let (mut beginnings, mut proofs) = (Vec::new(), Vec::new());
         for it in &all {
+            for name in it.backup.store.list(objects::CONTINUES)? {
+                let proved = it.backup.read::<(TimelineId, Stamp)>(&name)?;
+                proofs.extend(proved.map(|proved| (it.backup.timeline(), proved)));
+            }
             let slack = it.newest().map_or(CLOCKS_DIFFER, |newest| newest.reach.max(CLOCKS_DIFFER));
             beginnings.extend(it.began()?.map(|began| (it.backup.timeline(), began + slack)));
         }
@@ -64,6 +84,9 @@ impl<'a> Timeline<'a> {
             let end = all[index].newest().map(|it| it.time);
             let outlasted = beginnings.iter().filter(|(_, began)| end > Some(*began));
             all[index].outlasted = outlasted.map(|(id, _)| *id).collect();
+            let own = (all[index].backup.timeline(), all[index].last_stamp);
+            all[index].continued_by =
+                proofs.iter().filter(|(_, proved)| *proved == own).map(|(id, _)| *id).collect();
             let mut lineage = std::mem::take(&mut all[index].lineage);
             Self::complete(&mut lineage, &all);
             all[index].lineage = lineage;
@@ -104,17 +127,31 @@ impl<'a> Timeline<'a> {
 
     /// How many starts of the world lie between this timeline and the one with that lineage, if that one follows it.
     pub fn distance_to(&self, later: &Lineage) -> Option<usize> {
-        let is_after = |id| {
-            !self.outlasted.contains(id) && later.log_ends.get(id).is_none_or(|ends| !self.is_beyond(ends))
-        };
-        let mut starts = later.starts.iter().rev().take_while(|it| is_after(&it.id));
-        starts.position(|it| it.parent == self.backup.timeline() && it.floor > self.last_stamp)
+        let mut is_proved = false;
+        for (distance, start) in later.starts.iter().rev().enumerate() {
+            is_proved |= self.continued_by.contains(&start.id);
+            if self.outlasted.contains(&start.id)
+                || !is_proved && self.unseen_at(start, later).next().is_some()
+            {
+                return None;
+            }
+            if start.parent == self.backup.timeline() {
+                return (is_proved || start.floor > self.last_stamp).then_some(distance);
+            }
+        }
+        None
     }
 
-    /// Whether a transaction is stored that logs with these ends lack.
-    fn is_beyond(&self, ends: &[Stamp]) -> bool {
-        let ends = ends.iter().copied().chain(std::iter::repeat(Stamp(0)));
-        self.limits.iter().zip(ends).any(|(stored, end)| end < stored.stamp)
+    /// The shards whose last stored transactions were in no log that answered at this start of a lineage.
+    fn unseen_at(&self, start: &TimelineStart, lineage: &Lineage) -> impl Iterator<Item = usize> {
+        let ends = lineage.log_ends.get(&start.id);
+        (0..self.limits.len()).filter(move |shard| {
+            let stored = self.limits[*shard].stamp;
+            match ends {
+                Some(ends) => ends.get(*shard).copied().unwrap_or_default() < stored,
+                None => start.parent == self.backup.timeline() && start.floor <= stored,
+            }
+        })
     }
 
     pub fn follows_all(&self, all: &[Self]) -> bool {
@@ -188,6 +225,36 @@ impl<'a> Location<'a> {
     /// The time of the newest moment that has been stored.
     pub fn newest(&self) -> Option<Timestamp> {
         self.chain.iter().find_map(Timeline::newest).map(|it| it.time)
+    }
+
+    /// Give each to [`Location::settle`] once the chosen timeline's world is seen to have its transactions.
+    pub fn doubts(&self) -> Vec<Doubt> {
+        let lineage = &self.chain[0].lineage;
+        let doubt = |other: &Timeline| {
+            let earlier = other.backup.timeline();
+            let starts = lineage.starts.iter().skip_while(|it| it.parent != earlier);
+            let shards = BTreeSet::from_iter(starts.flat_map(|start| other.unseen_at(start, lineage)));
+            let tip = |shard: usize| {
+                (ShardId(shard as u16), Tip::new(other.limits[shard].position, other.limits[shard].stamp))
+            };
+            let is_open =
+                !shards.is_empty() && !other.continued_by.contains(&self.chain[0].backup.timeline());
+            is_open.then(|| Doubt {
+                earlier,
+                last_stamp: other.last_stamp,
+                tips: shards.into_iter().map(tip).collect(),
+            })
+        };
+        self.others.iter().filter_map(doubt).collect()
+    }
+
+    /// Records that the chosen timeline lacks none of the transactions that were in doubt.
+    pub fn settle(&self, doubt: &Doubt) -> Result<()> {
+        let name = format!("{}/{}", objects::CONTINUES, doubt.earlier);
+        self.chain[0]
+            .backup
+            .store
+            .put(&name, objects::encode(&name, self.cluster(), &(doubt.earlier, doubt.last_stamp)))
     }
 
     /// Every timeline, whether or not the chosen one follows it.

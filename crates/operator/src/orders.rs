@@ -7,13 +7,13 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use zonedb_format::Peer;
-use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
+use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, Survey, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_format::operator::{DirectoryOrder, Order, Response, Role};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
-use zonedb_model::{FastSet, NodeId};
+use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -61,6 +61,30 @@ impl Operator {
             _ => None,
         };
         Ok(answers.into_iter().filter_map(survey).collect())
+    }
+
+    /// Whether nodes of this timeline show that they have committed all these transactions. A trimmed log cannot.
+    pub async fn has_committed(&self, timeline: TimelineId, mut tips: Vec<(ShardId, Tip)>) -> Result<bool> {
+        let surveys = self.survey(None, ANSWER_WITHIN).await?;
+        for it in surveys.iter().filter(|it| it.timeline == Some(timeline)).flat_map(|it| &it.replicas) {
+            tips.retain(|tip| *tip != (it.shard, Tip::new(it.committed, it.stamp)));
+        }
+        let map = self.map().await?;
+        for tip in tips {
+            let order = Order::Backup(BackupOrder::ReadLogs(timeline, vec![tip]));
+            let holders = map.placement_of(tip.0.into()).into_iter().flat_map(|it| it.nodes());
+            let orders = Vec::from_iter(holders.map(|node| (node, order.clone())));
+            let continues = |(_, answer): &(NodeId, Option<Response>)| match answer {
+                Some(Response::Backup(BackupResponse::Logs(pages))) => {
+                    matches!(pages[..], [(_, LogPage::Batches { .. })])
+                }
+                _ => false,
+            };
+            if !self.order_each(orders.into_iter(), ANSWER_WITHIN).await.iter().any(continues) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.

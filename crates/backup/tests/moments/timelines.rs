@@ -403,3 +403,26 @@ fn no_agent_starts_on_a_store_that_ignores_conditional_writes() {
     assert!(refusal().contains("conditional writes"));
     assert!(*store.0.objects() == *rig.store.objects());
 }
+
+/// Bug ops-8. The zone's disk is away at one start, and the world may restart again before or after its agent sees it.
+#[test]
+fn a_timeline_that_began_without_a_shards_disk_follows_once_the_shard_is_seen_to_lack_nothing() {
+    for restarts in [0, 1] {
+        let (mut rig, original, first) = live();
+        let whole = copy(&rig);
+        let mut later = start(&mut rig, &Folders(vec![Vec::new(); 2], whole.1.clone()), 0);
+        rig.shards[0].1.clone_from(&whole.0[0]);
+        rig.go_back(0, whole.0[0].len());
+        let tip = zonedb_format::backup::Tip::new(rig.shards[0].0.position(), rig.shards[0].0.stamp());
+        (0..restarts).for_each(|_| later = rig.start_world(0));
+        let second = add_row(&mut rig, 1);
+        assert_forks(&rig, &[original, later]);
+        let location = Location::open(&rig.store, Some(later)).unwrap();
+        let [doubt] = &location.doubts()[..] else { panic!("one timeline is in doubt") };
+        assert_eq!(doubt.tips, [(ShardId(0), tip)]);
+        location.settle(doubt).unwrap();
+        rig.start_world(0);
+        rig.run(4);
+        assert_eq!(keys(&check(&rig)), [first, second]);
+    }
+}

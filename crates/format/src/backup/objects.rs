@@ -6,6 +6,7 @@
 //! ID/cluster                 the same as `cluster`, for the timeline with this id
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
 //! ID/began                   the time of its first moment, unless an earlier release stored that
+//! ID/continues/ID            says that the world had all that was stored of that earlier timeline, if `lineage` does not
 //! ID/keep                    the longest retention that any of its agents has had, unless all were of earlier releases
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
@@ -57,6 +58,7 @@ pub const NEWEST: &str = "newest";
 pub const OLDEST: &str = "oldest";
 pub const LINEAGE: &str = "lineage";
 pub const BEGAN: &str = "began";
+pub const CONTINUES: &str = "continues";
 pub const KEEP: &str = "keep";
 pub const DIVERGED: &str = "diverged";
 pub const LOG: &str = "log";

@@ -139,10 +139,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
         let migrations = schema.exported_past(table.id);
-        if !migrations.is_empty() {
-            shared_migrations
-                .extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
-        }
+        shared_migrations.extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
         write_table(schema, table, rows, &minters, &claims, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
@@ -251,7 +248,7 @@ fn write_table(
     path: &Path,
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
-    let migrations = if had.is_empty() { String::new() } else { format!(r#","migrations":{}"#, json!(had)) };
+    let migrations = format!(r#","migrations":{}"#, json!(had));
     write_file(path, |out| {
         rows.iter().try_for_each(|row| {
             let source = serde_json::to_string(&minters.source(table, row))?;

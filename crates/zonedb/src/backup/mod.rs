@@ -7,6 +7,7 @@ mod run;
 mod salvage;
 mod store;
 mod verify;
+mod witness;
 
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;

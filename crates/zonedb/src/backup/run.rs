@@ -1,18 +1,15 @@
 //! `zonedb backup run`: keeps an agent going, deletes what has expired, and serves metrics.
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
-use super::{LOCATIONS, blocking, store};
+use super::{LOCATIONS, blocking, store, witness};
 use anyhow::{Context, Result, ensure};
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
-use zonedb_backup::{
-    Backup, Ending, Error, Inspection, Legacy, Location, Loss, Receipt, Resumption, Settings, Store,
-};
+use zonedb_backup::{Backup, Ending, Error, Inspection, Legacy, Location, Loss, Resumption, Settings, Store};
 use zonedb_format::backup::BackupStatus;
 use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
@@ -145,9 +142,13 @@ async fn keep_going(
                 driver.agent.succeed(legacy);
                 let (found, missing) = mpsc::unbounded_channel();
                 let inputs = Inputs { switches, maps: maps.clone(), missing };
+                let period = upkeep_period(args.keep, UPKEEP_EVERY);
+                let receipts = witness::keep_receipts(&operator, &store, &place, timeline, period, found);
+                let witnessing =
+                    async { tokio::join!(receipts, witness::settle_doubts(&operator, &store, timeline)).0 };
                 let ended = tokio::select! {
                     ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor, inputs) => ended,
-                    never = keep_receipts(&operator, &store, &place, timeline, args.keep, found) => match never {},
+                    never = witnessing => match never {},
                 };
                 legacy = driver.agent.legacy();
                 drop(driver);
@@ -240,41 +241,6 @@ async fn follow_nodes(operator: Operator, news: watch::Sender<Option<Arc<Map>>>)
             known = addresses;
         }
         news.send_replace(Some(map));
-    }
-}
-
-/// Gives the world a receipt for the timeline, and finds what the store lacks of all that the world has receipts for.
-async fn keep_receipts(
-    operator: &Operator,
-    store: &Arc<dyn Store>,
-    place: &str,
-    timeline: TimelineId,
-    keep: Duration,
-    missing: mpsc::UnboundedSender<Loss>,
-) -> Infallible {
-    let compare = async || {
-        let (store, receipts) = (store.clone(), Receipt::all_in(&operator.commands().await?, place));
-        let is_recorded = receipts.iter().any(|it| it.timeline == timeline);
-        let look = move || {
-            let location = Location::open(&*store, Some(timeline))?;
-            let receipt = location.receipt()?.context("the timeline has no moment yet")?;
-            anyhow::Ok((receipt, location.find_missing(&receipts)?))
-        };
-        let (receipt, losses) = blocking(look).await?;
-        losses.into_iter().for_each(|loss| _ = missing.send(loss));
-        if !is_recorded {
-            let command = receipt.command(place);
-            operator.record(&command.name, &command.details).await?;
-        }
-        anyhow::Ok(())
-    };
-    let (longest, mut pause) = (upkeep_period(keep, UPKEEP_EVERY), METRICS_EVERY);
-    loop {
-        sleep(pause).await;
-        // The status already says so if the store or the nodes are in trouble.
-        let compared =
-            compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
-        pause = if compared.is_ok() { longest } else { longest.min(pause + pause / 16) };
     }
 }
 

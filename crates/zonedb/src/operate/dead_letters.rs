@@ -59,7 +59,11 @@ pub async fn run(args: Args) -> Result<()> {
             after = last.position;
             let mut out = std::io::stdout();
             page.iter().try_for_each(|it| {
-                writeln!(out, "{}", json_line(log_json::dead_letter(&map.game.schema, &signatures, shard, it)))
+                writeln!(
+                    out,
+                    "{}",
+                    json_line(log_json::dead_letter(&map.game.schema, &signatures, shard, it))
+                )
             })?;
             // The next request clears this page.
             if args.clear {

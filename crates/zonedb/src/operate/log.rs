@@ -18,6 +18,8 @@ const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);
 const NAMES_WITHIN: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
+const PARTIAL: &str = "Older transactions have been trimmed, so this begins at the oldest that are kept.";
+
 const FORMAT: &str = "\
 Each line is a transaction: its `shard`, `position`, `time` in microseconds, logical timestamp (`stamp`), `cause` and
 `changes`, the messages that it `sent`, and what it `needs` of other shards.
@@ -101,8 +103,10 @@ async fn print(args: Args) -> Result<()> {
             false => (*shard, TailFrom::After(*after)),
         }))
     };
-    if args.after.is_none() && !args.picture && afters.values().any(|after| *after > Position(0)) {
-        eprintln!("Older transactions have been trimmed, so this begins at the oldest that are kept.");
+    let mut is_partial =
+        args.after.is_none() && !args.picture && afters.values().any(|after| *after > Position(0));
+    if is_partial {
+        eprintln!("{PARTIAL}");
     }
     let mut ends = BTreeMap::new();
     for &shard in &shards {
@@ -137,12 +141,19 @@ async fn print(args: Args) -> Result<()> {
         let Ok(next) = next else { continue };
         let tailed = match next {
             // The log has been trimmed further since the nodes said where it begins.
-            Err(Error::Trimmed { shard, .. })
+            Err(error @ Error::Trimmed { shard, .. })
                 if args.after.is_none() && !args.picture && !begun.contains(&shard) =>
             {
                 let trimmed = operator.status().await?.trimmed();
+                // Only what was committed before the command began may be left out.
+                if trimmed.get(shard) > status.position(shard) {
+                    return Err(error.into());
+                }
                 for (shard, after) in afters.iter_mut().filter(|(shard, _)| !begun.contains(*shard)) {
-                    *after = trimmed.get(*shard).unwrap_or_default().max(*after);
+                    *after = trimmed.get(*shard).min(status.position(*shard)).unwrap_or_default().max(*after);
+                }
+                if !std::mem::replace(&mut is_partial, true) {
+                    eprintln!("{PARTIAL}");
                 }
                 ends.retain(|shard, end| *end > afters[shard]);
                 tail = open(&afters, &begun);

@@ -48,6 +48,10 @@ pub async fn run(args: Args) -> Result<()> {
     if args.for_load {
         let whole = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?;
         sources = sources.at_rest(&whole.schema);
+        ensure!(
+            map.game_version == 0 || zonedb_script::compile(&sources, None).is_ok_and(|it| it == *map.game),
+            "--for-load is for a world that has had no game, so nothing was published"
+        );
     }
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
@@ -57,10 +61,6 @@ pub async fn run(args: Args) -> Result<()> {
             })
             .map_err(refusal)?;
         zonedb_script::check_ticks(&map.game, &game, &args.new_ticks).map_err(refusal)?;
-        ensure!(
-            !args.for_load || map.game_version == 0 || game == *map.game,
-            "--for-load is for a world that has had no game, so nothing was published"
-        );
         check_start_hooks(&operator, &map.game, &game).await.map_err(|why| refusal(format!("{why:#}")))?;
         check_follow_ups(&game, map.cluster_version).map_err(refusal)?;
         check_removed_migrations(&operator, &map.game, &game)

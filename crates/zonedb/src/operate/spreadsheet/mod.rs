@@ -254,6 +254,11 @@ impl Sheet<'_> {
             (first, usual) if usual != count => {
                 Err(format!("it has {count} cells, but line {first} has {usual}"))
             }
+            _ if count > self.headings.len() => Err(format!(
+                "it has {count} cells, but the headings have {}. Put a cell that has the delimiter in quotes. If each row \
+                 ends with a delimiter, end the headings with one too",
+                self.headings.len()
+            )),
             _ => Ok(()),
         }
     }

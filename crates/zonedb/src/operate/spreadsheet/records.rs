@@ -11,7 +11,8 @@ pub fn lenient<R: Read>(input: R, delimiter: u8) -> csv::Reader<R> {
 
 pub struct Record {
     pub cells: ByteRecord,
-    /// If it has several lines: the cells that each would have, if a quote were a letter like any other.
+    /// If it has several lines: the cells that each would have, if a quote were a letter like any other. Each is followed
+    /// by the cells that it would have if only its stray quotes were.
     pub lines: Vec<ByteRecord>,
 }
 
@@ -43,13 +44,30 @@ impl<R: Read> Iterator for Records<R> {
         let mut lines = Vec::new();
         if cells.as_slice().contains(&b'\n') {
             let unquoted = |line: &[u8]| ByteRecord::from_iter(line.split(|byte| *byte == self.delimiter));
-            lines.extend(text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()).map(unquoted));
+            for line in text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
+                lines.extend([unquoted(line), with_stray_quotes(line, self.delimiter)]);
+            }
         }
         Some((
             first_line,
             check_quotes(&text, self.delimiter, start.line()).map(|()| Record { cells, lines }),
         ))
     }
+}
+
+/// Splits one line. A quote is a letter like any other, unless it begins a well-formed cell that does not begin with the delimiter.
+fn with_stray_quotes(line: &[u8], delimiter: u8) -> ByteRecord {
+    let (mut cells, mut start) = (ByteRecord::new(), 0);
+    while let Some(rest) = line.get(start..) {
+        let mut ends = (0..=rest.len()).filter(|at| rest.get(*at).is_none_or(|byte| *byte == delimiter));
+        let plain = ends.next().expect("the line has an end");
+        let is_open = plain > 1 && rest[0] == b'"' && rest[plain - 1] != b'"';
+        let closed = is_open.then(|| ends.find(|end| rest[end - 1] == b'"')).flatten();
+        let end = closed.filter(|end| check_quotes(&rest[..*end], delimiter, 0).is_ok()).unwrap_or(plain);
+        cells.push_field(&rest[..end]);
+        start += end + 1;
+    }
+    cells
 }
 
 /// A cell that begins with a quote must end with one, and have any others in pairs. The text begins on `line`.

@@ -129,11 +129,14 @@ fn a_line_that_could_be_read_in_two_ways_is_refused() {
         ("1,1,1,\"Tis,\n2,1,1,b,\n3,1,1,12\",", 2, "two quotes join it"),
         ("1,1,1,a,\n2,1,1,40", 3, "it has 4 cells, but there are 5 headings"),
         ("1,1,1,a,\n2,1,1,,40,", 3, "it has 6 cells, but line 2 has 5"),
+        ("1,1,5,2,40,", 2, "it has 6 cells, but the headings have 5"),
         ("4503599627370490,1,1,a,", 2, "which keeps 15 digits"),
     ] {
         let found = read(&Dialect::default(), format!("id,at.x,at.y,name,hitPoints\n{rows}"));
         assert!(found.iter().any(|it| it.0 == line && it.1.contains(fault)), "{found:?}");
     }
+    let found = read(&Dialect::default(), "id,name,# Notes,at.x,at.y\n1,\",a,1,1\n2,\",\"big, red\",2,2");
+    assert!(found[0].1.contains("two quotes join it"), "{found:?}");
     let found = read(&Dialect::default(), "at;name\n{\"x\":1,\"x\":2,\"y\":1};a");
     assert!(found[0].1.contains("`x` is named twice"), "{found:?}");
 }

@@ -242,3 +242,22 @@ async fn a_games_test_spreads_loaded_rows_as_a_cluster_does_and_loads_all_or_non
     let said = stdout(cluster.cli(&["test"]).await);
     assert!(said.contains("found 5") && said.contains("kept 21 rows"), "{said}");
 }
+
+/// Bug ops-2.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_whose_source_is_deleted_is_still_checked_for_migrations() {
+    let game = "export const chest = table({ id: t.key() }); export const ware = shared({ id: t.key() });";
+    let cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, game, &[]).await);
+    stdout(give(&cluster, &["load", "chest.csv"], "id\n1\n").await);
+    let files = [exported(&cluster, "chest.jsonl").await, exported(&cluster, "shared-tables.json").await];
+    let more =
+        "export const load = migrate(chest, () => ({})); export const share = migrate(ware, () => ({}));";
+    stdout(publish(&cluster, &format!("{game}{more}"), &[]).await);
+    for (verb, text) in ["load", "share"].into_iter().zip(files) {
+        let mut file: serde_json::Map<String, Json> = serde_json::from_str(&text).unwrap();
+        file.retain(|name, _| name != "cluster" && name != "zonedb:source");
+        let refusal = stderr_of_failure(give(&cluster, &[verb, "edited"], json!(file)).await);
+        assert!(refusal.contains(&format!("without the migration `{verb}`")), "{refusal}");
+    }
+}

@@ -2,7 +2,8 @@
 
 use super::{Store, backed_up_past, now, stdout};
 use crate::fencing::{addresses, elsewhere};
-use crate::harness::{ADMIN_TOKEN, Cluster, Process, Shape, eventually, node_id, take_turn};
+use crate::harness::{ADMIN_TOKEN, Cluster, Process, Shape, eventually, node_id, send_signal, take_turn};
+use nix::sys::signal::Signal;
 use std::time::Duration;
 use zonedb_format::backup::objects;
 use zonedb_model::schema::Game;
@@ -123,4 +124,58 @@ async fn a_restore_says_that_the_game_cannot_be_loaded_and_ends() {
     let output = store.cli(Some(&Cluster::unfounded(one_node())), &["restore"]).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("cannot load the world's game"), "{output:?}");
     stdout(output);
+}
+
+/// Bug ops-8.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_once_starts_without_its_disk_does_not_fork_the_backup() {
+    let (mut cluster, store) = (Cluster::start(Shape { nodes: 2, ..one_node() }).await, Store::in_folder());
+    let players = |cluster: &Cluster, first: u64| {
+        Vec::from_iter((first..first + 8).map(|key| (Key(key), cluster.centre(ShardId(key as u16 % 4)))))
+    };
+    cluster.load_players(players(&cluster, 1)).await;
+    let mut agent = back_up(&cluster, &store).await;
+    agent.kill();
+    cluster.load_players(players(&cluster, 9)).await;
+    let late = 1 - cluster.writer(zonedb_format::map::Group::Directory).await;
+    let disk = cluster.folder().join("disk");
+    cluster.nodes.iter_mut().for_each(Process::kill);
+    std::fs::rename(&cluster.nodes[late].data, &disk).unwrap();
+    cluster.nodes.iter_mut().for_each(Process::start);
+    agent.start();
+    eventually("a new timeline", async || (store.timelines().len() == 2).then_some(())).await;
+    cluster.nodes[late].wipe();
+    std::fs::rename(&disk, &cluster.nodes[late].data).unwrap();
+    cluster.nodes[late].start();
+    backed_up_past(&cluster, now()).await;
+    let verifies = async || store.cli(None, &["backup", "verify"]).await.status.success().then_some(());
+    eventually("the backup to read as one", verifies).await;
+}
+
+/// Bug ops-3.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_followed_log_fails_if_it_has_missed_the_first_commits_of_a_shard() {
+    let mut cluster = Cluster::start(Shape { retention: Duration::ZERO, ..one_node() }).await;
+    let keys =
+        |zone| Vec::from_iter((1..40_000).map(Key).filter(|key| cluster.shape.grid.home(*key) == zone));
+    let [first, quiet] = [0, 1]
+        .map(ShardId)
+        .map(|zone| Vec::from_iter(keys(zone).into_iter().map(|key| (key, cluster.centre(zone)))));
+    let (mut command, printed) =
+        (tokio::process::Command::from(crate::harness::zonedb()), cluster.folder().join("log"));
+    command.args(["log", "--follow", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
+    let mut follower =
+        command.stdout(std::fs::File::create(&printed).unwrap()).kill_on_drop(true).spawn().unwrap();
+    cluster.load_players([first[0]]).await;
+    eventually("a line", async || std::fs::read_to_string(&printed).unwrap().find("insert")).await;
+    send_signal(follower.id().unwrap(), Signal::SIGSTOP);
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    cluster.load_players(quiet).await;
+    let trimmed =
+        async || cluster.operator.status().await.ok()?.trimmed().get(ShardId(1)).filter(|it| it.0 > 2);
+    eventually("the log to be trimmed", trimmed).await;
+    send_signal(follower.id().unwrap(), Signal::SIGCONT);
+    assert!(!crate::harness::patiently("the command to fail", follower.wait()).await.unwrap().success());
 }

@@ -1,0 +1,75 @@
+//! What only the running world can say of a stored backup: which timelines it should have, and which of them it continues.
+
+use super::blocking;
+use anyhow::Context;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use zonedb_backup::{Location, Loss, Receipt, Store};
+use zonedb_model::TimelineId;
+use zonedb_operator::Operator;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// A shard that comes back must be asked before it has trimmed its log.
+const DOUBTS_PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// Returns once no shard is in doubt of having lost what earlier timelines have stored. If one has, it never does.
+pub async fn settle_doubts(operator: &Operator, store: &Arc<dyn Store>, timeline: TimelineId) {
+    let settle = async || {
+        let (opened, mut is_settled) = (store.clone(), true);
+        for doubt in blocking(move || Location::open(&*opened, Some(timeline)).map(|it| it.doubts())).await? {
+            let store = store.clone();
+            match operator.has_committed(timeline, doubt.tips.clone()).await? {
+                true => blocking(move || Location::open(&*store, Some(timeline))?.settle(&doubt)).await?,
+                false => is_settled = false,
+            }
+        }
+        anyhow::Ok(is_settled)
+    };
+    let mut pause = FIRST_PAUSE;
+    while !settle().await.unwrap_or(false) {
+        sleep(pause).await;
+        pause = DOUBTS_PAUSE_MAX.min(longer(pause));
+    }
+}
+
+/// Gives the world a receipt for the timeline, and finds what the store lacks of all that the world has receipts for.
+pub async fn keep_receipts(
+    operator: &Operator,
+    store: &Arc<dyn Store>,
+    place: &str,
+    timeline: TimelineId,
+    longest: Duration,
+    missing: mpsc::UnboundedSender<Loss>,
+) -> Infallible {
+    let compare = async || {
+        let (store, receipts) = (store.clone(), Receipt::all_in(&operator.commands().await?, place));
+        let is_recorded = receipts.iter().any(|it| it.timeline == timeline);
+        let look = move || {
+            let location = Location::open(&*store, Some(timeline))?;
+            let receipt = location.receipt()?.context("the timeline has no moment yet")?;
+            anyhow::Ok((receipt, location.find_missing(&receipts)?))
+        };
+        let (receipt, losses) = blocking(look).await?;
+        losses.into_iter().for_each(|loss| _ = missing.send(loss));
+        if !is_recorded {
+            let command = receipt.command(place);
+            operator.record(&command.name, &command.details).await?;
+        }
+        anyhow::Ok(())
+    };
+    let mut pause = FIRST_PAUSE;
+    loop {
+        sleep(pause).await;
+        // The status already says so if the store or the nodes are in trouble.
+        let compared =
+            compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
+        pause = if compared.is_ok() { longest } else { longest.min(longer(pause)) };
+    }
+}
+
+fn longer(pause: Duration) -> Duration {
+    pause + pause / 16
+}
