@@ -12,7 +12,7 @@ A load needs a published game, and the publish ran the hook. Ticks make rows in 
 
 ## Fix
 
-`zonedb publish --for-load` publishes a world's first game with empty start hooks and no ticks. The refusal and the manual name it.
+`zonedb publish --for-load` publishes a world's first game with empty start hooks and ticks. The refusal and the manual name it.
 Letting the load pass after a plain publish was rejected: the world would have the hook's rows beside the export's, and those that players had removed would be back. The tester's script publishes without the flag, so its load is still refused.
 
 ## Test

@@ -19,7 +19,7 @@ pub struct Args {
     /// Only check that it compiles and may follow the running game.
     #[arg(long)]
     check: bool,
-    /// Publish a new world's first game with its start hooks used up and without its ticks, so that it makes no rows
+    /// Publish a new world's first game with its start hooks used up and its ticks idle, so that it makes no rows
     /// before another world's export is loaded. Publish it again without this flag after the last load.
     #[arg(long)]
     for_load: bool,

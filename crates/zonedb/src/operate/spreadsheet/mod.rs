@@ -196,10 +196,8 @@ impl Iterator for Sheet<'_> {
             match self.records.next()? {
                 (_, Ok(record)) if self.is_empty(&record) => {}
                 (line, Ok(record)) => {
-                    return Some((
-                        line,
-                        self.check_shape(line, &record).and_then(|()| self.row(&record.cells)),
-                    ));
+                    let row = self.check_shape(line, &record).and_then(|()| self.row(&record.cells));
+                    return Some((line, row.and_then(|row| self.check_end(&record).map(|()| row))));
                 }
                 (line, Err(why)) => return Some((line, Err(why))),
             }
@@ -236,7 +234,7 @@ impl Sheet<'_> {
                 && numbers.peek().is_some()
                 && numbers.all(|(_, text)| numbers::is_number(text))
         };
-        first.len() >= self.width() && later.iter().any(is_row)
+        first[0].len() >= self.width() && later.iter().flatten().any(is_row)
     }
 
     /// With a delimiter too few or too many, values would be read under the wrong headings.
@@ -254,10 +252,16 @@ impl Sheet<'_> {
             (first, usual) if usual != count => {
                 Err(format!("it has {count} cells, but line {first} has {usual}"))
             }
-            _ if count > self.headings.len() => Err(format!(
-                "it has {count} cells, but the headings have {}. Put a cell that has the delimiter in quotes. If each row \
-                 ends with a delimiter, end the headings with one too",
-                self.headings.len()
+            _ => Ok(()),
+        }
+    }
+
+    /// A delimiter too many in every row pushes only an empty cell past the headings, if the last column is empty.
+    fn check_end(&self, record: &Record) -> Result<(), String> {
+        match (record.cells.len(), self.headings.len()) {
+            (count, most) if count > most => Err(format!(
+                "it has {count} cells, but the headings have {most}. Put a cell that has the delimiter in quotes. If each \
+                 row ends with a delimiter, end the headings with one too"
             )),
             _ => Ok(()),
         }

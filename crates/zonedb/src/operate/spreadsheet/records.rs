@@ -11,9 +11,9 @@ pub fn lenient<R: Read>(input: R, delimiter: u8) -> csv::Reader<R> {
 
 pub struct Record {
     pub cells: ByteRecord,
-    /// If it has several lines: the cells that each would have, if a quote were a letter like any other. Each is followed
-    /// by the cells that it would have if only its stray quotes were.
-    pub lines: Vec<ByteRecord>,
+    /// If it has several lines: the cells that each would have, if a quote were a letter like any other, and if only
+    /// its stray quotes were.
+    pub lines: Vec<[ByteRecord; 2]>,
 }
 
 /// Gives each record with the line on which it begins. Its input's lines must end with a line feed alone.
@@ -45,7 +45,7 @@ impl<R: Read> Iterator for Records<R> {
         if cells.as_slice().contains(&b'\n') {
             let unquoted = |line: &[u8]| ByteRecord::from_iter(line.split(|byte| *byte == self.delimiter));
             for line in text.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
-                lines.extend([unquoted(line), with_stray_quotes(line, self.delimiter)]);
+                lines.push([unquoted(line), with_stray_quotes(line, self.delimiter)]);
             }
         }
         Some((
