@@ -261,3 +261,23 @@ async fn an_export_whose_source_is_deleted_is_still_checked_for_migrations() {
         assert!(refusal.contains(&format!("without the migration `{verb}`")), "{refusal}");
     }
 }
+
+/// Bug ops-13. The numbers look like keys of a zone that only the larger grid has.
+#[tokio::test(flavor = "multi_thread")]
+async fn numbers_that_a_player_has_put_in_a_column_use_up_no_keys_of_a_new_zone() {
+    let game = "export const player = table({ id: t.key(), friends: t.list(t.key()) });
+        export const tree = table({ id: t.key(), at: t.position() });
+        export const join = call(player, {}, (ctx) => void ctx.insert(player, { id: ctx.key, friends: KEYS }));"
+        .replace("KEYS", &json!([1000, 1 << 37].map(|count| Key::minted(ShardId(5), count))).to_string());
+    let _turn = take_turn().await;
+    let mut old = Cluster::start_out_of_turn(bare()).await;
+    let new =
+        Cluster::start_out_of_turn(Shape { grid: Grid { columns: 3, ..old.shape.grid }, ..bare() }).await;
+    for world in [&old, &new] {
+        stdout(publish(world, &game, &[]).await);
+    }
+    call(&mut old, "join").await;
+    stdout(give(&new, &["load", "player.jsonl"], exported(&old, "player.jsonl").await).await);
+    stdout(give(&new, &["load", "tree.csv"], "at.x,at.y\n250,150\n").await);
+    assert_eq!(rows(&new, "tree").await[0]["id"], Key::minted(ShardId(5), 0).0);
+}
