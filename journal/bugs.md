@@ -200,7 +200,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backups-3](bugs/backups-3-stray-quote-swallows-rows.md) | A stray quote in a spreadsheet swallows rows, and `share` deletes them | fixed |
 | [backups-9](bugs/backups-9-member-named-twice.md) | Two JSON rows that have run together are read as one, and the first is deleted | fixed |
 | [backups-12](bugs/backups-12-before-publish-skips-a-timeline.md) | `--before-publish` skips a timeline, and restores the world as it was before a restart | fixed |
-| [backups-1](bugs/backups-1-staging-and-live-mint-the-same-keys.md) | After one load from a staging copy, both worlds mint the same keys, and loads no longer notice | partly fixed |
+| [backups-1](bugs/backups-1-staging-and-live-mint-the-same-keys.md) | After one load from a staging copy, both worlds mint the same keys, and loads no longer notice | fixed |
 | [backups-7](bugs/backups-7-loaded-keys-are-not-guarded.md) | A world that was filled from an export takes a stranger's rows under the same keys | fixed |
 | [backups-4](bugs/backups-4-note-becomes-a-row.md) | A line with only a note becomes a row, or refuses the file | fixed |
 | [leads-10](bugs/leads-10-encoding-garbles-json.md) | `--encoding` garbles a JSON file of the same share | fixed |
@@ -214,7 +214,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [core-1, tools-12](bugs/core-1-renamed-tick-pays-twice.md) | Renaming a daily tick pays everybody twice in one day | fixed |
 | [logics-4](bugs/logics-4-late-require-escapes-the-checks.md) | A file that is required inside a function escapes the publish's checks | fixed |
 | [logics-6](bugs/logics-6-upgrade-rounds-rows-out-of-their-zone.md) | The upgrade rounds a published game's rows out of their zone | open |
-| [logics-7](bugs/logics-7-loaded-rows-miss-a-rename.md) | An exported row is loaded into the column that has taken its column's name | open |
+| [logics-7](bugs/logics-7-loaded-rows-miss-a-rename.md) | An exported row is loaded into the column that has taken its column's name | fixed |
 | [logics-8](bugs/logics-8-tick-of-another-kind-and-interval-pays-twice.md) | A tick pays twice in a period if both its kind and its interval change | open |
 | [tools-3](bugs/tools-3-loaded-world-mints-a-named-key.md) | A world that was moved by export and load generates a key again that its rows still name | fixed |
 | [tools-6](bugs/tools-6-export-deletes-unmigrated-rows.md) | `export --tables` deletes another table's `unmigrated.ndjson` | fixed |
@@ -391,7 +391,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-17](bugs/queries-17-widening-an-integer-column-cuts-every-client-whose.md) | Widening an integer column cuts every client whose query filters on it | fixed |
 | [queries-18](bugs/queries-18-a-guests-roster-fails-at-127-members-and.md) | A guest's roster fails at 127 members, and the guide allows 128 | fixed |
 | [backup-28](bugs/backup-28-a-genuine-token-of-release-0-1-is.md) | A genuine token of release 0.1 is reset as `bad_token` after the upgrade | fixed |
-| [logic-23](bugs/logic-23-a-start-hook-is-used-up-on-a.md) | A start hook is used up on a new shared table before that table can be filled | withdrawn |
+| [logic-23](bugs/logic-23-a-start-hook-is-used-up-on-a.md) | A start hook is used up on a new shared table before that table can be filled | fixed |
 | [logic-24](bugs/logic-24-hook-exchange-has-no-caller.md) | `ctx.caller` is null in an exchange that `onConnect` began | fixed |
 | [logic-25](bugs/logic-25-a-run-cannot-write-the-8-mib-that.md) | A run could not write the 8 MiB that it is allowed, nor read 100 large rows | fixed |
 | [promises-6](bugs/promises-6-a-run-is-rejected-after-half-of-its.md) | A run was rejected after half of its million steps, or a fifth if its loop had three `if`s | fixed |
@@ -419,7 +419,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [record-4](bugs/record-4-publish-loses-events-of-unchanged-queries.md) | A publish loses the events of queries that it does not change | fixed |
 | [stress-7](bugs/stress-7-one-transaction-fails-small-subscriptions.md) | One transaction of small updates ends subscriptions as "too large" | open |
 | [upgrades-7](bugs/upgrades-7-corrected-migration-held-to-old-types.md) | A failed migration cannot be corrected by widening the type that was too narrow | fixed |
-| [studio-11](bugs/studio-11-last-good-source-is-accepted-over-migrated-rows.md) | The last good source is accepted over rows that the bad version has migrated | open |
+| [studio-11](bugs/studio-11-last-good-source-is-accepted-over-migrated-rows.md) | The last good source is accepted over rows that the bad version has migrated | fixed |
 | [studio-4](bugs/studio-4-test-passes-a-refused-publish.md) | `zonedb test` passes a publish that a cluster refuses | fixed |
 | [upgrades-5](bugs/upgrades-5-published-game-breaks-at-the-upgrade.md) | A game that is already published breaks at the upgrade, and its timers are used up | fixed |
 | [upgrades-2](bugs/upgrades-2-ordered-message-does-not-wait-for-a-migration.md) | An ordered message to a row whose migration has failed does not wait | fixed |
@@ -430,13 +430,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [large-4](bugs/large-4-zones-tick-is-too-large-for-ever.md) | A zone's tick is rejected for its size in every period, because of what others have given | fixed |
 | [leads-30](bugs/leads-30-events-count-as-messages.md) | Events for another zone count as messages | fixed |
 | [misc-2](bugs/misc-2-half-an-emoji-is-not-a-string.md) | Half an emoji is rejected with "must be a string" | open |
-| [backups-6](bugs/backups-6-export-outgrows-a-row.md) | An export cannot be loaded once a struct has gained a field | open |
-| [backups-11](bugs/backups-11-sheet-of-owned-rows-is-refused.md) | A sheet of owned rows without keys is always refused | open |
+| [backups-6](bugs/backups-6-export-outgrows-a-row.md) | An export cannot be loaded once a struct has gained a field | fixed |
+| [backups-11](bugs/backups-11-sheet-of-owned-rows-is-refused.md) | A sheet of owned rows without keys is always refused | fixed |
 | [leads-12](bugs/leads-12-second-load-of-dev-stdin.md) | A second `load /dev/stdin < FILE` makes nothing, and exits with 0 | fixed |
-| [leads-25](bugs/leads-25-empty-cell-is-refused-after-a-publish.md) | An empty cell is refused once a string's default has been removed | open |
+| [leads-25](bugs/leads-25-empty-cell-is-refused-after-a-publish.md) | An empty cell is refused once a string's default has been removed | fixed |
 | [leads-26](bugs/leads-26-share-check-passes-what-share-refuses.md) | `share --check` passes a key that `share` refuses | fixed |
-| [studio-8](bugs/studio-8-dead-letter-hides-which-argument-is-which.md) | A dead letter does not say which argument is which | open |
-| [studio-9](bugs/studio-9-log-lacks-the-old-value-of-an-added-column.md) | `zonedb log` lacks the old value of a column that a publish has added | open |
+| [studio-8](bugs/studio-8-dead-letter-hides-which-argument-is-which.md) | A dead letter does not say which argument is which | fixed |
+| [studio-9](bugs/studio-9-log-lacks-the-old-value-of-an-added-column.md) | `zonedb log` lacks the old value of a column that a publish has added | fixed |
 | [libraries-4](bugs/libraries-4-empty-first-token.md) | A token function that gives nothing at first makes a new guest, whom no storage keeps | fixed |
 | [door-3](bugs/door-3-second-ban-by-publishing.md) | The runbook's ban by publishing `onAdmit` works only the first time | fixed |
 | [misc-1](bugs/misc-1-ban-needs-an-audience.md) | The runbook's ban is refused if the gateways have an audience | fixed |
@@ -449,7 +449,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
 | [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | fixed |
 | [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | fixed |
-| [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | open |
+| [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | fixed |
 | [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | fixed |
 | [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | fixed |
 | [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
@@ -464,7 +464,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | open |
 | [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | open |
 | [marks-5](bugs/marks-5-dev-deletes-the-marks.md) | Every restart of `zonedb dev` deletes the marks and warns of their loss | fixed |
-| [tools-4](bugs/tools-4-export-cannot-be-loaded-beside-a-start-hook.md) | The export of a game with a start hook cannot be loaded into a new world | open |
+| [tools-4](bugs/tools-4-export-cannot-be-loaded-beside-a-start-hook.md) | The export of a game with a start hook cannot be loaded into a new world | fixed |
 | [tools-11](bugs/tools-11-drain-undoes-an-undo.md) | A waiting `drain MACHINE` undoes a confirmed `drain --undo` | open |
 | [disks-10](bugs/disks-10-join-takes-no-detour.md) | A new node cannot join while its link to the directory's writer is cut | open |
 | [leads-16](bugs/leads-16-drain-counts-a-dead-machine.md) | A drain counts a dead machine as live | open |
