@@ -48,6 +48,24 @@ A clock is now steady, stepped or unknown. A step is stored, and an unknown cloc
 Two histories give the same input. In one, a machine is suspended while the others restart. In the other, all clocks jump while the others are down. Both need `accept-time`.
 Two more cannot be told apart either, and both go on: ten hours without power, and an instant restart of all machines with clocks ten hours ahead.
 
+## Which steps speak against other clocks
+
+Sharing every step let one machine stop a world after a power cut ([marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md)). So two standings were split, and a header carries all five.
+
+| Standing | What the node knows | Among starting clocks that agree |
+|---|---|---|
+| Steady | It has been confirmed, and has not stepped since | It vouches for them |
+| Stepped | It stepped after it was confirmed | They share its step |
+| Suspect | It started far from its stored time, or stepped before it was confirmed. Or, before its restart, it stepped and saw most clocks stay | It stops them unless most machines are plausible |
+| Plausible | It started within a day after its stored time | It counts towards that majority |
+| Blank | It has no stored time | It becomes suspect beside a suspect one, so emptying disks clears nothing |
+
+| Option | Verdict |
+|---|---|
+| Most plausible machines outvote any step | Rejected. Two machines that missed a jump of all clocks would clear the third's step, against `no_restarts_or_emptied_disks_clear_a_step_of_all_clocks` |
+| A suspect clock calls itself unknown, which needs no new bit | Rejected by reasoning. An emptied node beside two that start a year ahead would confirm itself |
+| Half of the machines are enough | Rejected. The other half may have stored a step ([marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md)) |
+
 ## A round trip before each request
 
 A paused machine has no sign of its pause, so only a reading that is newer than a request can show that the request is not newer than the clock ([leads-7](bugs/leads-7-paused-machine-dates-calls.md)).
@@ -57,7 +75,10 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 | A follower refuses an entry that is dated far behind | Rejected by reasoning. Catching up needs old entries, and one replica has no follower |
 | Run at once, and hold the proposal until the echo | Not built. It takes the same round trip, and must undo transactions |
 | Hold a request until most of the jury have echoed a later header | Built. A header asks for an answer at once, at most once a millisecond |
-| Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop when other machines die or are cut off. A node that has been silent for a second is not waited for |
+| Go on once the rest have been silent for a second | Built first. A machine that woke cut off then wrote by its old time |
+| Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop whenever half of the nodes were stopped |
+| Count as unconfirmed while most machines are silent | Built and dropped. It failed three fault tests, in which links are seconds late or most machines are down |
+| Decline requests while every other machine is silent, unless they refuse connections | Built. It costs only zones with one replica, since no other can commit then |
 
 Timers and ticks do not wait. Running one just after a pause by the old time is the same as running it just before.
 

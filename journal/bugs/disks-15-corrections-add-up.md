@@ -1,6 +1,6 @@
 # disks-15: Small corrections of a clock add up to a step
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,13 +12,14 @@ A step was measured from where the clock stood at the start, however long ago th
 
 ## Fix
 
-That point now follows a confirmed clock at 500 parts in a million, the most drift that NTP corrects.
-The tester's corrections came 3 s apart, and still count as a step. Following those would admit a clock that gains eight hours a day.
+A step is a jump of over 5 s from where the clock was last confirmed. Smaller corrections add up to one only beyond 30 s, and 500 parts in a million are forgiven, the most drift that NTP corrects.
+
+Forgiving that drift alone left the tester's case, whose corrections came 3 s apart. Following corrections at that rate without a bound would admit a clock that gains eight hours a day.
 
 ## Test
 
-`small_corrections_add_up_to_a_step_only_if_no_drift_explains_them` in `crates/node/src/time/tests.rs` makes a hundred corrections on virtual time.
+In `crates/node/src/time/tests.rs`, `a_burst_of_small_corrections_is_a_step_only_once_it_exceeds_half_a_minute` and `small_corrections_add_up_to_a_step_only_if_no_drift_explains_them`.
 
 ## Cost
 
-All clocks together can be led astray by 43 s a day with no stop.
+All clocks together can be led astray by 30 s, and by 43 s a day, with no stop.

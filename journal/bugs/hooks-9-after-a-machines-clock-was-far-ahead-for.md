@@ -3,6 +3,7 @@
 **Status:** fixed within the fault model
 
 [A node now goes only by its own clock](../time.md). Nothing is written by clocks that have stepped, or that start over a day after the stored time, however often they start. Clocks that start less far ahead, or that an operator accepts, are outside the fault model.
+No server can detect the first of those. In one history all machines are without power for ten hours. In the other they reboot at once with clocks ten hours ahead. Their disks, monotonic clocks and packets are the same, and a power cut must heal with no operator.
 In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_started_with_such_a_clock_however_often`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed

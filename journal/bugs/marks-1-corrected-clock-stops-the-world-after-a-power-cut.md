@@ -1,21 +1,23 @@
 # marks-1: After a power cut, one node's old step stops a world whose clocks are all right
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. After a power cut, one machine of three booted 8 s fast and was corrected, or had jumped before the cut, or had been dead for 26 hours. All clocks were right, but the world waited for `zonedb accept-time`.
 
-**Class:** HANG. **Takes:** more (a power cut, and one machine that boots 8 s fast, had jumped before, or was dead for a day).
+## Cause
 
-**Promise:** One power cut of all machines must heal with no operator. guarantees.md has a wait only if *most* clocks jump. With `--long-away` no clock is ever wrong (an accepted jump stands for the 26 hours).
+A starting node shared the step of any clock that it agreed with, although only some steps are evidence that other clocks have made them too.
 
-**Cause:** in `Time::judge`, an `Unknown` clock calls `share_step` if any one juror that agrees is `Stepped`. After a power cut all are `Unknown`, so one node outvotes two whose stored times are plausible, and they store the step. `accept-time` ends it.
-A step that only means "off for over a day" (`Expected::After`) is shared too, though the others' stored times refute it. A boot that is 60 s *slow* and is corrected heals.
-2bb80a70 added `accept_time()` to `stamps.rs` at such a history.
+## Fix
 
-**Last release:** no. It heals by itself in all three variants.
+Such a clock is now *suspect*, and most machines outvote it if their own stored times bear the time out. [The design](../time.md#which-steps-speak-against-other-clocks) has the options.
 
 ## Test
 
-`testing/known-bugs/marks/1_corrected_clock_stops_the_world_after_a_power_cut.py` is expected to fail.
+`a_power_cut_heals_although_one_clock_of_three_has_been_wrong_or_long_away` in `crates/node/src/time/tests.rs`. `zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks` had been given an operator's word that hid this bug, and is without it again.
+
+## Cost
+
+One more bit in each header between nodes. A world still waits if the suspect clock is one of two machines, or if a clock jumped and no other was heard before the cut.

@@ -1,19 +1,23 @@
 # marks-2: Half of the machines clear a step that the others have stored
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. One machine of two was down when both clocks jumped 20 hours ahead. It came back while the other was restarting, confirmed itself, and then vouched for the other. A timer of ten hours fired at once.
 
-**Class:** WRONG. **Takes:** more.
+## Cause
 
-**Promise:** guarantees, Clocks: "Restarts, empty disks and new nodes do not end that wait", and C9. The listed limit is *most* machines starting ahead. Here it is one of two, or two of four (`--four`). A timer of ten hours fires at once.
+With no steady clock, half of the jury was enough for a node that had any stored time.
 
-**Cause:** `may_start_afresh` takes `Quorum::Half` after one second if the folder has any stored time. The node becomes `Steady`, and then vouches for the nodes that return with `CLOCK_STEPPED`.
+## Fix
 
-**Last release:** yes (disks-3 is not wholly fixed).
+With no steady clock, it takes most of the jury.
 
 ## Test
 
-`testing/known-bugs/marks/2_half_of_the_machines_clear_a_stored_step.py` is expected to fail.
+`half_of_the_machines_do_not_start_without_the_rest` in `crates/node/src/time/tests.rs`. It replaces a test that demanded the old rule.
+
+## Cost
+
+If all running nodes restart while exactly half of the machines are down, they wait for one of those or for `zonedb stop-waiting`.

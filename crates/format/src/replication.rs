@@ -79,11 +79,13 @@ impl Header {
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        // Cluster version 1 ignores the higher bit, and so takes no unknown clock for a witness either.
+        // Cluster version 1 ignores the higher bits, and so takes only a steady clock for a witness too.
         let standing = match self.time.standing {
             Standing::Steady => 0,
             Standing::Stepped => 4,
-            Standing::Unknown => 4 | 32,
+            Standing::Suspect => 4 | 128,
+            Standing::Plausible => 4 | 32,
+            Standing::Blank => 4 | 32 | 128,
         };
         let of_clock = standing | u8::from(self.time.is_confirmed) << 3;
         out.put_u8(
@@ -115,10 +117,12 @@ impl Header {
             time: ClockSignal {
                 wall: Timestamp(head.get_u64_le()),
                 sent: head.get_u32_le(),
-                standing: match (flags & 4 != 0, flags & 32 != 0) {
-                    (false, _) => Standing::Steady,
-                    (true, false) => Standing::Stepped,
-                    (true, true) => Standing::Unknown,
+                standing: match (flags & 4 != 0, flags & 32 != 0, flags & 128 != 0) {
+                    (false, ..) => Standing::Steady,
+                    (true, false, false) => Standing::Stepped,
+                    (true, false, true) => Standing::Suspect,
+                    (true, true, false) => Standing::Plausible,
+                    (true, true, true) => Standing::Blank,
                 },
                 is_confirmed: flags & 8 != 0,
             },
@@ -199,9 +203,22 @@ pub enum Standing {
     /// It has been confirmed in this process, and has not stepped since. Only such a clock vouches for others.
     #[default]
     Steady,
+    /// It has stepped since it was confirmed, and most other clocks may have done the same.
     Stepped,
-    /// The process has neither seen a step nor been confirmed.
-    Unknown,
+    /// It has started far from its stored time, has stepped before it was confirmed, or had stepped alone before it started.
+    /// That speaks against no other clock.
+    Suspect,
+    /// It has started soon after its stored time, and has neither stepped nor been confirmed since.
+    Plausible,
+    /// It has no stored time, and has not been confirmed.
+    Blank,
+}
+
+impl Standing {
+    /// Whether the clock is out of line with its own past.
+    pub fn has_stepped(self) -> bool {
+        matches!(self, Self::Stepped | Self::Suspect)
+    }
 }
 
 /// What a node says of its clock in every header.

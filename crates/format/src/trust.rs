@@ -8,6 +8,8 @@ use zonedb_model::{NodeId, Timestamp};
 /// Stands in for the confirmed time while a node's clock has stepped. Every release takes a clock that starts so long after
 /// the stored time for stepped.
 pub const CLOCK_STEPPED: Timestamp = Timestamp(0);
+/// The same for a step that speaks against no other clock.
+pub const CLOCK_SUSPECT: Timestamp = Timestamp(1);
 
 /// A node stores this once a second. A disk of format 4 or earlier has none.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -25,6 +27,6 @@ pub struct TrustRecord {
     /// The greatest version that each peer has said it has synced.
     pub heard: BTreeMap<NodeId, DiskVersion>,
     pub waived: BTreeSet<NodeId>,
-    /// The last time that other clocks confirmed, or [`CLOCK_STEPPED`].
+    /// The last time that other clocks confirmed, [`CLOCK_STEPPED`] or [`CLOCK_SUSPECT`].
     pub confirmed_time: Option<Timestamp>,
 }

@@ -22,7 +22,7 @@ use zonedb_consensus::{Allowance, Output};
 use zonedb_format::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Health, Item};
-use zonedb_format::trust::CLOCK_STEPPED;
+use zonedb_format::trust::{CLOCK_STEPPED, CLOCK_SUSPECT};
 use zonedb_format::{Message, Peer};
 use zonedb_health::Detours;
 use zonedb_model::schema::Game;
@@ -192,7 +192,8 @@ impl NodeContext {
             let time = self.time.to_store();
             let before = std::mem::replace(&mut self.trust.record.confirmed_time, time);
             // A step and its end are stored at once, even on a disk that is nearly full.
-            if (time == Some(CLOCK_STEPPED)) != (before == Some(CLOCK_STEPPED)) {
+            let is_step = |time: &Timestamp| [CLOCK_STEPPED, CLOCK_SUSPECT].contains(time);
+            if time.filter(is_step) != before.filter(is_step) {
                 self.trust.store(&mut self.writes);
             }
             self.peers.badge.time = self.time.signal();

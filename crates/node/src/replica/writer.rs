@@ -203,7 +203,7 @@ impl Writing<'_> {
         request: &Request,
     ) -> Result<u64, Decline> {
         self.admit(node, request.identity())?;
-        if node.time.is_behind(from) {
+        if node.time.may_be_behind(from) {
             return Err(Decline::Early);
         }
         self.checkpoints.check_log_size(node, self.consensus.log())?;

@@ -6,13 +6,14 @@
 //! 1. Its *jury* is a set of machines that the map fixes, so the few that it happens to hear are no majority.
 //! 2. It keeps the last reading of each node's clock there, for as long as that node is silent.
 //! 3. It has *stepped* while its wall clock is out of line with its monotonic clock. A suspension is such a step. A step is
-//!    stored. Any other start is *unknown*, and shares the step of a clock that it agrees with.
+//!    stored. A clock that has yet to be confirmed shares the step of a once confirmed clock that it agrees with.
 //! 4. It is *confirmed* while at least half of its jury agree with it, more agree than disagree, and one that agrees is
 //!    *steady*. Each machine's vote is the same count of its nodes, this one included. Being confirmed makes it steady.
-//!    Where no clock that agrees has stepped, none need be steady.
+//!    With no steady clock, as after a power cut, it takes most of the jury, and their own pasts must bear the time out.
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
+//!    A node that is cut off can have no such news, and declines it.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
@@ -34,6 +35,7 @@ use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
 use zonedb_format::replication::{ClockSignal, Standing};
+use zonedb_format::trust::{CLOCK_STEPPED, CLOCK_SUSPECT};
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, ClockDoubt, Offset};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Moment, NodeId, Timestamp, rare};
@@ -87,6 +89,7 @@ pub struct Time {
     readings: FastMap<NodeId, Reading>,
     /// The peers that are ahead, and when each last showed it.
     ahead: FastMap<Peer, Moment>,
+    is_cut_off: bool,
     unconfirmed_since: Option<Moment>,
     /// The verdict has changed, or a doubt has become lasting, since `take_changed`.
     changed: bool,
@@ -110,6 +113,7 @@ impl Time {
             needs_seating: true,
             readings: FastMap::default(),
             ahead: FastMap::default(),
+            is_cut_off: false,
             unconfirmed_since: Some(now),
             changed: false,
             is_doubt_lasting: false,
@@ -129,7 +133,8 @@ impl Time {
 
     /// What the node's next start must know.
     pub fn to_store(&self) -> Option<Timestamp> {
-        self.own.to_store()
+        let has_stayed = |it: &Reading| !it.standing.has_stepped() && !it.agrees_with(self.own.offset());
+        self.own.to_store(|| self.is_most(|node| self.reading_of(node).is_some_and(has_stayed)))
     }
 
     /// The wall clock, if the node may write by it.
@@ -159,7 +164,7 @@ impl Time {
     pub fn read(&mut self, wall: Timestamp) {
         let (own, before) = (Offset::between(self.now, wall), self.own.standing());
         self.own.read(own);
-        let has_stepped = before != Standing::Stepped && self.own.standing() == Standing::Stepped;
+        let has_stepped = !before.has_stepped() && self.own.standing().has_stepped();
         if has_stepped || !around(self.own_at_discard).contains(&own) {
             rare!("node: its clock stepped");
             self.own_at_discard = own;
@@ -204,13 +209,15 @@ impl Time {
             return;
         }
         self.echoes.hear(self.now, from, round_trip);
+        if self.is_cut_off {
+            self.review_reach();
+        }
         let (own, offset, standing) =
             (self.own.offset(), Offset::between(self.now, signal.wall), signal.standing);
-        let has_stepped = standing == Standing::Stepped;
+        let has_stepped = standing.has_stepped();
         let last = self.readings.get(&from).copied();
-        let unmoved = last.filter(|it| {
-            (it.standing == Standing::Stepped) == has_stepped && around(it.settled).contains(&offset)
-        });
+        let unmoved = last
+            .filter(|it| it.standing.has_stepped() == has_stepped && around(it.settled).contains(&offset));
         let settled = unmoved.map_or(offset, |it| it.settled);
         let reading = Reading { offset, round_trip, standing, settled, is_discarded: false };
         self.readings.insert(from, reading);
@@ -240,10 +247,11 @@ impl Time {
         }
     }
 
-    /// Whether this peer knows of a time that is far ahead. What it asks for must not be dated by this node's clock.
+    /// Whether this peer knows of a time that is far ahead, or no machine could tell of one. What the peer asks for must then
+    /// not be dated by this node's clock.
     #[inline]
-    pub fn is_behind(&self, peer: Peer) -> bool {
-        !self.ahead.is_empty() && self.ahead.contains_key(&peer)
+    pub fn may_be_behind(&self, peer: Peer) -> bool {
+        self.is_cut_off || !self.ahead.is_empty() && self.ahead.contains_key(&peer)
     }
 
     /// The map's nodes or placements have changed.
@@ -254,7 +262,7 @@ impl Time {
     /// An operator vouches for the clocks, and so stands in for a steady one. That does nothing for a node that
     /// its jury does not bear out. Returns whether it has cleared a step.
     pub fn accept(&mut self) -> bool {
-        let is_accepted = self.own.standing() == Standing::Stepped && self.has_majority(self.quorum());
+        let is_accepted = self.awaits_acceptance();
         if is_accepted {
             tracing::info!("an operator has accepted this node's clock");
             self.own.make_steady();
@@ -274,6 +282,7 @@ impl Time {
             self.first_seated.get_or_insert(self.now);
         }
         self.jurors.iter().flat_map(|juror| &juror.nodes).for_each(|node| self.echoes.tick(*node));
+        self.review_reach();
         self.ahead.retain(|_, shown| self.now - *shown < AHEAD_FOR);
         self.judge();
         let elapsed = self.now - std::mem::replace(&mut self.last_tick, self.now);
@@ -319,7 +328,7 @@ impl Time {
                 None => unheard.push(juror.machine.clone()),
             }
         }
-        Some(if self.own.standing() == Standing::Stepped && self.has_majority(quorum) {
+        Some(if self.awaits_acceptance() {
             ClockDoubt::Stepped { time: self.wall() }
         } else if disagreeing.is_empty() {
             ClockDoubt::Unheard { machines: unheard }
@@ -343,8 +352,32 @@ impl Time {
     /// Whether a pause before that header would have shown by now, as far as any node that answers can show it.
     fn is_echoed(&self, serial: Serial) -> bool {
         let has_echoed = |node| node == self.home.node || self.echoes.has_echoed(node, serial);
-        jury::agrees(&self.jurors, Quorum::Most, |node| has_echoed(node).then_some(true))
+        self.is_most(has_echoed)
             || self.witnesses().all(|node| has_echoed(node) || self.echoes.is_silent(node))
+    }
+
+    /// Whether no other machine of the jury answers, although most of them may be running.
+    fn finds_itself_cut_off(&self) -> bool {
+        let others = || self.jurors.iter().skip(1).map(|juror| &juror.nodes);
+        let out_of_reach =
+            others().filter(|nodes| nodes.iter().any(|node| self.echoes.is_out_of_reach(*node)));
+        others().flatten().all(|node| self.echoes.is_silent(*node))
+            && 2 * out_of_reach.count() > self.jurors.len()
+    }
+
+    fn review_reach(&mut self) {
+        let is_cut_off = self.finds_itself_cut_off();
+        if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
+            tracing::warn!(
+                "this node runs no call, because it hears no other machine that could tell it of a pause. Mend its links, \
+                 or run `zonedb stop-waiting` for the machines that are gone"
+            );
+        }
+    }
+
+    /// Whether this holds for most nodes of most of the jury's machines.
+    fn is_most(&self, holds: impl Fn(NodeId) -> bool) -> bool {
+        jury::agrees(&self.jurors, Quorum::Most, |node| holds(node).then_some(true))
     }
 
     fn reading_of(&self, node: NodeId) -> Option<&Reading> {
@@ -401,21 +434,46 @@ impl Time {
             || Bug::ConfirmWithoutWitness.is_planted()
     }
 
-    /// Whether an unknown clock may do without a steady witness, as all must after a power cut. Any node may know of a step, so
-    /// each is given time to answer. One with an empty folder knows nothing itself, so half is not enough for it.
+    fn agrees_with_any(&self, standing: Standing) -> bool {
+        self.jurors.iter().any(|juror| self.agrees_with_one(juror, standing))
+    }
+
+    /// Whether enough clocks agree, and only a step is in the way.
+    fn awaits_acceptance(&self) -> bool {
+        let is_beside_step =
+            self.own.standing() == Standing::Plausible && self.agrees_with_any(Standing::Suspect);
+        (self.own.standing().has_stepped() || is_beside_step) && self.has_majority(self.quorum())
+    }
+
+    /// Whether a clock may do without a steady witness, as all must after a power cut. Any node may know of a step, so each
+    /// is given time to answer, and half of them are not enough. A suspect clock must be outvoted by plausible ones.
     fn may_start_afresh(&self) -> bool {
-        self.own.standing() == Standing::Unknown
+        let is_plausible = |node| {
+            let standing = self.reading_of(node).map_or(self.own.standing(), |it| it.standing);
+            self.vote(node) == Some(true) && standing == Standing::Plausible
+        };
+        !self.own.standing().has_stepped()
             && (self.has_waited() || self.witnesses().all(|node| self.reading_of(node).is_some()))
-            && (self.own.has_past() || self.has_majority(Quorum::Most))
+            && self.has_majority(Quorum::Most)
+            && (!self.agrees_with_any(Standing::Suspect) || self.is_most(is_plausible))
+    }
+
+    /// A clock that has yet to be confirmed may have made unseen the step of one that it agrees with.
+    fn share_step(&mut self) {
+        match self.own.standing() {
+            Standing::Steady | Standing::Stepped => {}
+            _ if self.agrees_with_any(Standing::Stepped) => self.own.recall(self.now, CLOCK_STEPPED),
+            Standing::Blank if self.agrees_with_any(Standing::Suspect) => {
+                self.own.recall(self.now, CLOCK_SUSPECT)
+            }
+            _ => {}
+        }
     }
 
     fn judge(&mut self) {
         let has_witness = self.has_steady_witness();
-        if !has_witness
-            && self.own.standing() == Standing::Unknown
-            && self.jurors.iter().any(|juror| self.agrees_with_one(juror, Standing::Stepped))
-        {
-            self.own.share_step();
+        if !has_witness {
+            self.share_step();
         }
         let is_confirmed = self.has_majority(self.quorum()) && (has_witness || self.may_start_afresh());
         self.changed |= is_confirmed != self.unconfirmed_since.is_none();

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_format::replication::Standing;
-use zonedb_format::trust::CLOCK_STEPPED;
+use zonedb_format::trust::{CLOCK_STEPPED, CLOCK_SUSPECT};
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, Offset};
 use zonedb_model::{Moment, Timestamp};
 
@@ -12,15 +12,24 @@ const DOWNTIME_MAX: Duration = Duration::from_secs(86_400);
 /// Small corrections add up to no step while they stay within one part in so many of the time that passes. That is 500 parts
 /// in a million, the most drift that NTP corrects.
 const DRIFT_DIVISOR: u32 = 2000;
+/// They may come in bursts, so a confirmed clock is followed this far beyond that.
+const BURST_MAX: Duration = Duration::from_secs(25);
 
 /// Where the clock must be if it has not stepped.
 #[derive(Clone, Copy)]
 enum Expected {
-    Near(Offset),
+    /// Near where it was last confirmed, or where drift alone would have brought it.
+    Near { latest: Offset, drifted: Offset },
     /// It has started far from this stored time, and may yet be corrected to a plausible one.
     After(Offset),
     /// Nothing shows where it was before its step, so only a steady clock or an operator can clear that.
     Lost,
+}
+
+impl Expected {
+    fn near(offset: Offset) -> Self {
+        Self::Near { latest: offset, drifted: offset }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -39,10 +48,10 @@ pub fn around(offset: Offset) -> RangeInclusive<Offset> {
 
 impl OwnClock {
     pub fn new(offset: Offset) -> Self {
-        Self { offset, expected: Expected::Near(offset), is_known: false, last_confirmed: None }
+        Self { offset, expected: Expected::near(offset), is_known: false, last_confirmed: None }
     }
 
-    /// Takes what an earlier process had [`Self::to_store`].
+    /// Takes what an earlier process had [`Self::to_store`], or a step that it may have made unseen.
     pub fn recall(&mut self, now: Moment, stored: Timestamp) {
         if stored == CLOCK_STEPPED {
             self.expected = Expected::Lost;
@@ -53,13 +62,14 @@ impl OwnClock {
         }
     }
 
-    /// A clock that has started over a day ahead will do so again, so that step alone need not be stored.
-    pub fn to_store(self) -> Option<Timestamp> {
+    /// `is_alone` says that most other clocks are known not to have made its step, if it has made one.
+    pub fn to_store(self, is_alone: impl FnOnce() -> bool) -> Option<Timestamp> {
+        // A clock that has started over a day ahead will do so again, so that step alone need not be stored.
         let will_recur = matches!(self.expected, Expected::After(stored) if self.offset > stored);
-        if self.standing() == Standing::Stepped && !will_recur {
-            Some(CLOCK_STEPPED)
-        } else {
-            self.last_confirmed
+        match self.standing() {
+            Standing::Stepped if !is_alone() => Some(CLOCK_STEPPED),
+            Standing::Stepped | Standing::Suspect if !will_recur => Some(CLOCK_SUSPECT),
+            _ => self.last_confirmed,
         }
     }
 
@@ -70,21 +80,20 @@ impl OwnClock {
 
     #[inline]
     pub fn standing(&self) -> Standing {
+        let is_near = |expected| around(expected).contains(&self.offset);
         match self.expected {
-            Expected::Near(expected) if around(expected).contains(&self.offset) => {
-                if self.is_known {
-                    Standing::Steady
-                } else {
-                    Standing::Unknown
+            Expected::Near { .. } if !self.is_known && self.last_confirmed.is_none() => Standing::Blank,
+            Expected::Near { latest, drifted } => {
+                match (is_near(latest) || is_near(drifted), self.is_known) {
+                    (true, true) => Standing::Steady,
+                    (false, true) => Standing::Stepped,
+                    (true, false) => Standing::Plausible,
+                    (false, false) => Standing::Suspect,
                 }
             }
-            _ => Standing::Stepped,
+            Expected::After(_) => Standing::Suspect,
+            Expected::Lost => Standing::Stepped,
         }
-    }
-
-    /// Whether its folder would have shown a step that the node had seen. An empty one would not.
-    pub fn has_past(&self) -> bool {
-        self.last_confirmed.is_some()
     }
 
     pub fn read(&mut self, offset: Offset) {
@@ -92,19 +101,14 @@ impl OwnClock {
         if let Expected::After(stored) = self.expected
             && (stored - CLOCKS_AGREE_WITHIN..=stored + DOWNTIME_MAX).contains(&offset)
         {
-            self.expected = Expected::Near(offset);
+            self.expected = Expected::near(offset);
         }
-    }
-
-    /// It shows the time to which another clock has stepped, so it may have made the same step unseen.
-    pub fn share_step(&mut self) {
-        self.expected = Expected::Lost;
     }
 
     /// Other clocks or an operator have vouched for it.
     pub fn make_steady(&mut self) {
-        if self.standing() == Standing::Stepped {
-            self.expected = Expected::Near(self.offset);
+        if self.standing() != Standing::Steady {
+            self.expected = Expected::near(self.offset);
         }
         self.is_known = true;
     }
@@ -112,9 +116,10 @@ impl OwnClock {
     /// It is confirmed at `now`, which is `elapsed` after the last tick.
     pub fn follow(&mut self, now: Moment, elapsed: Duration) {
         self.last_confirmed = Some(self.offset.at(now));
-        if let Expected::Near(expected) = &mut self.expected {
+        if let Expected::Near { latest, drifted } = &mut self.expected {
             let drift = elapsed / DRIFT_DIVISOR;
-            *expected = self.offset.clamp(*expected - drift, *expected + drift);
+            *drifted = self.offset.clamp(*drifted - drift, *drifted + drift);
+            *latest = self.offset.clamp(*drifted - BURST_MAX, *drifted + BURST_MAX);
         }
     }
 }

@@ -160,7 +160,7 @@ fn no_wrong_clock_is_confirmed_while_most_are_right() {
         machines.talk();
         if machines.confirmed().contains(&false) {
             assert!(
-                (0..count).all(|index| machines.poll(index).unwrap().own.standing() == Standing::Stepped),
+                (0..count).all(|index| machines.poll(index).unwrap().awaits_acceptance()),
                 "seed {seed} is stuck"
             );
             assert!(machines.poll(0).unwrap().accept());
@@ -319,16 +319,71 @@ fn no_restarts_or_emptied_disks_clear_a_step_of_all_clocks() {
     }
 }
 
+/// Bug marks-2. The other half may have stored a step that this half has missed.
 #[test]
-fn one_of_two_machines_starts_without_the_other_only_if_it_has_kept_its_disk() {
-    for is_emptied in [false, true] {
-        let mut machines = Machines::new(2);
-        machines.all[1].time = None;
+fn half_of_the_machines_do_not_start_without_the_rest() {
+    for (count, is_emptied, error) in
+        [(2, false, 72_000), (2, true, 72_000), (4, false, 72_000), (2, false, 0)]
+    {
+        let mut machines = Machines::new(count);
+        machines.all[..count / 2].iter_mut().for_each(|it| it.time = None);
         machines.all[0].stored.take_if(|_| is_emptied);
-        machines.start(0);
+        machines.all.iter_mut().for_each(|it| it.wall_error = error * SECOND);
         machines.talk();
-        assert_eq!(machines.is_confirmed(0), !is_emptied);
+        machines.all.iter_mut().for_each(|it| it.time = None);
+        (0..count / 2).for_each(|index| machines.start(index));
+        machines.talk();
+        assert_eq!(machines.confirmed(), vec![false; count]);
+        (count / 2..count).for_each(|index| machines.start(index));
+        machines.talk();
+        assert_eq!(machines.confirmed(), vec![error == 0; count]);
     }
+}
+
+/// Bug marks-1.
+#[test]
+fn a_power_cut_heals_although_one_clock_of_three_has_been_wrong_or_long_away() {
+    for history in ["corrected after its start", "jumped before", "stored a later time", "long away"] {
+        let mut machines = Machines::new(3);
+        match history {
+            "jumped before" => machines.all[0].wall_error = 8 * SECOND,
+            "long away" => (machines.all[0].time, machines.now) = (None, machines.now + 94_000 * SECOND),
+            _ => {}
+        }
+        machines.talk();
+        machines.all.iter_mut().for_each(|it| (it.time, it.wall_error) = (None, 0));
+        match history {
+            "corrected after its start" => machines.all[0].wall_error = 8 * SECOND,
+            "stored a later time" => {
+                machines.all[0].stored = Some(machines.clocks(0).1 + Duration::from_secs(9))
+            }
+            _ => {}
+        }
+        machines.start(0);
+        machines.all[0].wall_error = 0;
+        machines.talk();
+        (1..3).for_each(|index| machines.start(index));
+        machines.talk();
+        assert_eq!(machines.confirmed(), [true; 3], "{history}");
+    }
+}
+
+#[test]
+fn clocks_that_mostly_step_before_they_are_confirmed_wait_through_restarts_and_emptied_disks() {
+    let mut machines = Machines::new(3);
+    machines.all[2].time = None;
+    (0..2).for_each(|index| machines.start(index));
+    machines.all.iter_mut().for_each(|it| it.wall_error = 72_000 * SECOND);
+    for (index, is_emptied) in [(2, false), (0, false), (1, false), (0, true), (1, true), (2, true)] {
+        machines.all[index].stored.take_if(|_| is_emptied);
+        machines.start(index);
+        machines.talk();
+        assert_eq!(machines.confirmed(), [false; 3]);
+        assert!(matches!(machines.poll(index).unwrap().doubt(), Some(ClockDoubt::Stepped { .. })));
+    }
+    assert!(machines.poll(2).unwrap().accept());
+    machines.talk();
+    assert_eq!(machines.confirmed(), [true; 3]);
 }
 
 #[test]
@@ -404,5 +459,20 @@ fn small_corrections_add_up_to_a_step_only_if_no_drift_explains_them() {
         assert_eq!(machines.confirmed(), [!is_step], "every {every} s");
         machines.all[0].wall_error += sign * 6 * SECOND;
         assert_eq!(machines.confirmed(), [false], "a step goes unnoticed");
+    }
+}
+
+/// Bug disks-15.
+#[test]
+fn a_burst_of_small_corrections_is_a_step_only_once_it_exceeds_half_a_minute() {
+    for sign in [1, -1] {
+        let mut machines = Machines::new(1);
+        for count in 1..=31 {
+            machines.all[0].wall_error += sign * 990_000;
+            machines.now += 3 * SECOND;
+            assert_eq!(machines.confirmed(), [count <= 30], "{count}");
+        }
+        machines.all[0].wall_error = 0;
+        assert_eq!(machines.confirmed(), [true], "undoing them all does not end the wait");
     }
 }

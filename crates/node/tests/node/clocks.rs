@@ -832,21 +832,45 @@ fn a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes() {
     }
 }
 
-#[test]
-fn a_node_whose_jurors_have_all_died_holds_its_calls_only_for_the_first_second() {
-    let (mut rig, writer) = queueing_on(3, 1);
-    (1..3).for_each(|next| rig.hosts[(writer + next) % 3].crash());
-    assert!(time_to_run_call(&mut rig, writer).is_some());
-    assert_eq!(time_to_run_call(&mut rig, writer), Some(ms(1)));
+/// The processes of the other two nodes end, and their machines refuse this one's connections.
+fn end_the_others(rig: &mut Rig, host: usize) {
+    let (others, now) = ([1, 2].map(|next| (host + next) % 3), rig.now + ms(10));
+    others.iter().for_each(|other| rig.hosts[*other].crash());
+    rig.run(ms(10));
+    others.iter().for_each(|it| rig.hosts[host].node.as_mut().unwrap().on_absent(now, NodeId(*it as u32)));
 }
 
-/// What is open of leads-7. The node has the same input as in the test above.
+#[test]
+fn a_node_whose_jurors_have_all_ended_holds_no_call() {
+    let (mut rig, writer) = queueing_on(3, 1);
+    end_the_others(&mut rig, writer);
+    for _ in 0..3 {
+        assert_eq!(time_to_run_call(&mut rig, writer), Some(ms(1)));
+        rig.run(ms(2000));
+    }
+}
+
+/// Bug leads-7.
+#[test]
+fn a_paused_machine_that_wakes_cut_off_from_all_others_runs_no_call() {
+    for seconds in [12, 0] {
+        let (mut rig, writer) = queueing_on(3, 1);
+        pause(&mut rig, &[writer], seconds);
+        rig.hosts[writer].deaf = true;
+        rig.hosts[writer].inbox.clear();
+        assert_eq!(time_to_run_call(&mut rig, writer), None, "it ran the call");
+        rig.hosts[writer].deaf = false;
+        rig.run(ms(3000));
+        assert_eq!(time_to_run_call(&mut rig, writer).is_some(), seconds == 0);
+    }
+}
+
+/// What is open of leads-7. The node has the same input as one that was not paused, which L3 obliges to go on.
 #[test]
 #[should_panic(expected = "it ran the call")]
-fn a_paused_machine_that_wakes_cut_off_from_all_others_runs_no_call() {
+fn a_paused_machine_whose_jurors_have_all_ended_runs_no_call() {
     let (mut rig, writer) = queueing_on(3, 1);
+    end_the_others(&mut rig, writer);
     pause(&mut rig, &[writer], 12);
-    rig.hosts[writer].deaf = true;
-    rig.hosts[writer].inbox.clear();
     assert_eq!(time_to_run_call(&mut rig, writer), None, "it ran the call");
 }

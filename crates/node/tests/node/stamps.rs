@@ -40,9 +40,7 @@ fn zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks() {
     // Now the logs are ahead of every clock.
     rig.hosts.iter_mut().for_each(|host| host.clock_error = ms(0));
     (0..3).for_each(|node| rig.restart(node));
-    // The third clock has stepped back, and the others have forgotten whether they have. This takes 300 ms.
-    rig.accept_time();
-    rig.until("all are back", ms(4700), Rig::is_ready);
+    rig.until("all are back", ms(5000), Rig::is_ready);
     assert_stamps_keep_time(&mut rig);
 }
 
