@@ -1,18 +1,25 @@
 # logics-3: After the upgrade, a game that ran well chokes on dead letters
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. A tick of a game of release 0.3 asked a request that often rejected and had no `.returned()`. After the upgrade each rejection became a dead letter, and at 64 MiB every such `ctx.ask` failed.
 
-- **Class:** HANG. **Takes:** plain use: an upgrade, with no publish and no `finalize`, of a game whose tick asks a request that often rejects and has no `.returned()`.
-- **Promise:** UP1, and the rule of UP3 and upgrades-5 that a published game runs as before. The new dead letters are in game-api, but not in the changelog.
-- **Seen:** `3_upgraded_game_chokes_on_dead_letters.py`. Thousands of hits a second become none, until an operator clears the dead letters.
-- **Cause:** `take_reply` (`crates/shard/src/messaging/exchanges.rs`, 0319e5b1) buries even a deliberate `ctx.reject`, also for a stored game. At 64 MiB `DeadLetterCounts::admit` refuses every such `ctx.ask`.
-- **Siblings:** single timers that often throw (`run_timer`), after which `ctx.setTimer` fails.
-- **Last release:** holds. This is a regression.
+## Cause
+
+Two failures that release 0.3 only logged became dead letters, and so counted towards the quota that refuses more: a failed request of which nobody hears, and a single timer that throws.
+
+## Fix
+
+Such a failure becomes a dead letter only while the zone's dead letters take under a sixteenth of their quota. Beyond that it is logged, as before. So an operator sees thousands of examples, and the game goes on.
+
+That holds for the requests of every game, since a request without `.returned()` has nothing to undo. It holds for the timers only of a game that release 0.3 published. A timer whose handler is gone is always kept.
 
 ## Test
 
-`testing/known-bugs/logics/3_upgraded_game_chokes_on_dead_letters.py` is expected to fail.
+`failures_that_release_0_3_only_logged_never_fill_the_dead_letters` in `crates/shard/tests/shard/every_limit.rs`.
+
+## Cost
+
+Such a game leaves up to 4 MiB of dead letters in a zone, which `zonedb status` lists. An empty `.returned()` avoids them.

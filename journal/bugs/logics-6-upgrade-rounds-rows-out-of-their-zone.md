@@ -1,17 +1,25 @@
 # logics-6: The upgrade rounds a published game's rows out of their zone
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. A game of release 0.3 kept each zone's boss a millimetre inside `ctx.zone`. After the upgrade the boss was rounded over the border, its zone made another, and 2 bosses became over 10.
 
-- **Class:** WRONG. **Takes:** plain use: an upgrade, with no publish and no `finalize`, of a game that keeps rows with a precision just inside `ctx.zone`.
-- **Promise:** UP1, GA1, and the rule of UP3 that a published game runs as before. The last release's `zonedb.d.ts`: "nearest multiple in the same zone". The changelog says nothing.
-- **Seen:** `6_upgrade_rounds_rows_out_of_their_zone.py`. A zone's boss crosses the border, its zone makes another, and 2 bosses become over 10 within seconds.
-- **Cause:** `Grid::round` (`crates/model/src/geometry.rs`, 0c81d45b) has changed for stored games too. In a mixed cluster the result depends on which node writes.
-- **Last release:** holds. This is a regression.
+## Cause
+
+The fix of [studio-6](studio-6-precision-makes-a-border-a-wall.md) changed the rounding for stored games too.
+
+## Fix
+
+A game that release 0.3 published is rounded within the zone, as its documents said. One that release 0.4 publishes is rounded to the nearest multiple in the world.
+
+No one rule serves both. The boss at 99.99 asks for 99.999 and must stay, and a sheep at 99.99 that takes a step of 9 mm asks for the same and must cross.
 
 ## Test
 
-`testing/known-bugs/logics/6_upgrade_rounds_rows_out_of_their_zone.py` is expected to fail.
+`a_game_that_release_0_3_published_keeps_its_positions_in_their_zone` in `crates/shard/tests/shard/precision.rs`.
+
+## Cost
+
+A game that clamps positions to its zone must keep them a whole precision inside before it is published again. Until that publish it keeps studio-6.

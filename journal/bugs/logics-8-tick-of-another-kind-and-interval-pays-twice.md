@@ -1,17 +1,23 @@
 # logics-8: A tick pays twice in a period if both its kind and its interval change
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the newest fixes (a model) found it on real processes. A publish turned a daily `everyRow` into an hourly `everyZone` of the same name, or the reverse, and a player was paid twice in one hour (T1).
 
-- **Class:** WRONG, and borderline as core-1 is. The fixes of runs-6 and core-1 are incomplete. **Takes:** plain use: a publish turns a daily `everyRow` into an hourly `everyZone` of the same name, or the reverse (`--zone`).
-- **Promise:** T1.
-- **Seen:** `8_tick_of_another_kind_and_interval_pays_twice.py`. The player is paid twice in one hour, and the publish is not refused.
-- **Cause:** `take_up_interval` (`crates/shard/src/timers/ticks.rs`) looks for the old interval only under the tick's present table.
-- **Last release:** has it too.
+## Cause
+
+`take_up_interval` looked for the tick's former interval only under its present table.
+
+## Fix
+
+It looks under every table for which the tick has run, and under the zone. It bars the periods that each former interval may have used, and records the new interval in all those places.
 
 ## Test
 
-`testing/known-bugs/logics/8_tick_of_another_kind_and_interval_pays_twice.py` is expected to fail.
+`a_tick_whose_kind_and_interval_change_together_does_not_run_again_in_its_period` in `crates/shard/tests/shard/ticks.rs`.
+
+## Cost
+
+A tick that moves to another table and changes its interval at once may skip its first period.

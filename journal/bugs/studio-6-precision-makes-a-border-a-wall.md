@@ -20,4 +20,4 @@ A position is rounded to the nearest multiple in the world, and its zone follows
 
 ## Cost
 
-A position within half the precision of a zone's upper border now belongs to the next zone.
+A position within half the precision of a zone's upper border now belongs to the next zone, [from the first publish under release 0.4](logics-6-upgrade-rounds-rows-out-of-their-zone.md).

@@ -12,7 +12,7 @@ A run that failed or changed nothing was not logged, so the next writer found th
 
 ## Fix
 
-With an interval of a second or more, every run is logged. For a shorter one, a new writer skips the times up to the last committed transaction, by the clock of the writer that made it. It does so before any row can leave with an old time.
+With an interval of a second or more, the next transaction [notes how far the idle runs have come](logics-5-idle-repeating-timers-fill-the-log.md). For a shorter one, a new writer skips the times up to the last committed transaction, by the clock of the writer that made it. It does so before any row can leave with an old time.
 The first attempt skipped up to the new writer's own clock. That repeats a time if this clock is behind, and loses the run that fell due during the election. It remains only for a writer that has applied no batch since its checkpoint.
 T1 still lets a new writer repeat an idle run of a tick, and the guide to ticks now warns of that.
 
@@ -22,4 +22,4 @@ In `crates/shard/tests/shard/ticks.rs`, `a_repeating_timer_that_failed_or_change
 
 ## Cost
 
-An idle timer with such an interval now makes a small transaction at each time. An idle run by a writer of release 0.3 is in no log, so its successor can still repeat it once.
+An idle run by a writer of release 0.3 is in no log, so its successor can still repeat it once.

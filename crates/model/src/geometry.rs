@@ -149,6 +149,17 @@ impl Grid {
         Point { x: round(point.x, end.x), y: round(point.y, end.y) }
     }
 
+    /// The same within the point's zone. A coordinate for which the zone has no such multiple stays as it is.
+    pub fn round_within_zone(&self, point: Point, precision_mm: i32) -> Point {
+        let round = |exact: i32| {
+            let (zone_start, down) = (exact - exact % self.zone_mm, exact - exact % precision_mm);
+            let up = down + precision_mm;
+            let by_distance = if exact - down < up - exact { [down, up] } else { [up, down] };
+            by_distance.into_iter().find(|it| (0..self.zone_mm).contains(&(it - zone_start))).unwrap_or(exact)
+        };
+        Point { x: round(point.x), y: round(point.y) }
+    }
+
     /// The shards whose zones overlap `area`, in order.
     pub fn shards_in(&self, area: Rect) -> impl Iterator<Item = ShardId> + use<> {
         let grid = *self;

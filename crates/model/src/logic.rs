@@ -82,6 +82,11 @@ pub trait Logic {
         true
     }
 
+    /// Whether release 0.3 or an earlier one published the game, which then keeps that release's rules.
+    fn has_former_rules(&self) -> bool {
+        false
+    }
+
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
     fn last_run_time(&self) -> Duration {
         Duration::ZERO

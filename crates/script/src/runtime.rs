@@ -221,6 +221,10 @@ impl Logic for Runtime {
         self.bindings.handlers.iter().any(|it| it.params.title == handler && it.params.admits(args))
     }
 
+    fn has_former_rules(&self) -> bool {
+        !self.bindings.is_strict
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.bindings.connect.is_some() || self.bindings.disconnect.is_some()
     }

@@ -264,8 +264,14 @@ pub const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How far clocks may differ before one of them counts as wrong.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
-/// A repeating timer with at least this interval logs every run, also one that fails or changes nothing.
-pub const LOGGED_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// A new writer can tell exactly for which times a repeating timer with at least this interval has fired.
+pub const SLOW_INTERVAL_MIN: Duration = Duration::from_secs(1);
+
+/// Idle runs leave about so many rows at most to be noted with the next transaction. See `writer::idle_runs`.
+pub const UNNOTED_ROWS_MAX: usize = 16_384;
+
+/// Failures that a game may have as a matter of course become dead letters only within this part of the quota.
+pub const DEAD_LETTER_SPARE_DIVISOR: usize = 16;
 
 /// A shorter gap in a repeating timer's times is not remembered. If the clock comes back to it, the timer waits for that long.
 pub const TIMER_GAP_MIN: Duration = Duration::from_secs(10);

@@ -136,6 +136,10 @@ impl Logic for Shared {
         self.0.borrow().accepts(handler, args)
     }
 
+    fn has_former_rules(&self) -> bool {
+        self.0.borrow().has_former_rules()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.0.borrow().has_presence_hooks()
     }

@@ -35,6 +35,12 @@ impl Checkpoint {
         if let lull @ Some(_) = self.system_state.lull {
             codec::append(&SystemChange::Lull(lull), &mut bytes);
         }
+        if let cursor @ Some(_) = self.system_state.idle_cursor {
+            codec::append(&SystemChange::IdleCursor(cursor), &mut bytes);
+        }
+        for (&row, times) in &self.system_state.lagging {
+            codec::append(&SystemChange::Lagging(row, Some(times.clone())), &mut bytes);
+        }
         bytes
     }
 

@@ -105,6 +105,9 @@ pub enum SystemChange {
     /// Each transaction of a lull notes it, and so does the next one. So a log tells whether it begins in a lull, wherever
     /// it is trimmed. It takes cluster version 2.
     Lull(Option<Lull>),
+    /// It takes cluster version 2, and so does the next.
+    IdleCursor(Option<(Timestamp, RowId)>),
+    Lagging(RowId, Option<Vec<Timestamp>>),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

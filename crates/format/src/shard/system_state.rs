@@ -98,6 +98,12 @@ pub struct SystemState {
     /// The latest. A checkpoint has it as a change.
     #[serde(skip)]
     pub lull: Option<Lull>,
+    /// Slow repeating timers have fired up to this time and row, whatever `timers` says. A checkpoint has it as a change.
+    #[serde(skip)]
+    pub idle_cursor: Option<(Timestamp, RowId)>,
+    /// The rows for which that is not so, with when each of their `timers` is next due. A checkpoint has them as changes.
+    #[serde(skip)]
+    pub lagging: BTreeMap<RowId, Vec<Timestamp>>,
 }
 
 /// How to take back one step. They are applied last first.
@@ -213,6 +219,15 @@ impl SystemState {
                 Undo::SystemChange(SystemChange::LostHistory(replace(&mut self.lost_history, new)))
             }
             SystemChange::Lull(new) => Undo::SystemChange(SystemChange::Lull(replace(&mut self.lull, new))),
+            SystemChange::IdleCursor(new) => {
+                Undo::SystemChange(SystemChange::IdleCursor(replace(&mut self.idle_cursor, new)))
+            }
+            SystemChange::Lagging(row, Some(times)) => {
+                Undo::SystemChange(SystemChange::Lagging(row, self.lagging.insert(row, times)))
+            }
+            SystemChange::Lagging(row, None) => {
+                Undo::SystemChange(SystemChange::Lagging(row, self.lagging.remove(&row)))
+            }
             SystemChange::Job(job, new) => {
                 Undo::SystemChange(SystemChange::Job(job, put(&mut self.jobs, job, new)))
             }

@@ -362,6 +362,7 @@ impl Writing<'_> {
         self.shard.set_log_share(share.max(LITTLE_BYTES));
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.shard.set_tick_rate(rate);
+        self.shard.set_cluster_version(node.map().cluster_version);
         self.shard.set_quota_violations(&node.quota_violations.all);
     }
 

@@ -217,6 +217,10 @@ impl Logic for Scheduler {
         self.logic.accepts(handler, args)
     }
 
+    fn has_former_rules(&self) -> bool {
+        self.logic.has_former_rules()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.logic.has_presence_hooks()
     }

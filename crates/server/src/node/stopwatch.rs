@@ -47,6 +47,10 @@ impl Logic for Stopwatch {
         self.logic.accepts(handler, args)
     }
 
+    fn has_former_rules(&self) -> bool {
+        self.logic.has_former_rules()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.logic.has_presence_hooks()
     }

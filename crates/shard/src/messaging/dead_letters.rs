@@ -1,6 +1,6 @@
 //! Keeps the messages that have failed for good, until an operator clears them.
 
-use crate::limits::DEAD_LETTER_PAGE_BYTES;
+use crate::limits::{DEAD_LETTER_PAGE_BYTES, DEAD_LETTER_SPARE_DIVISOR};
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
@@ -29,6 +29,11 @@ pub fn serve_page(mut tx: Transaction, after: Position, clear: bool) -> Held {
         }
     }
     tx.answer(Cause::Upkeep, Outcome::Committed(Value::Bytes(page)))
+}
+
+/// Whether to keep a failure that the game may have as a matter of course, and that must therefore never fill the zone.
+pub fn has_spare_room(tx: &Transaction) -> bool {
+    !tx.writer.dead_letters.is_full(tx.writer.limits.dead_letter_bytes / DEAD_LETTER_SPARE_DIVISOR)
 }
 
 /// Makes a dead letter of a message. Only the shard that sent it can refuse more like it, so one that is full has it kept there.

@@ -74,7 +74,10 @@ pub fn take_reply(
         Ok(None) => return Fate::Handled,
         // The request has no `.returned()`, and no call or other request will hear that it has failed.
         Ok(Some(Value::Text(reason)))
-            if reply.is_err() && waiting.call.is_none() && waiting.requests.is_empty() =>
+            if reply.is_err()
+                && waiting.call.is_none()
+                && waiting.requests.is_empty()
+                && dead_letters::has_spare_room(tx) =>
         {
             return dead_letters::bury(tx, row_message, reason);
         }

@@ -225,6 +225,7 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
                 _ = (
                     system_state.trails.remove(&id),
                     system_state.timers.remove(&id),
+                    system_state.lagging.remove(&id),
                     system_state.leases.remove(&id),
                 );
                 _ = (system_state.calls.remove(&id), system_state.orders.remove(&id));

@@ -52,6 +52,7 @@ use zonedb_format::shard::mail::{Ack, Envelope};
 use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::logic::Logic;
@@ -275,6 +276,8 @@ impl Shard {
             timers_go_first: false,
             ticks_go_first: false,
             followed_game: 0,
+            has_former_rules: false,
+            cluster_version: ClusterVersion::default(),
             tick_health: TickHealth::default(),
             borders: None,
             unmigrated: None,
@@ -343,6 +346,12 @@ impl Shard {
     pub fn set_clock(&mut self, reading: Stamp) {
         let (_, writer) = self.writing();
         (writer.clock, writer.first_clock) = (Some(reading), writer.first_clock.or(Some(reading)));
+    }
+
+    /// Writer: from now on it may log the records of this version.
+    #[inline]
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.writing().1.cluster_version = version;
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
@@ -646,6 +655,7 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
+        writer.has_former_rules = context.logic.has_former_rules();
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
     }

@@ -1,14 +1,14 @@
 //! Timers on rows: what they are, the order in which a writer fires them, and how one repeats.
 //!
-//! A repeating timer is set for its next time before its handler runs, so a handler that fails cannot end it. If its
-//! interval is short and the run changes nothing, only the writer's agenda moves on and nothing is logged. The next writer
-//! cannot tell for which times such a timer has fired, so it skips all those that a committed transaction has followed.
+//! A repeating timer is set for its next time before its handler runs, so a handler that fails cannot end it. If the run
+//! changes nothing, only the writer's agenda moves on and no transaction is made. The next writer learns of a slow timer's
+//! idle runs as `writer::idle_runs` describes. For a fast one, it skips all times that a committed transaction has followed.
 //!
 //! A repeating timer that is due much more than its interval from now was set by a clock that was ahead, or is seen by
 //! one that is behind. If that is still so an interval later, the timer goes back to the times that it has skipped, if it
 //! has any (see `timer_gaps`).
 
-use crate::limits::{CHORES_PER_TICK, LOGGED_INTERVAL_MIN, SHORT_REST_MIN};
+use crate::limits::{CHORES_PER_TICK, SHORT_REST_MIN, SLOW_INTERVAL_MIN};
 use crate::messaging::dead_letters;
 use crate::state::State;
 use crate::timers::gaps;
@@ -18,12 +18,14 @@ use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::agenda::Agenda;
+use crate::writer::idle_runs::fired_through;
 use crate::writer::waits::{Rest, Step};
 use crate::writer::{Writer, agenda};
 use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
 use zonedb_format::shard::timers::{Timer, insert_timer};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::{Entry, HandlerName, RunError, RunErrorKind};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
@@ -32,15 +34,20 @@ use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
 /// No transaction was made after the time `last`, so a later run has left no more trace than one that did not commit.
 #[cold]
 pub fn skip_unlogged_times(state: &State, agenda: &mut Agenda, last: Timestamp) {
-    let skipped = |timer: &Timer| {
-        let interval = Duration::from_micros(timer.repeat_micros?);
-        (interval < LOGGED_INTERVAL_MIN && timer.due <= last).then(|| gaps::advanced(timer, last, interval).0)
-    };
     for (&row, stored) in state.system_state.timers.iter() {
-        if stored.iter().any(|timer| skipped(timer).is_some()) {
+        let skipped = |(index, timer): (usize, &Timer)| {
+            let interval = Duration::from_micros(timer.repeat_micros?);
+            let last = if interval < SLOW_INTERVAL_MIN { last } else { fired_through(state, row, index)? };
+            (timer.due <= last).then(|| gaps::advanced(timer, last, interval).0)
+        };
+        if stored.iter().enumerate().any(|it| skipped(it).is_some()) {
             let mut timers = Vec::new();
-            stored.iter().for_each(|it| insert_timer(&mut timers, skipped(it).unwrap_or_else(|| it.clone())));
+            for it in stored.iter().enumerate() {
+                insert_timer(&mut timers, skipped(it).unwrap_or_else(|| it.1.clone()));
+            }
             agenda.replace_unlogged(state, row, timers);
+        } else {
+            agenda.idle_runs.track(state, row, &[], stored);
         }
     }
 }
@@ -127,7 +134,11 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
         tx.writer.tick_health.on_ended(&timer.handler, result, interval, tx.wall);
         let has_effect =
             matches!(&ending, Ending::Done(plan) if !plan.changes_nothing(tx.state, &tx.writer.agenda));
-        if !has_effect && interval < LOGGED_INTERVAL_MIN {
+        let time = gaps::time_at(&timer, tx.wall, interval);
+        let Writer { agenda, cluster_version, .. } = tx.writer;
+        let mut is_covered =
+            || *cluster_version >= ClusterVersion::SECOND && agenda.idle_runs.cover(time, row);
+        if !has_effect && (interval < SLOW_INTERVAL_MIN || is_covered()) {
             return;
         }
     }
@@ -166,7 +177,10 @@ fn run_timer(
         Err(Failure::NotNow(hindrance)) => return Err(hindrance),
         Err(Failure::Rejected(error)) => error,
     };
-    if repeats || kind == RunErrorKind::Rejected && context.logic.accepts(&timer.handler, &timer.args) {
+    // A game of release 0.3 may end its timers by throwing.
+    let is_ended =
+        kind == RunErrorKind::Rejected || tx.writer.has_former_rules && !dead_letters::has_spare_room(tx);
+    if repeats || is_ended && context.logic.accepts(&timer.handler, &timer.args) {
         return Ok(Ending::Failed(reason));
     }
     // Timers are refused only where they are set, and this one may have come with its row.

@@ -22,11 +22,16 @@ pub fn first_unfired_after(timer: &Timer, wall: Timestamp, interval: Duration) -
     unfired_spans(timer).into_iter().find_map(first_in).unwrap_or(NEVER)
 }
 
+/// For a timer that is due: the latest of its times up to `wall`.
+pub fn time_at(timer: &Timer, wall: Timestamp, interval: Duration) -> Timestamp {
+    // One that release 0.3 has postponed is not due at one of its times.
+    latest_time(timer.unfired.first().map_or(timer.due, |span| span.0), interval, wall)
+}
+
 /// For a timer that is due: how it is set after `wall`, and whether it fires now. A late timer fires only for the
 /// latest of its times, so never in a burst.
 pub fn advanced(timer: &Timer, wall: Timestamp, interval: Duration) -> (Timer, bool) {
-    // One that release 0.3 has postponed is not due at one of its times.
-    let time = latest_time(timer.unfired.first().map_or(timer.due, |span| span.0), interval, wall);
+    let time = time_at(timer, wall, interval);
     if timer.unfired.is_empty() && time - timer.due < TIMER_GAP_MIN {
         return (Timer { due: time + interval, ..timer.clone() }, true);
     }

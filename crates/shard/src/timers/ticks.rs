@@ -20,7 +20,7 @@ use crate::txn::effects::Scene;
 use crate::txn::tick_turns::convert_turn;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
 use std::time::Duration;
 use zonedb_format::log::Cause;
@@ -221,22 +221,22 @@ impl Tick {
         self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
     }
 
-    /// If the tick last took effect with another interval, bars the periods of this one in which that may have been.
-    /// The notes commit with the next transaction, and a writer that does not find them makes them again.
+    /// If the tick last took effect with another interval, for any table or for the zone, bars the periods of this one in
+    /// which that may have been. The notes commit with the next transaction, and a writer that does not find them makes
+    /// them again.
     fn take_up_interval(&self, state: &mut State, writer: &mut Writer, wall: Timestamp) {
         let Some(index) = state.system_state.tick_index(&self.name) else { return };
-        match state.system_state.tick_tables.get(&interval_key(index, self.table)).copied() {
-            Some(old) if old == self.interval => return,
-            Some(old) => {
+        let stored = state.system_state.tick_tables.iter().filter(|(at, _)| at.0 == index);
+        let mut intervals = BTreeMap::from([(interval_key(index, self.table), None)]);
+        intervals.extend(stored.map(|(at, interval)| (*at, Some(*interval))));
+        for (at, old) in intervals.into_iter().filter(|(_, old)| *old != Some(self.interval)) {
+            if let Some(old) = old {
                 let mut past = state.system_state.past_of(&self.name, old, RowId::default());
                 past.cover_last_period(old, wall + CLOCK_TOLERANCE);
                 writer.tail.note(state, SystemChange::TickPast(index, Some(past)));
             }
-            None => {}
+            writer.tail.note(state, SystemChange::TickTable(at, Some(self.interval)));
         }
-        writer
-            .tail
-            .note(state, SystemChange::TickTable(interval_key(index, self.table), Some(self.interval)));
     }
 
     /// If the tick has taken effect in this period: the row up to which it must not run again.

@@ -207,9 +207,10 @@ impl<'a> Draft<'a> {
 
     /// Applies the table's precision. A position that is older than that declaration stays until the row moves.
     fn round_position(&self, id: RowId, mut cells: Cells) -> Cells {
+        let round = if self.writer.has_former_rules { Grid::round_within_zone } else { Grid::round };
         if let Some(precision_mm) = self.schema.precision_mm(id.table())
             && let Some(point) = cells.view().point()
-            && let rounded = self.state.grid.round(point, precision_mm)
+            && let rounded = round(&self.state.grid, point, precision_mm)
             && rounded != point
             && self.cells(id).is_none_or(|old| old.view().point() != Some(point))
         {

@@ -12,6 +12,9 @@ impl<'a> Transaction<'a> {
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
         self.settle_shared();
+        if self.writer.agenda.idle_runs.has_notes(self.state) {
+            self.note_idle_runs();
+        }
         if let ended @ Some(_) = self.state.present_lull() {
             self.note(SystemChange::Lull(ended));
         }
@@ -31,6 +34,15 @@ impl<'a> Transaction<'a> {
             writer.payers.charge(payer, Cost { bytes, ..Cost::default() }, wall);
         }
         state.position
+    }
+
+    fn note_idle_runs(&mut self) {
+        let (agenda, before) = (&mut self.writer.agenda, self.writer.tail.bytes());
+        let notes = agenda.idle_runs.notes(self.state, |row| agenda.timers(self.state, row));
+        agenda.idle_runs.on_noted();
+        notes.into_iter().for_each(|note| self.note(note));
+        // They are not the doing of this transaction's payer.
+        self.payer.iter_mut().for_each(|(_, bytes)| *bytes += self.writer.tail.bytes() - before);
     }
 
     pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {

@@ -2,6 +2,7 @@
 
 use crate::limits::CLOCK_TOLERANCE;
 use crate::state::State;
+use crate::writer::idle_runs::IdleRuns;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::shard::timers::Timer;
@@ -16,6 +17,7 @@ pub struct Agenda {
     queue: BTreeSet<(Timestamp, RowId)>,
     /// The timers of the rows on which a repeating one has fired without being logged. The system state has earlier times.
     unlogged: FastMap<RowId, Vec<Timer>>,
+    pub idle_runs: IdleRuns,
     /// When this writer took its first input. A timer that was due before then is not late by its doing.
     pub began: Option<Timestamp>,
     /// The rows that have a later place in the queue than their first timer's time.
@@ -56,7 +58,7 @@ impl Agenda {
         let firsts =
             state.system_state.timers.iter().filter_map(|(&row, timers)| Some((timers.first()?.due, row)));
         let latest_reading = Timestamp(if state.system_state.timers.is_empty() { 0 } else { u64::MAX });
-        Self { queue: firsts.collect(), latest_reading, ..Self::default() }
+        Self { queue: firsts.collect(), latest_reading, idle_runs: IdleRuns::of(state), ..Self::default() }
     }
 
     /// When there is next a timer to fire or to review. It is at once if the clock has been set back.
@@ -186,7 +188,8 @@ impl Agenda {
         if let Some(due) = self.timers(state, row).first().map(|timer| timer.due) {
             self.queue.remove(&(self.put_off.remove(&row).unwrap_or(due), row));
         }
-        self.unlogged.remove(&row);
+        let old = self.unlogged.remove(&row);
+        self.idle_runs.track(state, row, old.as_deref().unwrap_or_else(|| state.timers_of(row)), timers);
         self.aside.remove(&row);
         if let Some(mut sleepers) = self.asleep.remove(&row) {
             sleepers.retain(|sleeper| timers.iter().any(|timer| sleeper.is(timer)));

@@ -7,6 +7,7 @@ pub mod agenda;
 pub mod borders;
 pub mod dead_letters;
 pub mod detours;
+pub mod idle_runs;
 pub mod index;
 pub mod lease_watch;
 pub mod lines;
@@ -60,6 +61,9 @@ pub struct Writer {
     pub ticks_go_first: bool,
     /// The version of the game that `borders`, `unmigrated` and the schedule of ticks were made for.
     pub followed_game: u64,
+    /// See [`zonedb_model::logic::Logic::has_former_rules`].
+    pub has_former_rules: bool,
+    pub cluster_version: zonedb_format::versions::ClusterVersion,
     pub tick_health: TickHealth,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,

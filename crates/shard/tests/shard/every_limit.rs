@@ -268,3 +268,34 @@ fn a_failed_request_of_which_nobody_hears_is_kept_as_a_dead_letter() {
         assert_eq!(dead_letters(&world), dead, "{undo} {call}");
     }
 }
+
+/// Bug logics-3.
+#[test]
+fn failures_that_release_0_3_only_logged_never_fill_the_dead_letters() {
+    let source = r#"import { call, handler, request, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
+        export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.key, at }));
+        export const hit = request({}, (ctx) => ctx.reject("dodged"));
+        export const attack = handler({}, (ctx) => {
+          ctx.ask(player, ctx.key, hit);
+          ctx.update(player, ctx.key, { count: ctx.get(player, ctx.key).count + 1 });
+        });
+        export const bomb = handler({}, () => { throw new Error("oops"); });
+        export const provoke = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, attack, 0));
+        export const plant = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, bomb, 0));
+        export const count = call(player, {}, (ctx) => ctx.get(player, ctx.key).count);"#;
+    let limits = Limits { dead_letter_bytes: 8000, ..Limits::default() };
+    for (mut world, call, attacks) in [
+        (World::upgraded(limits, source), "provoke", 100),
+        (World::running_within(limits, source), "provoke", 100),
+        (World::upgraded(limits, source), "plant", 0),
+    ] {
+        let key = world.join(A, A);
+        for _ in 0..100 {
+            world.call(key, call, &[]).unwrap();
+            world.wait(1);
+        }
+        assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(attacks)));
+        assert!((1..10).contains(&dead_letters(&world)), "{call}");
+    }
+}

@@ -33,3 +33,15 @@ fn a_position_that_is_older_than_the_precision_stays_until_the_row_moves() {
     assert_eq!(world.call(key, "heal", &[]), Ok(point(123, 456)));
     assert_eq!(world.call(key, "move", &[point(124, 456)]), Ok(point(100, 500)));
 }
+
+/// Bug logics-6.
+#[test]
+fn a_game_that_release_0_3_published_keeps_its_positions_in_their_zone() {
+    let mut world = World::upgraded(Default::default(), GAME);
+    let key = world.join(SHARDS[0], SHARDS[0]);
+    for (given, stored) in [(149, 100), (150, 200), (999, 900), (1001, 1000), (3999, 3900)] {
+        assert_eq!(world.call(key, "move", &[point(given, 351)]), Ok(point(stored, 400)));
+    }
+    world.replace_game(GAME);
+    assert_eq!(world.call(key, "move", &[point(999, 351)]), Ok(point(1000, 400)));
+}

@@ -963,3 +963,111 @@ fn a_tick_of_rows_that_becomes_one_of_the_zone_does_not_run_again_in_its_period(
     publish(&mut world, WAGE_OF_ZONE);
     assert_eq!(counts(&world, A), [1]);
 }
+
+/// Bug logics-8.
+#[test]
+fn a_tick_whose_kind_and_interval_change_together_does_not_run_again_in_its_period() {
+    for (daily, hourly) in [(WAGE, WAGE_OF_ZONE), (WAGE_OF_ZONE, WAGE)] {
+        let mut world = world("");
+        world.join(A, A);
+        pass(&mut world, 120_000);
+        publish(&mut world, &daily.replace("3600000", "86400000"));
+        publish(&mut world, hourly);
+        assert_eq!(counts(&world, A), [1], "{hourly}");
+        world.join(A, A);
+        world.fail_over(A);
+        pass(&mut world, 3_600_000);
+        assert_eq!(counts(&world, A), [2, 1], "{hourly}");
+    }
+}
+
+/// Each row has two repeating timers, which count their runs once the row's count has been set.
+const BEATS: &str = "
+    const count = (more) => (ctx) => { if (ctx.get(thing, ctx.key).count) add(ctx, ctx.key, more); };
+    export const beat = handler({}, count(10)), drum = handler({}, count(100));
+    const wind = (ctx, id) => [beat, drum].forEach((it) => ctx.setInterval(thing, id, it, 60000));
+    export const begin = call(thing, {}, (ctx) => wind(ctx, ctx.key));
+    export const sow = call(thing, {}, (ctx) => { for (let n = 0; n < 300; n++) wind(ctx, ctx.insert(thing, { at: ctx.zone.centre })); });
+    export const wake = call(thing, {}, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, 1)));";
+
+/// One call, with no time for any timer after it.
+fn call_alone(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) {
+    let call = world.new_call(key, name, args);
+    world.ask(shard, Ask::Call(call)).unwrap();
+}
+
+/// Bug logics-5.
+#[test]
+fn idle_runs_of_slow_repeating_timers_make_no_transaction_and_add_little_to_the_next() {
+    let mut world = world(BEATS);
+    let key = world.join(A, A);
+    world.call(key, "sow", &[]).unwrap();
+    let (position, bytes) = (world.zone(A).writer.position(), world.batch_bytes().sum::<usize>());
+    (0..3).for_each(|_| {
+        pass(&mut world, 60_000);
+        (0..100).for_each(|_| world.tick(A));
+    });
+    assert_eq!(world.zone(A).writer.position(), position);
+    world.call(key, "move", &[middle(A)]).unwrap();
+    assert!(world.batch_bytes().sum::<usize>() - bytes < 300);
+}
+
+#[test]
+fn a_failover_amid_idle_runs_neither_repeats_nor_loses_a_run() {
+    let mut world = world(BEATS);
+    let key = world.join(A, A);
+    world.call(key, "sow", &[]).unwrap();
+    world.wall = world.wall + Duration::from_secs(61);
+    world.tick(A);
+    let wall = world.wall;
+    let idle = world.zone(A).writer.take_tick_news(wall).0.runs as i64;
+    assert!((1..600).contains(&idle));
+    call_alone(&mut world, A, key, "wake", &[]);
+    for _ in 0..3 {
+        world.fail_over(A);
+        world.wait(1);
+    }
+    let runs = |world: &World| counts(world, A).iter().map(|it| it / 100 + it / 10 % 10).sum::<i64>();
+    assert_eq!(runs(&world), 600 - idle);
+    world.wait(60);
+    assert_eq!(runs(&world), 1200 - idle);
+}
+
+#[test]
+fn a_run_that_fell_due_in_transit_is_not_taken_for_one_of_the_new_zone_s_idle_runs() {
+    for is_restored in [false, true] {
+        let mut world = world(BEATS);
+        let (walker, native) = (world.join(A, A), world.join(B, B));
+        [(walker, "wake"), (walker, "begin"), (native, "begin")].into_iter().for_each(|(key, name)| {
+            world.call(key, name, &[]).unwrap();
+        });
+        call_alone(&mut world, A, walker, "move", &[middle(B)]);
+        world.wall = world.wall + Duration::from_secs(61);
+        world.tick(B);
+        call_alone(&mut world, B, native, "move", &[middle(B)]);
+        if is_restored {
+            world.restore();
+        } else {
+            world.carry(A, B);
+            world.commit(B);
+            (0..2).for_each(|_| world.fail_over(B));
+        }
+        world.wait(1);
+        assert_eq!(counts(&world, B).iter().sum::<i64>(), 111);
+    }
+}
+
+#[test]
+fn beside_release_0_3_idle_runs_are_logged_in_its_own_records() {
+    let mut world = world(BEATS);
+    world.cluster_version = Default::default();
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    world.wait(61);
+    world.call(key, "wake", &[]).unwrap();
+    let checkpoint = Checkpoint::decode(&world.zone(A).follower.image().encode()).unwrap();
+    assert_eq!(checkpoint.system_state.idle_cursor, None);
+    world.fail_over(A);
+    world.wait(1);
+    assert_eq!(counts(&world, A), [1]);
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Batch, Story, Txn};
 use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Schema;
 use zonedb_model::{
@@ -102,6 +103,7 @@ pub struct World {
     /// That of whichever writer is given an input next.
     pub ticks_from: Option<Timestamp>,
     pub game_version: u64,
+    pub cluster_version: ClusterVersion,
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
     pub schema: Schema,
@@ -128,6 +130,7 @@ impl World {
             declined: vec![],
             ticks_from: Some(Timestamp(0)),
             game_version: 1,
+            cluster_version: ClusterVersion::SECOND,
             schema: game::schema(),
             logic: Box::new(Game),
             shared: None,
@@ -145,6 +148,13 @@ impl World {
         let game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
         let (logic, wall) = (zonedb_script::load(&game).unwrap(), Timestamp(500_000 * 3_600_000_000));
         Self { schema: game.schema, logic, wall, ..Self::new(limits) }
+    }
+
+    /// The same, with the game as release 0.3 stored it, which is without the mark at the end of its program.
+    pub fn upgraded(limits: Limits, source: &str) -> Self {
+        let mut game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
+        game.program.truncate(game.program.len() - 1);
+        Self { logic: zonedb_script::load(&game).unwrap(), ..Self::running_within(limits, source) }
     }
 
     /// From now on, every writer that is given an input has this game.
@@ -172,7 +182,9 @@ impl World {
             logic: &mut *self.logic,
             shared: self.shared.as_ref(),
         };
-        input(&mut self.zones[usize::from(shard.0)].writer, &mut context);
+        let writer = &mut self.zones[usize::from(shard.0)].writer;
+        writer.set_cluster_version(self.cluster_version);
+        input(writer, &mut context);
     }
 
     pub fn request(&mut self, request: &Request) -> Held {
