@@ -12,12 +12,12 @@ The generated code called a function that only the new sandbox has.
 
 ## Fix
 
-Without the sandbox's help, the generated code runs such a file at each `require`.
+The generated code needs no help from the sandbox. At first it ran such a file at each `require`, which was [kits-3](kits-3-late-file-runs-again-on-old-nodes.md).
 
 ## Test
 
-The tester's script, which needs a binary of release 0.3, failed before and holds now. The project's suites have no test of it.
+`such_a_file_runs_once_without_the_sandbox_s_help_too` in `crates/script/tests/logic/imports.rs`.
 
 ## Cost
 
-On a node of release 0.3, two `require`s of such a file give different objects, and a cycle of such files overflows the stack.
+None.

@@ -118,6 +118,7 @@ let __zonedb_keep;
   const buffers = [];
   const BUFFER_BYTES_MAX = 64 * 1024;
   const copyBytes = TypedArray.prototype.set;
+  const { toHex } = Uint8Array.prototype;
   const bufferOf = getOwnPropertyDescriptor(TypedArray.prototype, "buffer").get;
   const typedArrayTag = getOwnPropertyDescriptor(TypedArray.prototype, Symbol.toStringTag).get;
   const isResizable = getOwnPropertyDescriptor(ArrayBuffer.prototype, "resizable").get;
@@ -232,19 +233,54 @@ let __zonedb_keep;
   // A run cannot load a file for good, so those that a run may require are loaded once all else is frozen. They then
   // cannot change anything, so it does not matter whether or when they are required. See `sources/commonjs.rs`.
   const [deferred, lateStates] = [[], new Map()];
+  // The late files that are loading. Each lists those that it has required, and whether they were still loading then.
+  const loading = [];
   globalThis.__zonedb_late = {
-    expect: (name, load) => void (__zonedb_keep && deferred.push([name, load])),
-    stateOf: (file) => (__zonedb_keep ? lateStates.getOrInsert(file, {}) : lateStates.get(file)),
+    expect: (name, load) => void (__zonedb_keep && deferred.push({ name, load, required: [] })),
+    require(file, once) {
+      if (!__zonedb_keep) return once(lateStates.get(file)?.state ?? {});
+      const late = lateStates.getOrInsert(file, { state: {}, required: [] });
+      loading.at(-1).required.push([late, loading.includes(late)]);
+      loading.push(late);
+      try {
+        return once(late.state);
+      } finally {
+        loading.pop();
+      }
+    },
   };
 
+  // Whether each late file would find the others as complete as it did, if this one were the first to be required.
+  function loadsAlike(file, isLoading = new Map()) {
+    isLoading.set(file, true);
+    for (const [other, wasLoading] of file.required) {
+      if (wasLoading !== (isLoading.get(other) ?? false)) return false;
+      if (!isLoading.has(other) && !loadsAlike(other, isLoading)) return false;
+    }
+    isLoading.set(file, false);
+    return true;
+  }
+
   function loadDeferredFiles() {
-    for (const [name, load] of deferred) {
+    for (const entry of deferred) {
+      const [{ name, load }, loaded] = [entry, lateStates.size];
+      loading[0] = entry;
       __zonedb_keep = keep;
       load();
       __zonedb_keep = undefined;
+      if (lateStates.size === loaded) continue;
+      // A buffer cannot be frozen, so a write to one has not thrown.
+      if (buffers.some(([bytes, copy]) => apply(toHex, bytes, []) !== apply(toHex, copy, [])))
+        throw new TypeError(`${name} is required in a function, so it may not change another file's typed array`);
       freezeKept();
-      for (const state of lateStates.values()) freezeAll(name, state);
+      for (const { state } of lateStates.values()) freezeAll(name, state);
     }
+    const unlike = deferred.find((entry) => !loadsAlike(entry));
+    if (unlike)
+      throw new TypeError(
+        `${unlike.name} is required in a function, and enters a cycle of files at another place than a second such ` +
+          "file does: import one of them first",
+      );
   }
 
   // Returns the function to call after each run, if one is needed. That throws if it cannot undo what the run did.

@@ -384,7 +384,15 @@ impl Converter {
             Type::Bool => value.as_bool().map(Value::Bool),
             Type::Int { .. } | Type::Key => integer(value).map(Value::Int),
             Type::Float => value.as_number().map(Value::Float),
-            Type::Text => copies::text(value, Row::LIMIT_BYTES).map(Value::Text),
+            Type::Text => match copies::text(value, Row::LIMIT_BYTES) {
+                None if value.is_string() => {
+                    return self.fail(
+                        "a string has half of a surrogate pair, as when an emoji is cut in two: cut `[...text]` \
+                         instead, or use `toWellFormed()`",
+                    );
+                }
+                text => text.map(Value::Text),
+            },
             _ if !value.is_object() => None,
             Type::Struct(_) | Type::Enum(_) => None,
             Type::Bytes => bytes(value),

@@ -198,9 +198,8 @@ pub(crate) fn read(
         declared.add(export, &reading, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
     }
     if matches!(purpose, Purpose::Publish) {
-        // An earlier release may have published the previous game, and recorded nothing.
-        declared.signatures.fix_strings(previous)?;
-        declared.signatures.fix_strings(&declared.schema)?;
+        declared.signatures.fix_strings(previous, true)?;
+        declared.signatures.fix_strings(&declared.schema, false)?;
     }
     declared.access.has_admit_hook = declared.admit.is_some();
     if declared.access != *Rules::NONE {

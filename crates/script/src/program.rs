@@ -53,7 +53,7 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
 
 impl Program {
     pub fn build(sources: &Sources) -> Result<Self, String> {
-        if sources.files.values().map(String::len).sum::<usize>() > SOURCE_LIMIT_BYTES {
+        if sources.bytes() > SOURCE_LIMIT_BYTES + sources.wrapper_bytes {
             let advice = "keep data in tables, and import only the part of a package that the game uses";
             return Err(format!("a game's source may take {SOURCE_LIMIT_BYTES} bytes: {advice}"));
         }

@@ -159,8 +159,8 @@ impl Signatures {
     }
 
     /// Records which parameters of a game's calls and queries are text and which are bytes, or refuses one that has ever
-    /// been the other.
-    pub(crate) fn fix_strings(&mut self, schema: &Schema) -> Result<(), String> {
+    /// been the other. A game that `is_running` corrects the record instead, since release 0.3 does not keep it.
+    pub(crate) fn fix_strings(&mut self, schema: &Schema, is_running: bool) -> Result<(), String> {
         let calls = schema.calls.iter().map(|it| ("call", &it.name, &it.params));
         for (role, name, params) in
             calls.chain(schema.queries.iter().map(|it| ("query", &it.name, &it.params)))
@@ -169,7 +169,10 @@ impl Signatures {
                 let [kind, other] = if is_bytes { ["bytes", "text"] } else { ["text", "bytes"] };
                 // No struct has such a name, and earlier releases can decode the entry.
                 let known = &mut self.entry(Role::Fields, &format!("strings of {role} {name}")).params;
-                if known.contains(&format!("{other} {path}")) {
+                let contrary = format!("{other} {path}");
+                if is_running {
+                    known.retain(|noted| *noted != contrary);
+                } else if known.contains(&contrary) {
                     return Err(format!(
                         "`{name}`: `{path}` was published as {other}, and is now {kind}. JSON writes both as strings, so \
                          an older client's argument would be misread: give it a new name"

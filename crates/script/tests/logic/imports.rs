@@ -266,3 +266,79 @@ fn a_require_gets_the_commonjs_form_of_a_package() {
     }
     assert_says(required("b/new.js"), &["shop/index.js", "is an ES module"]);
 }
+
+/// Bug kits-2.
+#[test]
+fn a_file_that_is_first_required_in_a_run_may_not_write_to_another_s_typed_array() {
+    let files = [
+        (
+            "node_modules/old/index.js",
+            "exports.all = new Uint8Array(1); exports.fill = () => require('./fill');",
+        ),
+        ("node_modules/old/fill.js", "require('./').all[0] = 9;"),
+    ];
+    assert_says(
+        run("import { all, fill } from 'old';", "(fill(), all[0])", &files),
+        &["fill.js", "typed array"],
+    );
+}
+
+/// Bugs logics-2 and kits-3. The sandbox of release 0.3 has no `__zonedb_late`.
+#[test]
+fn such_a_file_runs_once_without_the_sandbox_s_help_too() {
+    let files = [
+        ("node_modules/old/index.js", "exports.gem = require('./shop').gem; exports.price = 500;"),
+        ("node_modules/old/shop.js", "exports.gem = () => require('./gem');"),
+        (
+            "node_modules/old/gem.js",
+            "exports.price = require('./').price; exports.cut = () => require('./cut');",
+        ),
+        ("node_modules/old/cut.js", "exports.gem = require('./gem');"),
+    ];
+    let expression = "gem().cut() === gem().cut() && gem().cut().gem === gem() && gem().price";
+    let mut game = compile("import { gem } from 'old';", expression, &files).unwrap();
+    for _ in files {
+        game = crate::soundness::with_code_changed(game, "__zonedb_late", "__zonedb_none");
+    }
+    assert_eq!(World::of(&game).call("go", []), Ok(Value::Int(500)));
+}
+
+/// Bug logics-9.
+#[test]
+fn the_code_that_wraps_commonjs_files_does_not_count_as_source() {
+    for (comment, fits) in [(1600, true), (1800, false)] {
+        let mut files = Vec::from_iter((0..600).map(|n| {
+            (
+                format!("node_modules/old/f{n}.js"),
+                format!("/* {} */ module.exports = {n};", "x".repeat(comment)),
+            )
+        }));
+        let index = (0..600).map(|n| format!("exports.f{n} = require('./f{n}');")).collect();
+        files.push(("node_modules/old/index.js".into(), index));
+        let files = Vec::from_iter(files.iter().map(|(name, text)| (name.as_str(), text.as_str())));
+        match run("import { f7 } from 'old';", "f7", &files) {
+            outcome if fits => assert_eq!(outcome, Ok(Value::Int(7))),
+            outcome => assert_says(outcome, &["may take 1048576 bytes"]),
+        }
+    }
+}
+
+/// Bug kits-8.
+#[test]
+fn a_cycle_of_files_that_only_functions_require_must_have_one_way_in() {
+    let go = |more: &str| {
+        let index = format!("exports.damage = () => require('./weapon').bonus; {more}");
+        let files = [
+            ("node_modules/old/index.js", index.as_str()),
+            ("node_modules/old/weapon.js", "exports.base = 10; exports.bonus = require('./armor').bonus;"),
+            ("node_modules/old/armor.js", "exports.bonus = 2 * require('./weapon').base;"),
+            ("node_modules/old/axe.js", "require('./weapon'); require('./armor');"),
+            ("node_modules/old/boots.js", "require('./armor');"),
+        ];
+        run("import { damage } from 'old';", "damage()", &files)
+    };
+    assert_eq!(go("exports.other = () => require('./axe');"), Ok(Value::Int(20)));
+    for file in ["armor", "boots"] {
+        assert_says(go(&format!("exports.other = () => require('./{file}');")), &["weapon.js", "cycle"]);
+    }
+}

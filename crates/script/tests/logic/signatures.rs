@@ -141,3 +141,16 @@ fn a_parameter_never_changes_between_text_and_bytes() {
         }
     }
 }
+
+/// Bug kits-1. Release 0.3 may retype a parameter, and leaves the record as it was.
+#[test]
+fn a_running_game_that_contradicts_the_record_of_text_and_bytes_can_be_followed() {
+    let source = |kind: &str| format!("export const f = call(hero, {{ avatar: t.{kind}() }}, () => {{}});");
+    let running = crate::compile(&source("bytes"), None).unwrap();
+    let (mut program, noted) = (running.program.to_vec(), b"\x0cbytes avatar");
+    let start = program.windows(noted.len()).position(|bytes| bytes == noted).unwrap();
+    program.splice(start..start + noted.len(), *b"\x0btext avatar");
+    let running = zonedb_model::schema::Game { program: program.into(), ..running };
+    crate::compile(&source("bytes"), Some(&running)).unwrap();
+    crate::assert_says(crate::compile(&source("string"), Some(&running)), &["would be misread"]);
+}

@@ -90,3 +90,17 @@ fn only_numbers_and_strings_have_an_order() {
         export const q = query({}, (q) => q.from(hero, x).where('level', '<', 3).keys(1));";
     assert_says(compile(union, None), &["`x.level`"]);
 }
+
+/// Bug misc-2.
+#[test]
+fn half_an_emoji_is_refused_with_its_cause() {
+    for body in ["ctx.insert(note, { text: half })", "ctx.insert(note, { lines: [half] })", "half", "[half]"]
+    {
+        let mut world = crate::World::new(&format!(
+            "export const note = table({{ id: t.key(), text: t.string().optional(), lines: t.list(t.string()).optional() }});
+             const half = 'a\u{1f600}'.slice(0, 2);
+             export const go = call(hero, {{}}, (ctx) => {body});"
+        ));
+        crate::assert_says(world.call("go", []), &["half of a surrogate pair"]);
+    }
+}
