@@ -1,6 +1,6 @@
 # calls-2900: A call is refused while slow shards are still leading it to its row
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -31,9 +31,16 @@ A restart makes it likelier in three ways.
 A node's slice for requests was timed by the thread's processor time, so that a starved node runs more of them in a turn. Three runs with it and three without shared one core.
 An attempt's p99 fell from about 800 to 570 ms, and refusals for overload from 31 to 0. But 365 calls failed in all, against 377, so it was not kept.
 
-Counting each decline that leads on as progress was not tried. It must not let the loop between a stopped zone and the source of a move put off the refusal that C8 promises.
-Even then it would weaken C8: a gateway cannot tell whether a slow trail ends at a stopped zone, so such a call would be refused after more than two seconds.
+## Fix
+
+The time that a request waits for an answer which leads somewhere new does not count towards a refusal, for it or for the calls behind it. A step that it has taken before does count, so a loop puts nothing off.
+
+Starting the 1.5 s again at each such answer was rejected by reasoning. A late hint of a writer would then delay the refusal that C8 promises, even among fast nodes.
 
 ## Test
 
-`a_request_that_slow_shards_keep_leading_on_is_not_refused` in `crates/gateway/src/router/tests.rs` is expected to fail.
+`a_request_that_slow_shards_keep_leading_on_is_not_refused` and `one_that_they_lead_in_a_circle_is` in `crates/gateway/src/router/tests.rs`.
+
+## Cost
+
+If slow nodes lead a call to a stopped zone, it is refused later by the time that they took.

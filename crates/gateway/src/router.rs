@@ -10,6 +10,9 @@
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
 //!
+//! Only time without progress counts towards a refusal. An answer that leads somewhere new is progress, and so, for the
+//! calls behind it, is a call that has followed its row over a border.
+//!
 //! A row that keeps leaving before its requests come is *chased*: see [`Chase`].
 //!
 //! A call that has asked is answered `Pending`. It then leaves its line, and a new dispatch waits for the outcome at the
@@ -154,6 +157,12 @@ struct Route {
     used: Moment,
     unanswered_since: Option<Moment>,
     answered: Moment,
+    /// How long its requests have waited for answers that led somewhere new, and when the last of those came.
+    led_on: (Duration, Moment),
+    /// How much of that time was before `answered`.
+    led_before_answer: Duration,
+    /// When a call was last answered that had followed a move.
+    crossed: Moment,
     /// When the nodes were last asked which of them has the row.
     searched: Option<Moment>,
 }
@@ -168,6 +177,9 @@ impl Route {
             used: now,
             unanswered_since: None,
             answered: Moment(0),
+            led_on: (Duration::ZERO, Moment(0)),
+            led_before_answer: Duration::ZERO,
+            crossed: Moment(0),
             searched: None,
         }
     }
@@ -197,6 +209,12 @@ struct Dispatch {
     previous: Option<u64>,
     next: Option<u64>,
     attempts: u16,
+    /// How many of those it had made in vain when it came to head its line, and its route's `crossed` then.
+    before_heading: (u16, Moment),
+    /// Each shard and node that has said where to ask next, with the envelope that it named.
+    leads: Vec<(ShardId, NodeId, Option<Receipt>)>,
+    /// Its route's time of being led on when it began.
+    led_before: Duration,
     open: SmallVec<[u16; 4]>,
     /// How many attempts were thought lost, and then declined after all. Each makes it wait longer for the next answer,
     /// or a slow node would always have an open attempt, and the dispatch could never be refused.
@@ -217,6 +235,18 @@ struct Dispatch {
 }
 
 impl Dispatch {
+    /// Returns whether this decline leads on, by a step that the dispatch has not taken before.
+    fn takes_lead(&mut self, shard: ShardId, node: NodeId, decline: &Decline) -> bool {
+        let lead = match *decline {
+            Decline::Elsewhere { awaiting, .. } => (shard, node, awaiting),
+            Decline::NotWriter(Some(_)) => (shard, node, None),
+            _ => return false,
+        };
+        let is_new = !self.leads.contains(&lead);
+        self.leads.extend(is_new.then_some(lead));
+        is_new
+    }
+
     /// The shard that it must ask, if it waits for the outcome of an exchange.
     fn awaited_at(&self) -> Option<ShardId> {
         if let Ask::Await { site, .. } = self.ask { Some(site.shard) } else { None }
@@ -279,8 +309,10 @@ impl Router {
     }
 
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
-        let answered = self.routes.get(&row).map_or(Moment(0), |route| route.answered);
-        self.routes.insert(row, Route { answered, ..Route::new(shard, now) });
+        let new = Route::new(shard, now);
+        let Route { answered, led_on, led_before_answer, crossed, .. } =
+            *self.routes.get(&row).unwrap_or(&new);
+        self.routes.insert(row, Route { answered, led_on, led_before_answer, crossed, ..new });
     }
 
     /// Announces a call.
@@ -355,7 +387,7 @@ impl Router {
         &mut self,
         cx: &mut Context,
         (client, row): (ClientId, RowId),
-        route: RouteHint,
+        mut route: RouteHint,
         ask: Ask,
         claims: Option<Arc<Claims>>,
         may_have_run: bool,
@@ -368,6 +400,7 @@ impl Router {
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
         // A call that may have taken effect counts as an attempt that stays open, so the wait is never refused.
         let open = SmallVec::from_buf_and_len([0; 4], may_have_run.into());
+        let led_before = route.find(&mut self.routes, row).map_or(Duration::ZERO, |route| route.led_on.0);
         let dispatch = || Dispatch {
             client,
             row,
@@ -380,6 +413,9 @@ impl Router {
             previous,
             next: None,
             attempts: 0,
+            before_heading: (0, Moment(0)),
+            leads: Vec::new(),
+            led_before,
             open,
             late_declines: 0,
             pauses: 0,
@@ -523,9 +559,15 @@ impl Router {
         dispatch.was_early |= decline == Decline::Early && matches!(dispatch.ask, Ask::Call(_));
         let is_last = attempt == dispatch.attempts;
         dispatch.late_declines += usize::from(!is_last && decline == Decline::Early);
-        let Some((shard, node, _)) = dispatch.flying.take_if(|_| is_last) else { return };
+        let Some((shard, node, sent)) = dispatch.flying.take_if(|_| is_last) else { return };
+        if dispatch.takes_lead(shard, node, &decline)
+            && let Some(route) = self.routes.get_mut(&dispatch.row)
+        {
+            let (total, last) = route.led_on;
+            route.led_on = (total + (cx.now - sent.max(last).max(route.answered)), cx.now);
+        }
         // The first few declines are followed at once. More than that may be a loop, or an election.
-        let (mut is_news, mut is_sprinting) = (dispatch.attempts < 4, false);
+        let (mut is_news, mut is_sprinting) = (dispatch.attempts - dispatch.before_heading.0 < 4, false);
         let mut route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
         route.iter_mut().for_each(|route| route.lacks_writer = matches!(decline, Decline::NotWriter(_)));
         match decline {
@@ -643,11 +685,21 @@ impl Router {
 
     /// A call that only waits its turn, behind others that are getting through, is not stuck.
     fn is_stuck(&self, now: Moment, dispatch: &Dispatch) -> bool {
-        let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
         let age = now - dispatch.began;
-        let lacks_writer = || self.routes.get(&dispatch.row).is_some_and(|route| route.lacks_writer);
-        let is_overdue = age > REFUSE_AFTER || age + dispatch.waited > REFUSE_AFTER && lacks_writer();
-        age > LAST_ATTEMPT_WITHIN || is_overdue && now - answered() > REFUSE_AFTER
+        if age + dispatch.waited <= REFUSE_AFTER {
+            return false;
+        }
+        let Some(route) = self.routes.get(&dispatch.row) else { return age > REFUSE_AFTER };
+        let limit =
+            REFUSE_AFTER + route.led_on.0.saturating_sub(dispatch.led_before.max(route.led_before_answer));
+        let is_overdue = age > limit || age + dispatch.waited > limit && route.lacks_writer;
+        self.age_in_line(now, dispatch) > LAST_ATTEMPT_WITHIN || is_overdue && now - route.answered > limit
+    }
+
+    /// How long it has waited since a call before it followed their row over a border, or else since it began.
+    fn age_in_line(&self, now: Moment, dispatch: &Dispatch) -> Duration {
+        let route = self.routes.get(&dispatch.row).filter(|_| dispatch.previous.is_some());
+        now - route.map_or(dispatch.before_heading.1, |route| route.crossed).max(dispatch.began)
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
@@ -657,13 +709,16 @@ impl Router {
 
     fn pause_for(&mut self, now: Moment, serial: u64, pause: Duration) {
         let dispatch = self.dispatch(serial);
-        if std::mem::replace(&mut dispatch.is_paused, true) {
+        if dispatch.is_paused {
             return;
         }
-        dispatch.pauses += 1;
         let caller = matches!(dispatch.ask, Ask::Call(_)).then_some(dispatch.client);
+        // One that is behind another waits for that to end, however long or short the pause would be.
+        if dispatch.previous.is_none() {
+            (dispatch.is_paused, dispatch.pauses) = (true, dispatch.pauses + 1);
+            self.pauses.push(Reverse((now + pause, serial)));
+        }
         self.declined.extend(caller.map(|client| (client, now + pause)));
-        self.pauses.push(Reverse((now + pause, serial)));
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
@@ -679,6 +734,7 @@ impl Router {
     ) {
         let dispatch = self.dispatch(serial);
         let Dispatch { client, row, mut route, began, previous, next, was_early, is_in_line, .. } = *dispatch;
+        let has_crossed = is_in_line && dispatch.leads.iter().any(|(.., envelope)| envelope.is_some());
         // Only this part of the dispatch is worth moving.
         let (ask, undeclined) = (std::mem::replace(&mut dispatch.ask, Ask::Locate(row)), dispatch.open.len());
         self.dispatches.remove(serial);
@@ -697,7 +753,13 @@ impl Router {
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Close(..) | Ask::Registry(_))
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
-            (route.misses, route.lacks_writer) = (0, false);
+            (route.misses, route.lacks_writer, route.led_before_answer) = (0, false, route.led_on.0);
+            route.crossed = if has_crossed { cx.now } else { route.crossed };
+        }
+        if let (None, Some(next)) = (previous, next) {
+            let crossed = route.find(&mut self.routes, row).map_or(Moment(0), |route| route.crossed);
+            let head = self.dispatch(next);
+            head.before_heading = (head.attempts - u16::from(head.flying.is_some()), crossed);
         }
         if let (Ask::Call(call), &Ok(Answer::Done { shard, position, outcome: Outcome::Pending })) =
             (&ask, &result)
@@ -745,10 +807,11 @@ impl Router {
         late.sort_unstable();
         // From the back, so that ending one dispatch does not send the next, which is just as late.
         for &serial in late.iter().rev() {
+            let age = self.age_in_line(now, &self.dispatches[serial]);
             let dispatch = self.dispatch(serial);
             if dispatch.open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
-            } else if now - dispatch.began > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
+            } else if age > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
                 rare!("gateway: a dispatch ends unknown");
                 self.finish(cx, serial, Ok(Answer::Unknown));
             } else if is_lost(cx, dispatch) {

@@ -295,22 +295,69 @@ fn a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it() {
     assert_eq!(pauses, [false, false, false, false, false, false, true, false, true]);
 }
 
-/// Bug calls-2900. Each answer leads on to the row, so no shard has stopped.
-#[test]
-#[should_panic(expected = "it was refused")]
-fn a_request_that_slow_shards_keep_leading_on_is_not_refused() {
+/// Each answer takes 400 ms, and names the envelope that `seq_at` gives. Returns how many are followed, out of five.
+fn hops_followed(seq_at: fn(u64) -> u64) -> u64 {
     let (mut cx, mut router) = one_request();
-    for hop in 1..=5 {
+    for hop in 0..5 {
         let ticket = cx.effects.0.drain(..).find_map(|effect| match effect {
             Effect::Send(_, Message::Request(request)) => Some(request.ticket),
             _ => None,
         });
         cx.now = cx.now + Duration::from_millis(400);
-        let shard = ShardId((hop % router.grid.zone_count()) as u16);
-        let decline = Decline::Elsewhere { shard, awaiting: None };
+        let awaiting = Some(Receipt { from: ShardId(0), seq: zonedb_model::Seq(seq_at(hop)) });
+        let decline = Decline::Elsewhere { shard: ShardId(0), awaiting };
         router.on_reply(&mut cx, Reply::new(ticket.unwrap(), Err(decline)));
-        assert!(router.next_finished().is_none(), "it was refused after {hop} hops");
+        if router.next_finished().is_some() {
+            return hop;
+        }
         cx.now = cx.now + LONGEST_PAUSE;
         router.poll(&mut cx);
+    }
+    5
+}
+
+/// Bug calls-2900. Each answer leads on to the row, so no shard has stopped.
+#[test]
+fn a_request_that_slow_shards_keep_leading_on_is_not_refused() {
+    assert_eq!(hops_followed(|hop| hop + 1), 5);
+}
+
+#[test]
+fn one_that_they_lead_in_a_circle_is() {
+    assert!(hops_followed(|_| 1) < 5);
+}
+
+/// Bug core-3. Each call moves the row, which takes 5 ms to arrive. An attempt is answered in a millisecond.
+#[test]
+fn a_long_line_of_calls_that_each_cross_a_border_runs_at_the_pace_of_the_crossings() {
+    let (mut cx, mut router) = one_request();
+    (1..=3000).for_each(|number| start_call(&mut cx, &mut router, number));
+    let (began, mut moves, mut arrives) = (cx.now, 0, cx.now);
+    while moves < 3000 {
+        assert!(cx.now - began < Duration::from_secs(30), "only {moves} calls have run");
+        cx.now = cx.now + Duration::from_millis(1);
+        for effect in std::mem::take(&mut cx.effects.0) {
+            let Effect::Send(_, Message::Request(Request { ticket, shard, awaiting, ask: Ask::Call(call) })) =
+                effect
+            else {
+                continue;
+            };
+            let receipt = Receipt { from: shard, seq: zonedb_model::Seq(moves) };
+            let result = if awaiting.is_none_or(|it| it.receipt != receipt) {
+                Err(Decline::Elsewhere { shard, awaiting: Some(receipt) })
+            } else if cx.now < arrives {
+                Err(Decline::NotArrived)
+            } else if call.id.number != moves + 1 {
+                Err(Decline::Early)
+            } else {
+                (moves, arrives) = (moves + 1, cx.now + Duration::from_millis(5));
+                Ok(Answer::Done { shard, position: Position(moves), outcome: Outcome::Failed("".into()) })
+            };
+            router.on_reply(&mut cx, Reply::new(ticket, result));
+        }
+        router.poll(&mut cx);
+        if (cx.now - began).as_millis() % 50 == 0 {
+            router.upkeep(&mut cx);
+        }
     }
 }
