@@ -1,17 +1,23 @@
 # record-6: A call that has committed is refused when it is sent again
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who checked a record of clients' requests (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who checked a record of clients' requests (a model) killed two nodes of three, and sent a committed call again. It was refused, although the last replica had its answer (C5).
 
-- **Class:** PROMISE. Known, as calls-430.
-- **Takes:** two nodes of three down, in the script. The records had it 71 times in 6 runs, in one of which the servers' only faults were slow links.
-- **Promise:** C5: "gets its first answer, whatever has failed or moved."
-- **Seen:** `6_resent_call_is_refused_although_it_ran.py`, 4 of 4. The control held.
-- **Cause and fix:** `REFUSE_AFTER` in `crates/gateway/src/router.rs` treats a resend like a first attempt. Let any replica answer from its committed records, or let a marked resend wait.
+## Cause
+
+Only a writer with a majority looked in a row's record of calls.
+
+## Fix
+
+Any replica that would decline a call for lack of a writer first looks there, and repeats an answer that has committed. If no running replica has it, the call is still refused, which is [calls-430](calls-430-resent-call-can-be-unknown.md).
 
 ## Test
 
-`testing/known-bugs/record/6_resent_call_is_refused_although_it_ran.py` is expected to fail.
+`the_last_replica_of_a_stopped_zone_repeats_a_committed_answer_and_gives_no_other` in `crates/node/tests/node/stopped_zones.rs`.
+
+## Cost
+
+One lookup for each call that reaches a follower.

@@ -106,6 +106,12 @@ impl Node {
 
     pub(super) fn decline(&mut self, asker: Peer, request: &Request, why: Decline) {
         if let Some(replica) = group_of(request.shard).and_then(|it| self.replicas.get_mut(it)) {
+            // A zone that has no writer, or no majority, still owes a call that is sent again its first answer (C5).
+            if let (Ask::Call(call), Decline::NotWriter(_)) = (&request.ask, &why)
+                && let Some(answer) = replica.shard().and_then(|shard| shard.committed_answer(call))
+            {
+                return self.context.send(asker, Message::Reply(Reply::new(request.ticket, Ok(answer))));
+            }
             replica.note_declined();
         }
         self.context.metrics.declined += 1;

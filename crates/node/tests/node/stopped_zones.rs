@@ -257,3 +257,31 @@ fn a_row_leaves_a_zone_that_has_used_the_shared_tables_while_no_node_has_a_copy(
         rig.replica(writer, here).unwrap().position > departure
     });
 }
+
+/// Bug record-6.
+#[test]
+fn the_last_replica_of_a_stopped_zone_repeats_a_committed_answer_and_gives_no_other() {
+    for survivor_writes in [false, true] {
+        let (zone, mut world) = (
+            ShardId(0),
+            crate::slow_scripts::World::new(3, "export const wave = call(player, {}, () => 7);"),
+        );
+        let key = world.keys(zone).next().unwrap();
+        let [first, second] = [(); 2].map(|()| world.request_by(key, zone, "wave", &[]));
+        let writer = world.writer(zone);
+        let (survivor, rig) = (if survivor_writes { writer } else { (writer + 1) % 3 }, &mut world.rig);
+        let answer = |rig: &mut Rig, host: usize, request: &zonedb_format::request::Request| {
+            rig.hosts[host].inbox.push((crate::rig::GATEWAY, Message::Request(request.clone())));
+            rig.run(ms(500));
+            rig.received.drain(..).find_map(|message| match message {
+                Message::Reply(reply) if reply.ticket == request.ticket => reply.result.ok(),
+                _ => None,
+            })
+        };
+        let committed = answer(rig, writer, &first);
+        assert!(committed.is_some());
+        (0..3).filter(|host| *host != survivor).for_each(|host| rig.hosts[host].crash());
+        (0..6).for_each(|_| assert_eq!(answer(rig, survivor, &second), None));
+        assert_eq!(answer(rig, survivor, &first), committed, "{survivor_writes}");
+    }
+}

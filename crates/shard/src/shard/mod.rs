@@ -45,7 +45,7 @@ use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::{Batch, LoneUpdate, Story};
 use zonedb_format::registry::Fingerprint;
-use zonedb_format::request::{Decline, Presence, Request};
+use zonedb_format::request::{Answer, Call, Decline, Presence, Request};
 use zonedb_format::shard::borders::BorderUpdate;
 use zonedb_format::shard::calls::Calls;
 use zonedb_format::shard::mail::{Ack, Envelope};
@@ -177,6 +177,13 @@ impl Shard {
             || state.is_home_of(row) && !state.system_state.pointers.contains_key(&row) && !state.is_shared()
     }
 
+    /// The answer that this call has had, if its row's record shows that it has committed. Any replica may give that again.
+    pub fn committed_answer(&self, call: &Call) -> Option<Answer> {
+        let answer = self.state.system_state.calls.get(&call.row)?.search(call.id).ok()?;
+        let Answer::Done { shard, position, .. } = answer else { return None };
+        (shard != self.id() || position <= self.committed()).then_some(answer)
+    }
+
     /// Whether this news would close a lease that is here.
     pub fn has_lease_for(&self, closing: &Presence) -> bool {
         self.state
@@ -241,7 +248,7 @@ impl Shard {
 
     /// Fetches the outcomes that a call's session holds. They are found through what `expect_call` has fetched.
     #[inline]
-    pub fn expect_outcomes(&self, call: &zonedb_format::request::Call) {
+    pub fn expect_outcomes(&self, call: &Call) {
         self.state.system_state.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
     }
 
