@@ -172,7 +172,7 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     for _ in 0..CHORES_PER_TICK {
         let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
-        if !state.is_withheld(row) {
+        if !state.is_withheld(row) || state.is_detained(row) {
             let review = review.for_row(row, &writer.waits);
             review_leases(Transaction::new(state, writer, wall), context, row, review);
         }

@@ -123,7 +123,8 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
         // Only a commit shows that no later writer has run the call.
         return Held::new(tx.finish(Cause::Upkeep), Err(Decline::NotRun));
     };
-    if tx.state.is_withheld(call.row) {
+    let is_withheld = tx.state.is_withheld(call.row);
+    if is_withheld && !(context.schema.access().has_admit_hook && tx.state.is_detained(call.row)) {
         return tx.reply(Err(Decline::Early));
     }
     if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
@@ -151,9 +152,15 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     }
     let keep_from = calls.keep_from(call, limits.outcomes_per_session);
 
+    let lines = tx.writer.lines.len();
     let Ok(run) = Failure::split(run_call(&mut tx, context, name, call)) else {
         return tx.reply(Err(Decline::Early));
     };
+    // Of the calls to a detained row, only one that kicks its player cannot wait.
+    if is_withheld && !run.as_ref().is_ok_and(|(_, plan)| plan.effects.kick.is_some()) {
+        tx.writer.lines.truncate(lines);
+        return tx.reply(Err(Decline::Early));
+    }
     if has_waited && run.as_ref().is_ok_and(|(_, plan)| !plan.only_writes_in_place()) {
         rare!("shard: call that has waited would leave work behind");
         return tx.reply(Err(Decline::NotArrived));

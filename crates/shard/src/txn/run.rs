@@ -91,9 +91,10 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Others' runs can have a player detained for minutes. It may connect meanwhile, so its hooks for that find its rows.
+    /// Others' runs can have a player detained for minutes. It may come, go and be kicked meanwhile, so those runs find its rows.
     fn lets_in_detained(&self, entry: Entry, scene: Scene) -> bool {
-        matches!(entry, Entry::Admit | Entry::Connect) && self.state.is_detained(scene.row)
+        matches!(entry, Entry::Admit | Entry::Connect | Entry::Disconnect | Entry::Call(_))
+            && self.state.is_detained(scene.row)
     }
 
     fn attempt(

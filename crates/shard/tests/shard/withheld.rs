@@ -158,6 +158,7 @@ fn detained() -> (World, String, u64, u64) {
            export const ferry = call(player, { who: t.key() }, (ctx, args) => ctx.send(player, ctx.key, sail, args));
            export const sail = handler({ who: t.key() }, (ctx, { who }) => ctx.update(player, who, { at: { x: 2 - ctx.zone.centre.x, y: 0 } }));
            export const search = call(player, {}, (ctx) => ctx.find(book, 'kind', 1).length);
+           export const ban = call(player, {}, (ctx) => { add(ctx, 7); ctx.kick('banned'); });
            export const door = onAdmit(player, (ctx) => { ctx.get(player, ctx.key).id; });
            export const bye = onDisconnect(player, (ctx) => add(ctx, 100));
            export const hello = onConnect(player, (ctx) => add(ctx, ctx.ownedBy(book, ctx.key, { limit: 3 }).length));";
@@ -198,12 +199,19 @@ fn a_detained_player_can_connect() {
     assert_eq!((count(&world, key), begin(&mut world, B, key, "search", &[])), (3, Err(Decline::Early)));
 }
 
-/// What is open of the bug core-6.
+/// Bug core-6.
 #[test]
-#[should_panic(expected = "it is still online")]
 fn a_detained_player_who_has_left_goes_offline_on_time() {
     let (mut world, _, key, _) = detained();
     [true, false].into_iter().for_each(|online| assert!(crate::leases::tell(&mut world, key, 1, 1, online)));
     world.wait(5);
     assert_eq!(count(&world, key), 103, "it is still online");
+}
+
+/// Bug core-6.
+#[test]
+fn a_call_can_kick_a_detained_player() {
+    let (mut world, _, key, _) = detained();
+    assert_eq!(begin(&mut world, B, key, "ban", &[]), Ok(Outcome::Committed(Value::Null)));
+    assert_eq!((count(&world, key), begin(&mut world, B, key, "search", &[])), (7, Err(Decline::Early)));
 }
