@@ -89,6 +89,10 @@ impl Engine {
         self.save();
     }
 
+    pub fn has_former_rules(&self) -> bool {
+        self.program.has_former_rules
+    }
+
     pub fn is_strict(&self) -> bool {
         self.program.is_strict
     }

@@ -118,9 +118,9 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     }
     declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
-    let is_strict = true;
-    let packed =
-        postcard::to_extend(&(lineage, &sources.links, is_strict), packed).expect("these are plain data");
+    let (is_strict, has_former_rules) = (true, false);
+    let packed = postcard::to_extend(&(lineage, &sources.links, is_strict, has_former_rules), packed)
+        .expect("these are plain data");
     Ok(Game { schema: declared.schema, program: packed.into() })
 }
 

@@ -32,6 +32,7 @@ pub(crate) fn check_queries(sources: &Sources) -> Result<(), String> {
         modules,
         links: sources.links.clone(),
         is_strict: true,
+        has_former_rules: false,
         may_make_functions: false,
     };
     Engine::start_with(program, Some(include_str!("../js/probe.js")), STEPS).map(drop)

@@ -21,6 +21,9 @@ pub(crate) struct Program {
     /// the links, was accepted without that rule and must go on running.
     #[serde(skip)]
     pub is_strict: bool,
+    /// It was stored without the next mark, which release 0.3 neither writes nor reads.
+    #[serde(skip)]
+    pub has_former_rules: bool,
     /// It is loaded only to read what it declares, and release 0.1 let it make functions from text meanwhile.
     #[serde(skip)]
     pub may_make_functions: bool,
@@ -38,6 +41,7 @@ pub(crate) struct Lineage {
 pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String> {
     let foreign = |_| "the game was not compiled by this version of zonedb: publish it again".to_owned();
     let (mut program, rest): (Program, _) = postcard::take_from_bytes(bytes).map_err(foreign)?;
+    program.has_former_rules = true;
     if rest.is_empty() {
         return Ok((program, None));
     }
@@ -46,7 +50,10 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
         (program.links, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
     }
     if !rest.is_empty() {
-        program.is_strict = postcard::from_bytes(rest).map_err(foreign)?;
+        (program.is_strict, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    }
+    if !rest.is_empty() {
+        program.has_former_rules = postcard::from_bytes(rest).map_err(foreign)?;
     }
     Ok((program, Some(lineage)))
 }
@@ -68,6 +75,7 @@ impl Program {
             modules,
             links: sources.links.clone(),
             is_strict: true,
+            has_former_rules: false,
             may_make_functions: false,
         })
     }
@@ -111,6 +119,7 @@ impl Bundle {
             modules,
             links: sources.links.clone(),
             is_strict: true,
+            has_former_rules: false,
             may_make_functions: false,
         }))
     }

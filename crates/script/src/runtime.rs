@@ -222,7 +222,7 @@ impl Logic for Runtime {
     }
 
     fn has_former_rules(&self) -> bool {
-        !self.bindings.is_strict
+        self.engine.has_former_rules()
     }
 
     fn has_presence_hooks(&self) -> bool {
