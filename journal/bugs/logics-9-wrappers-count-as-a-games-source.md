@@ -20,4 +20,4 @@ The wrappers do not count.
 
 ## Cost
 
-A stored game can exceed 1 MiB by about a kilobyte for each CommonJS file.
+A stored game can exceed 1 MiB by about a kilobyte for each CommonJS file. The directory takes at most 4 MiB, so a game of over about 2,000 such files is still refused.
