@@ -14,6 +14,8 @@ A call used up its prompt attempts and its short pauses while it was behind othe
 
 Attempts count from when a call heads its line, and only the head pauses. A call's ten seconds begin again whenever one before it has followed the row over a border.
 
+The simulator showed that a call which carries its player's arrival must not get that time, since the arrival expires. Nor does a call whose connection has ended, which could then run after `onDisconnect`.
+
 ## Test
 
 `a_long_line_of_calls_that_each_cross_a_border_runs_at_the_pace_of_the_crossings` in `crates/gateway/src/router/tests.rs`.

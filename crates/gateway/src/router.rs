@@ -92,6 +92,8 @@ pub struct Router {
     backoffs: FastMap<(ClientId, RowId), Backoff>,
     /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
     declined: FastMap<ClientId, Moment>,
+    /// The clients whose connections have lately ended.
+    closed: FastMap<ClientId, Moment>,
     routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
@@ -271,6 +273,7 @@ impl Router {
             tails,
             backoffs: FastMap::default(),
             declined: FastMap::default(),
+            closed: FastMap::default(),
             routes,
             pauses,
             next_forgetting: Moment(0),
@@ -306,6 +309,10 @@ impl Router {
     /// Whether one of a client's calls has lately found no writer that would take it.
     pub fn is_declining(&self, client: ClientId) -> bool {
         self.declined.contains_key(&client)
+    }
+
+    pub fn on_closed(&mut self, now: Moment, client: ClientId) {
+        self.closed.insert(client, now);
     }
 
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
@@ -697,7 +704,11 @@ impl Router {
     }
 
     /// How long it has waited since a call before it followed their row over a border, or else since it began.
+    /// It gets no such extra time if it could then outlast its player's lease, or the arrival that it carries.
     fn age_in_line(&self, now: Moment, dispatch: &Dispatch) -> Duration {
+        if dispatch.ask.arrival().is_some() || self.closed.contains_key(&dispatch.client) {
+            return now - dispatch.began;
+        }
         let route = self.routes.get(&dispatch.row).filter(|_| dispatch.previous.is_some());
         now - route.map_or(dispatch.before_heading.1, |route| route.crossed).max(dispatch.began)
     }
@@ -820,6 +831,7 @@ impl Router {
         }
         late.retain(|&serial| self.dispatches.get(serial).is_some_and(|dispatch| !dispatch.is_paused));
         late.into_iter().for_each(|serial| self.retry(cx, serial));
+        self.closed.retain(|_, closed| now - *closed <= GIVE_UP_AFTER);
         if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
             self.next_forgetting = now + ROUTES_LAST;
             let is_crowded = self.routes.len() > ROUTES_LIMIT;
