@@ -213,9 +213,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [apps-6](bugs/apps-6-text-is-taken-for-bytes.md) | After text is retyped as bytes, old Rust bindings and HTTP callers write and read wrong values | fixed |
 | [core-1, tools-12](bugs/core-1-renamed-tick-pays-twice.md) | Renaming a daily tick pays everybody twice in one day | fixed |
 | [logics-4](bugs/logics-4-late-require-escapes-the-checks.md) | A file that is required inside a function escapes the publish's checks | fixed |
-| [logics-6](bugs/logics-6-upgrade-rounds-rows-out-of-their-zone.md) | The upgrade rounds a published game's rows out of their zone | open |
+| [logics-6](bugs/logics-6-upgrade-rounds-rows-out-of-their-zone.md) | The upgrade rounds a published game's rows out of their zone | fixed |
 | [logics-7](bugs/logics-7-loaded-rows-miss-a-rename.md) | An exported row is loaded into the column that has taken its column's name | fixed |
-| [logics-8](bugs/logics-8-tick-of-another-kind-and-interval-pays-twice.md) | A tick pays twice in a period if both its kind and its interval change | open |
+| [logics-8](bugs/logics-8-tick-of-another-kind-and-interval-pays-twice.md) | A tick pays twice in a period if both its kind and its interval change | fixed |
 | [tools-3](bugs/tools-3-loaded-world-mints-a-named-key.md) | A world that was moved by export and load generates a key again that its rows still name | fixed |
 | [tools-6](bugs/tools-6-export-deletes-unmigrated-rows.md) | `export --tables` deletes another table's `unmigrated.ndjson` | fixed |
 | [record-3](bugs/record-3-view-skips-a-late-zone.md) | A zone that joins a view late loses its changes and events, without bound | fixed |
@@ -226,7 +226,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [disks-13](bugs/disks-13-containers-vote-twice.md) | Containers on one machine count its clock twice, so one wrong clock is confirmed | fixed |
 | [disks-14](bugs/disks-14-one-node-speaks-for-its-rack.md) | Where `--machine` names a rack, two wrong clocks of nine are confirmed | fixed |
 | [leads-7](bugs/leads-7-paused-machine-dates-calls.md) | A paused machine sets timers that fire early (hooks-2020) | partly fixed |
-| [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | open |
+| [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | fixed |
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
 | [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | open |
@@ -348,17 +348,17 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
 | [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
 | [disks-5](bugs/disks-5-full-disk-never-drops-its-expired-log.md) | Nearly full disks never drop a log that has expired, so the world stops for good | open |
-| [disks-15](bugs/disks-15-corrections-add-up.md) | Small corrections of a clock add up to a step, and stop a world on one machine | partly fixed |
+| [disks-15](bugs/disks-15-corrections-add-up.md) | Small corrections of a clock add up to a step, and stop a world on one machine | fixed |
 | [leads-28](bugs/leads-28-restore-waits-for-a-game-that-cannot-load.md) | `restore` waits in silence for a game that cannot load | fixed |
 | [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | open |
 | [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | open |
 | [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | open |
 | [console-3](bugs/console-3-a-double-click-on-kill-its-writer.md) | A double click on "Kill its writer" kills two nodes of three | fixed |
 | [core-5](bugs/core-5-detained-row-stops-searches.md) | One detained player stops a whole zone's indexed searches after a migration | fixed |
-| [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | partly fixed |
+| [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | fixed |
 | [core-7](bugs/core-7-waiting-reply-holds-up-another-exchange.md) | A swamped reply holds up another player's exchange for a minute | fixed |
 | [cuts-5](bugs/cuts-5-one-failed-row-loses-a-bystanders-events.md) | One row whose migration fails freezes all queries of everybody near it, and they lose events | fixed |
-| [logics-3](bugs/logics-3-upgraded-game-chokes-on-dead-letters.md) | After the upgrade, a game that ran well chokes on dead letters | open |
+| [logics-3](bugs/logics-3-upgraded-game-chokes-on-dead-letters.md) | After the upgrade, a game that ran well chokes on dead letters | fixed |
 | [tools-5](bugs/tools-5-backup-stops-when-all-nodes-move.md) | After "Move nodes", the backup stops until somebody restarts the agent | fixed |
 | [disks-6](bugs/disks-6-replica-stays-on-a-disk-that-keeps-failing.md) | A replica is never moved off a node whose writes keep failing | open |
 | [leads-17](bugs/leads-17-drain-to-a-slow-disk-never-ends.md) | With one replica, a drain to a slow disk does not end | open |
@@ -374,7 +374,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-9](bugs/leads-9-failed-write-stops-the-world.md) | A moment of failed writes stops the world, while another node is away | open |
 | [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | open |
 | [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | open |
-| [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | open |
+| [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | fixed |
 
 ## Other broken promises
 
@@ -429,7 +429,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trades-9](bugs/trades-9-returned-cannot-use-a-generated-key.md) | A request's `.returned()` cannot create its row if the key was generated | fixed, by correcting the manual and the error |
 | [large-4](bugs/large-4-zones-tick-is-too-large-for-ever.md) | A zone's tick is rejected for its size in every period, because of what others have given | fixed |
 | [leads-30](bugs/leads-30-events-count-as-messages.md) | Events for another zone count as messages | fixed |
-| [misc-2](bugs/misc-2-half-an-emoji-is-not-a-string.md) | Half an emoji is rejected with "must be a string" | open |
+| [misc-2](bugs/misc-2-half-an-emoji-is-not-a-string.md) | Half an emoji is rejected with "must be a string" | fixed |
 | [backups-6](bugs/backups-6-export-outgrows-a-row.md) | An export cannot be loaded once a struct has gained a field | fixed |
 | [backups-11](bugs/backups-11-sheet-of-owned-rows-is-refused.md) | A sheet of owned rows without keys is always refused | fixed |
 | [leads-12](bugs/leads-12-second-load-of-dev-stdin.md) | A second `load /dev/stdin < FILE` makes nothing, and exits with 0 | fixed |
@@ -455,14 +455,14 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
 | [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
 | [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | fixed |
-| [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | open |
+| [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | fixed |
 | [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | open |
 | [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | fixed |
 | [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | fixed |
 | [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | fixed |
 | [keys-5](bugs/keys-5-refused-load-keeps-claims.md) | A refused load keeps its claims, which lock users out | fixed |
-| [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | open |
-| [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | open |
+| [logics-5](bugs/logics-5-idle-repeating-timers-fill-the-log.md) | Repeating timers that change nothing now log every run | fixed |
+| [logics-9](bugs/logics-9-wrappers-count-as-a-games-source.md) | The wrappers of CommonJS files count as a game's source | fixed |
 | [marks-5](bugs/marks-5-dev-deletes-the-marks.md) | Every restart of `zonedb dev` deletes the marks and warns of their loss | fixed |
 | [tools-4](bugs/tools-4-export-cannot-be-loaded-beside-a-start-hook.md) | The export of a game with a start hook cannot be loaded into a new world | fixed |
 | [tools-11](bugs/tools-11-drain-undoes-an-undo.md) | A waiting `drain MACHINE` undoes a confirmed `drain --undo` | open |
@@ -477,7 +477,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | After a partition, a query by owner misses a gift's insert, with no reset (seed 440102321) | fixed |
 | [disks-4](bugs/disks-4-writer-without-majority-takes-calls.md) | A writer whose only live follower is waiting takes calls that it must refuse | open |
 | [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | open |
-| [record-6](bugs/record-6-resent-call-is-refused-although-it-ran.md) | A call that has committed is refused when it is sent again | open |
+| [record-6](bugs/record-6-resent-call-is-refused-although-it-ran.md) | A call that has committed is refused when it is sent again | fixed |
 | [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | fixed |
 | [tools-8](bugs/tools-8-survivor-takes-over-the-nodes-of-a-restore.md) | A surviving old node takes over the new nodes of a restore | open |
 | [checks-3100](bugs/checks-3100-audit-rejects-early-heartbeats.md) | The audit rejects the heartbeats that a busy gateway sends before its welcome | fixed |
@@ -669,7 +669,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
 | [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
 | [calls-3000](bugs/calls-3000-admission-waits-for-a-slow-move.md) | A player's admission waits for a move that takes seconds | open |
-| [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | open |
+| [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | fixed |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | fixed |
