@@ -36,6 +36,9 @@ A prototype ran three nodes with 2,025 zones on one shared machine, once or twic
 
 A gateway's thread asks a zone at most every 25 ms. It asks at once for an unsent change, and after a second for anything else.
 
+The oracle plants four weaker rules, and both its judges find each: taking every mirror's head, guarding only the zones of followed rows, an announced watermark, and closing time while zones still join at their floors.
+The simulator did not find the watermark in 2,000 seeds, probably because its nodes share a clock. The echoed and the bounded watermark are not planted, because each needs a protocol of its own.
+
 ## What went wrong on the way
 
 - **A snapshot could be outrun.** While it waits for a new zone to close, the connection's other subscriptions move on, so the closing is always too early. They now wait too, unless that zone is known to be late.

@@ -1,17 +1,23 @@
 # core-4: A subscription is ended for a limit that its connection never exceeds
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the core (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the core (a model) moved 1,000 keys from one `q.row()` list to another in one transaction. The connection followed 4,005 rows before and after, of 4,096, and the taker's subscription failed with `limit`.
 
-- **Class:** PROMISE. This is the last lead of `streams`, and needs no late client. **Takes:** plain use: one transaction moves keys from one `q.row()` list to another.
-- **Promise:** GA15: "A client may use all of its limits".
-- **Seen:** `4_subscription_fails_within_its_limits.py`. The connection follows 4,005 rows before and after, of 4,096, and the taker's subscription fails with `limit`. The move in the other direction holds.
-- **Cause:** `Walk::rebind` (`crates/views/src/stream/walk/rebind.rs`) adds its new count to `findings.anchor_count`, in which later queries still stand at the frame's start.
-- **Siblings:** a guest, whose limit is 256. A late client whose lists were long at different times.
+## Cause
+
+Queries are walked one after another. The first added its new count to a sum in which the later ones still stood at the frame's start.
+
+## Fix
+
+The limit is checked at the frame's end, where all queries stand at one time, and a query that has grown fails. A walk itself stops only at three times the limit.
 
 ## Test
 
-`testing/known-bugs/core/4_subscription_fails_within_its_limits.py` is expected to fail.
+`keys_may_move_between_the_lists_of_a_connection_that_follows_all_it_may` in the gateway's `large_results`.
+
+## Cost
+
+A list that is too long has its rows searched for before its subscription fails.

@@ -1,18 +1,25 @@
 # stress-7: One transaction of small updates ends subscriptions as "too large"
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of gateways and edges under stress (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of gateways and edges under stress (a model) gave a guest 30 subscriptions to 15,000 small rows, all of which one call updated. Three subscriptions failed with `Limit`, though no documented limit was reached.
 
-- **Class:** PROMISE, and minor. The client is told.
-- **Takes:** plain use at an unusual size: a guest with 30 subscriptions to 15,000 small rows, all of which one call updates.
-- **Promise:** S2. `docs/limits.md` limits only "A snapshot, or the rows that enter a connection's results at once".
-- **Seen** with `7_one_transaction_fails_small_subscriptions.py`: 3 of 30 subscriptions failed with `Limit`, in 3 of 3. With the same updates in two calls none did, in 3 of 3.
-- **Cause:** `Draft::room` (`crates/views/src/stream/draft.rs`) also holds changes to `snapshot_bytes`, and counts each update as its prepared 40 bytes. A frame cannot end within a transaction, so `Draft::walk` drops subscriptions.
-- **Fix:** give one transaction's changes the room that the limits on a run allow them. Or document this limit, and name it in the error.
+## Cause
+
+A frame's changes were held to the limit on a snapshot, with each update counted as its prepared 40 bytes. A frame cannot end within a transaction.
+
+## Fix
+
+The changes of one transaction get four times that room. `docs/limits.md` states this limit, and the error names it.
+
+Some limit must remain, since each of a guest's 32 results may be of the largest size, and a gateway holds a whole frame in memory.
 
 ## Test
 
-`testing/known-bugs/stress/7_one_transaction_fails_small_subscriptions.py` is expected to fail.
+`the_changes_of_one_transaction_may_take_four_times_the_limit` in the gateway's `large_results`.
+
+## Cost
+
+One frame of changes can take 64 MiB for a guest and 256 MiB for a player, as one reset already could.

@@ -22,6 +22,14 @@ pub enum Bug {
     HeedSupersededProcess,
     ForgetCallsInMove,
     ResumeOffByOne,
+    /// A frame takes the head of each mirror, however late some zone is.
+    FramesPassLateZones,
+    /// A frame waits only for the zones of the rows that its queries follow, such as one whose column aims a query.
+    FramesAwaitOnlyAnchors,
+    /// A writer promises a time without logging it, and its gateway takes the zone for closed up to there.
+    CloseTimeWithoutLogging,
+    /// A zone that a query comes to is read only from the client's floor.
+    JoinZoneAtItsFloor,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -153,7 +161,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 72] = [
+    pub const ALL: [Self; 76] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -164,6 +172,10 @@ impl Bug {
         Self::HeedSupersededProcess,
         Self::ForgetCallsInMove,
         Self::ResumeOffByOne,
+        Self::FramesPassLateZones,
+        Self::FramesAwaitOnlyAnchors,
+        Self::CloseTimeWithoutLogging,
+        Self::JoinZoneAtItsFloor,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::SkipOneTimerInTwenty,

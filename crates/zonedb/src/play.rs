@@ -140,9 +140,9 @@ pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArg
         has_begun: false,
         end: end.clone(),
     };
-    let prepare = |builder: Builder| match once {
-        true => builder,
-        false => builder.tap(move |traffic| printer.see(traffic)).on_event(move |event| comment(event, &end)),
+    let prepare = |builder: Builder| {
+        let builder = builder.on_event(move |event| comment(event, &end));
+        if once { builder } else { builder.tap(move |traffic| printer.see(traffic)) }
     };
     let client = player.connect(prepare).await?;
     let subscription = client.subscribe(&query, args).await?;
@@ -199,7 +199,9 @@ impl Printer {
     fn print(&mut self, frame: &Frame) -> std::io::Result<()> {
         let mut out = std::io::BufWriter::new(std::io::stdout().lock());
         let is_snapshot = frame.sections.iter().any(|section| section.fresh);
-        if is_snapshot && std::mem::replace(&mut self.has_begun, true) || frame.reset.is_some() {
+        let is_dropped = !frame.ended.is_empty() && std::mem::take(&mut self.has_begun);
+        if is_dropped || is_snapshot && std::mem::replace(&mut self.has_begun, true) || frame.reset.is_some()
+        {
             writeln!(out, "{}", json!({ "op": "reset" }))?;
         }
         for op in frame.sections.iter().flat_map(|section| section.ops.iter().flatten()) {

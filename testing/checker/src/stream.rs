@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Schema, Type};
-use zonedb_model::{Cells, Frontier, HistoryId, Key, Moment, Row, SessionId, Value};
+use zonedb_model::{Cells, Frontier, HistoryId, Key, Moment, Row, SessionId, ShardId, Value};
 use zonedb_protocol::{
     ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId, Token,
 };
@@ -143,8 +143,8 @@ pub struct Stream<'h> {
     pub link_full: Vec<(Moment, Moment)>,
     /// When it was told of a stall that has not ended.
     pub stalled_since: Option<Moment>,
-    /// When the last stall that it was told of ended.
-    pub stalled_until: Option<Moment>,
+    /// When it was told of each stall, and of which shards. Each holds until the next, which may have none.
+    pub stalls: Vec<(Moment, Vec<ShardId>)>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
@@ -177,7 +177,7 @@ impl<'h> Stream<'h> {
                         stream.was_redefined.extend(is_outdated.then_some(id));
                         stream.failed.push(id);
                     }
-                    ServerMessage::Stalled(shards) => stream.set_stalled(now, !shards.is_empty()),
+                    ServerMessage::Stalled(shards) => stream.set_stalled(now, shards),
                     other => stream.on_received(other),
                 },
                 Event::Skimmed(frame, changes) => stream.on_frame(now, &frame, Some(&changes), &mut look),
@@ -213,7 +213,7 @@ impl<'h> Stream<'h> {
             away: false,
             fast_since: Some(Moment(0)),
             stalled_since: None,
-            stalled_until: None,
+            stalls: Vec::new(),
             failed: Vec::new(),
             schema: None,
             was_redefined: Vec::new(),
@@ -289,7 +289,7 @@ impl<'h> Stream<'h> {
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
         self.was_redefined.clear();
-        self.set_stalled(now, false);
+        self.set_stalled(now, Vec::new());
         self.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
@@ -340,12 +340,9 @@ impl<'h> Stream<'h> {
         (self.frontier, self.cut, self.seen) = (frontier, cut, seen);
     }
 
-    fn set_stalled(&mut self, now: Moment, is_stalled: bool) {
-        if is_stalled {
-            self.stalled_since.get_or_insert(now);
-        } else if self.stalled_since.take().is_some() {
-            self.stalled_until = Some(now);
-        }
+    fn set_stalled(&mut self, now: Moment, shards: Vec<ShardId>) {
+        self.stalled_since = (!shards.is_empty()).then(|| self.stalled_since.unwrap_or(now));
+        self.stalls.push((now, shards));
     }
 
     fn on_received(&mut self, message: ServerMessage) {

@@ -621,14 +621,18 @@ fn r2_is_broken_by_a_snapshot_that_lacks_a_row_which_is_deleted_only_after_its_t
 #[test]
 fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_l1_that_the_stall_is_called_off() {
     let (stall, all_clear) = (&ZONES[..1], &[][..]);
-    for (told, broken) in
-        [(&[stall, all_clear][..], None), (&[stall], Some(Promise::L1)), (&[], Some(Promise::ST1))]
-    {
+    for (told, broken) in [
+        (&[stall, all_clear][..], None),
+        (&[stall], Some(Promise::L1)),
+        (&[], Some(Promise::ST1)),
+        (&[&ZONES[1..2], all_clear], Some(Promise::ST1)),
+        (&[all_clear, stall, all_clear], Some(Promise::ST1)),
+    ] {
         let mut scene = Scene::new(GAME);
         scene.subscribe("me");
         scene.stop(ZONES[0]);
         scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
-        for (now, shards) in [2000, 9000].into_iter().zip(told) {
+        for (now, shards) in [2000, 9000, 9000].into_iter().zip(told) {
             scene.receive(ms(now), ServerMessage::Stalled(shards.to_vec()));
         }
         scene.frame_over(&[0], ms(9000), false, &[]);

@@ -424,6 +424,12 @@ fn it_finds_an_edge_that_passes_on_the_refusal_of_a_call_that_it_sent_twice() {
     is_found_with(Some(Focus::Moves), Bug::EdgePassesOnRefusal, &["refused in every attempt, and ran"]);
 }
 
+/// The client's own check of S1 reports it before the checker can.
+#[test]
+fn it_finds_an_edge_that_forgets_floors_in_a_move() {
+    is_found_with(Some(Focus::Moves), Bug::EdgeForgetsFloors, &["S1", "WentBack"]);
+}
+
 #[test]
 fn it_finds_an_edge_that_forgets_answers_in_a_move() {
     is_found_with(Some(Focus::Moves), Bug::EdgeForgetsAnswers, &["S5"]);
@@ -653,7 +659,7 @@ fn feed_snapshots_that_are_larger_than_a_links_queue_arrive() {
     all_pass_with(Some(Focus::Huge), &[1_030_615]);
 }
 
-/// This seed showed edges-2620 at 23e19fe7. It takes another course now, so its passing does not show that bug to be fixed.
+/// This seed showed edges-2620 at 23e19fe7. It takes another course now, and the gateway's `cuts` has that history.
 #[test]
 fn clients_catch_up_through_an_edge_with_tiny_windows() {
     all_pass_with(Some(Focus::Sessions), &[4_334_947]);

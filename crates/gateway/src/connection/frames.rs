@@ -330,7 +330,11 @@ impl Connection {
     /// Keeps the history of the queries that others hold up, and frees them if that lasts.
     fn clear_obstacles(&mut self, cx: &Context, feeds: &Feeds) {
         let is_late = |zone| zone != feeds.grid().shared_shard() && feeds.is_late(zone);
-        let is_obstructed = self.stream.is_obstructed() && !self.stream.frontier().shards().any(is_late);
+        let has_late_zone = self.stream.frontier().shards().any(is_late);
+        if has_late_zone && self.is_stalled() && self.stream.ended() > 0 {
+            self.stream.make_way_for_endings(self.may_drop_results(cx));
+        }
+        let is_obstructed = self.stream.is_obstructed() && !has_late_zone;
         self.pace.pins_history |= is_obstructed;
         self.pace.obstructed_since = is_obstructed.then(|| self.pace.obstructed_since.unwrap_or(cx.now));
         if self.pace.obstructed_since.is_some_and(|it| cx.now - it >= DROPPED_AFTER)
@@ -367,7 +371,8 @@ impl Connection {
             self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
         }
         for id in too_large {
-            self.fail(cx, id, Error::new(ErrorCode::Limit, "the query's result is too large: ask for less"));
+            let why = "the query's result is too large, or one transaction changes too much of its connection's: ask for less";
+            self.fail(cx, id, Error::new(ErrorCode::Limit, why));
         }
         if held_by.is_some() {
             rare!("gateway: a frame is held back by a lagging shard");
@@ -531,9 +536,10 @@ impl Connection {
         let searched =
             self.stream.open_searches().filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
         let needed = self.stream.frontier().shards().chain(self.stream.awaited_zones());
-        let leaderless = needed.filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
+        let troubled =
+            needed.filter(|it| feeds.is_stalled(now, *it, STALLED_AFTER) || feeds.is_lagging(now, *it));
         let late = self.pace.unclosed.iter().copied().filter(|zone| feeds.is_overdue(*zone));
-        let mut stalled: Vec<_> = leaderless.chain(searched).chain(late).collect();
+        let mut stalled: Vec<_> = troubled.chain(searched).chain(late).collect();
         self.stream.release_snapshots(|_| true);
         if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.awaited_rows_in)
         {

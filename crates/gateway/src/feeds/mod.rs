@@ -5,6 +5,7 @@
 
 mod closing;
 mod intake;
+mod lag;
 mod reading;
 mod supply;
 #[cfg(test)]
@@ -21,9 +22,10 @@ use std::time::Duration;
 use supply::Supply;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_format::map::World;
-use zonedb_format::request::Ask;
+use zonedb_format::request::{Answer, Ask};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
+use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId};
 use zonedb_views::mirror::Mirror;
 use zonedb_views::stream::Closing;
@@ -120,6 +122,11 @@ impl Feeds {
         self.supplies[usize::from(zone.0)].as_ref().is_some_and(|supply| supply.is_late())
     }
 
+    /// Whether the shard's feed is seconds behind.
+    pub fn is_lagging(&self, now: Moment, shard: ShardId) -> bool {
+        self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.is_lagging(now))
+    }
+
     /// Has `ask_for_closings` ask for this. Returns how many more requests that takes.
     pub fn want_closing(&mut self, now: Moment, closing: &Closing) -> usize {
         let before = self.closings.len();
@@ -159,6 +166,16 @@ impl Feeds {
             && let Some(supply) = self.supply(zone)
         {
             supply.closer.on_reply(finished.is_done());
+            if Bug::CloseTimeWithoutLogging.is_planted()
+                && let (Ask::Close(_, stamp), Ok(Answer::Done { position, .. })) =
+                    (&finished.ask, &finished.result)
+            {
+                let mirrors = supply.readings().filter_map(|reading| reading.mirror.as_mut());
+                mirrors
+                    .filter(|it| it.head() >= *position)
+                    .for_each(|it| it.watermark = it.watermark.max(*stamp));
+                self.version += 1;
+            }
         }
     }
 

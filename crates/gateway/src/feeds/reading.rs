@@ -4,6 +4,7 @@
 //! whenever its node is silent, late, out of touch or unable to serve. The mirror stays through all of that.
 
 use super::intake::Intake;
+use super::lag::Lag;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
@@ -25,6 +26,7 @@ pub struct Reading {
     /// `None` until its feed snapshot has come and been developed.
     pub mirror: Option<Mirror>,
     pub intake: Intake,
+    pub lag: Lag,
     pub id: FeedId,
     pub node: NodeId,
     pub feed_filter: FeedFilter,
@@ -72,6 +74,7 @@ impl Reading {
         let mut reading = Self {
             mirror,
             intake: Intake::default(),
+            lag: Lag::default(),
             id,
             node,
             feed_filter,
@@ -199,6 +202,7 @@ impl Reading {
         }
         self.trouble = None;
         if self.head() < Some(batch.first) {
+            self.lag.on_batch(cx.now, batch.stamp);
             self.intake.add(batch.last(), batch.txns.len(), cx.config.long_history_bytes);
         }
         self.tip = self.tip.max(Some((batch.last(), batch.stamp)));
@@ -298,6 +302,8 @@ impl Reading {
     fn note_trouble(&mut self, now: Moment) -> bool {
         let ongoing = self.trouble.filter(|(_, last)| now - *last < TROUBLE_LASTS);
         self.trouble = Some((ongoing.map_or(now, |(first, _)| first), now));
+        // The nodes may have restarted their clock.
+        self.lag = Lag::default();
         ongoing.is_some()
     }
 

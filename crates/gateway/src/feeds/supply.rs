@@ -100,10 +100,14 @@ impl Supply {
         self.mirror().is_some_and(|mirror| self.closer.is_late(mirror.head_stamp()))
     }
 
+    pub fn is_lagging(&self, now: Moment) -> bool {
+        self.serving.as_ref().is_some_and(|serving| serving.lag.is_long(now))
+    }
+
     /// Keeps its feeds going. Call every few tens of milliseconds.
     pub fn tend(&mut self, cx: &mut Context) {
         self.closer.upkeep(cx.now);
-        if self.is_late() {
+        if self.is_late() || self.is_lagging(cx.now) {
             self.serving.iter_mut().for_each(|serving| serving.try_another_replica(cx));
         }
         self.readings().for_each(|reading| reading.tend(cx));

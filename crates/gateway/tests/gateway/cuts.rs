@@ -439,3 +439,49 @@ fn such_a_token_is_reset_if_its_client_has_passed_a_change_that_it_may_never_hav
     world.pass(2);
     assert_eq!(resets(&world), [Reset::Expired]);
 }
+
+/// Open bug queries-3001. The west has stamped the crossing before its outage, and commits it only afterwards.
+#[test]
+#[should_panic(expected = "all that it has missed is recent")]
+fn a_crossing_that_commits_after_a_long_outage_needs_no_snapshot() {
+    let mut world = watching(WEST, None, &["inbox"]);
+    world.stopped.push(WEST);
+    let transit = world.depart(WEST, EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
+    put_up(&mut world, EAST, 7, "of no concern");
+    world.pass(70);
+    world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
+    world.stopped.clear();
+    world.land(WEST, transit);
+    world.pass(3);
+    assert_eq!(resets(&world), [], "all that it has missed is recent");
+}
+
+/// Open bug ledger-6.
+#[test]
+#[should_panic(expected = "the view is still tied to the stopped zone")]
+fn a_stream_leaves_a_stopped_zone_from_which_a_row_was_on_its_way_into_a_view() {
+    let mut world = watching_both_ends();
+    let sign = world.row("sign", 7, &[("at", at(256)), ("text", text("on its way"))]);
+    let transit = world.depart(EAST, WEST, sign);
+    world.pass(1);
+    world.stopped.push(EAST);
+    world.arrive(EAST, &transit);
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    shout(&mut world, 256, "freed");
+    world.pass(10);
+    assert!(world.heard().contains(&"freed".to_owned()), "the view is still tied to the stopped zone");
+}
+
+/// Bug ledger-8. The feed brings the transactions of 40 ms, or else of 100 ms, in every 100 ms.
+#[test]
+fn a_stream_of_one_zone_is_told_while_its_feed_falls_behind() {
+    for (milliseconds, told) in [(40, &[&[WEST][..], &[]][..]), (100, &[])] {
+        let mut world = watching(WEST, None, &["around"]);
+        for count in 0..100 {
+            world.pace = Duration::from_millis(if count == 80 { 8000 } else { milliseconds });
+            shout(&mut world, 256, "busy");
+            world.pass_briefly(10);
+        }
+        assert_eq!(stalls(&world), told);
+    }
+}

@@ -1,5 +1,7 @@
 //! The limit on a snapshot's size applies to each query, and not to all of a connection's queries together.
 
+use crate::logs::{World, at, text};
+use crate::resuming::{GAME, WEST};
 use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_format::Message;
@@ -81,4 +83,46 @@ fn snapshots_that_fit_the_limit_one_by_one_all_arrive_at_first_and_after_a_reset
     assert_eq!(frames(&told).filter(|frame| frame.reset.is_some()).count(), 1);
     assert_eq!(failures(&told), []);
     assert_eq!(snapshots(&told), [(1, 50), (3, 51), (4, 52)]);
+}
+
+/// Bug stress-7.
+#[test]
+fn the_changes_of_one_transaction_may_take_four_times_the_limit() {
+    for (count, failed) in [(8, 0), (10, 1)] {
+        let mut world = World::new(GAME, |config| config.limits.snapshot_bytes = LIMIT_BYTES);
+        world.insert(WEST, world.row("sign", 7, &[("at", at(5)), ("text", text(""))]));
+        (0..count).for_each(|_| world.subscribe("near", [at(5)]));
+        world.pass(1);
+        world.update(world.row("sign", 7, &[("text", text(&"x".repeat(400)))]));
+        world.pass(1);
+        assert_eq!((failures(&world.told).len(), world.heard().len()), (failed, 2 * count - failed));
+    }
+}
+
+/// Bug core-4. One frame has both changes, and the first query is walked first.
+#[test]
+fn keys_may_move_between_the_lists_of_a_connection_that_follows_all_it_may() {
+    const GAME: &str = r#"import { query, t, table } from "zonedb";
+        export const army = table({ id: t.key(), at: t.position(), units: t.list(t.key()) });
+        export const unit = table({ id: t.key(), at: t.position() });
+        export const units = query({ id: t.key() }, (q, { id }) => q.from(unit).keys(q.row(army, id).units));"#;
+    for (kept, failed) in [(0, vec![]), (1, vec![(1, ErrorCode::Limit)])] {
+        let mut world = World::new(GAME, |config| config.limits.anchors = 10);
+        let army = |world: &World, key, count| {
+            world.row(
+                "army",
+                key,
+                &[("at", at(5)), ("units", Value::List((0..count).map(Value::Int).collect()))],
+            )
+        };
+        for (key, count) in [(1, 0), (2, 8)] {
+            world.insert(WEST, army(&world, key, count));
+            world.subscribe("units", [Value::Int(key as i64)]);
+        }
+        world.pass(2);
+        world.update(army(&world, 2, kept));
+        world.update(army(&world, 1, 8));
+        world.pass(2);
+        assert_eq!(failures(&world.told), failed);
+    }
 }

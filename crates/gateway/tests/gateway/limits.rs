@@ -173,3 +173,24 @@ export const roster = query({}, (q) => q.from(player).keys(q.row(guild, q.row(pl
     world.pass(2);
     assert_eq!(world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh).count(), 2);
 }
+
+/// Bug x-limit-rank. A history's clues cannot tell tables apart whose ids differ by 64.
+#[test]
+fn a_limit_is_given_no_change_of_a_table_that_it_does_not_read() {
+    use crate::logs::{World, at, text};
+    let table =
+        |n| format!("export const t{n:02} = table({{ id: t.key(), at: t.position(), text: t.string() }});");
+    let game = format!(
+        r#"import {{ query, t, table }} from "zonedb"; {}
+        export const first = query({{}}, (q) => q.from(t00).within(9).of({{ x: 5, y: 1 }}).orderBy("text").limit(1));"#,
+        String::from_iter((0..66).map(table))
+    );
+    let mut world = World::new(&game, |_| {});
+    world.subscribe("first", []);
+    world.pass(1);
+    for name in (0..66).rev().map(|n| format!("t{n:02}")) {
+        world.insert(zonedb_model::ShardId(0), world.row(&name, 1, &[("at", at(5)), ("text", text(&name))]));
+    }
+    world.pass(1);
+    assert_eq!(world.heard(), ["t00"]);
+}

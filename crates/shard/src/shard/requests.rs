@@ -26,6 +26,7 @@ use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Key, Position, RowId, Stamp, Value, rare};
 
 pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held {
@@ -80,7 +81,7 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
 /// Makes the log reach `stamp`. A later stamp would leave the asker's other zones behind in turn, and never let them rest.
 fn close(mut tx: Transaction, stamp: Stamp) -> Held {
     let (shard, position, outcome) = (tx.state.id, tx.state.position, Outcome::Committed(Value::Null));
-    if stamp <= tx.state.stamp {
+    if stamp <= tx.state.stamp || Bug::CloseTimeWithoutLogging.is_planted() {
         return tx.reply(Ok(Answer::Done { shard, position, outcome }));
     }
     if stamp > STAMP_MAX {

@@ -60,6 +60,8 @@ pub struct Mirror {
     pub history: History,
     /// The last lull that a node has told of, since a history began in it.
     pub lull: Option<Lull>,
+    /// The time that a writer has promised without logging it. Only a planted bug sets it.
+    pub watermark: Stamp,
     /// It is higher for a mirror that was made later. One that replaces another numbers the same changes differently.
     pub serial: u64,
     pub row_transfers: row_transfers::RowTransfers,
@@ -161,6 +163,7 @@ impl Mirror {
             serial: MIRRORS_MADE.fetch_add(1, Relaxed),
             history: History::new(area, position, stamp),
             lull: None,
+            watermark: Stamp(0),
             row_transfers: Default::default(),
             area,
             rows: FastMap::default(),
@@ -192,7 +195,7 @@ impl Mirror {
     /// It has every transaction that its shard will ever have up to this stamp.
     #[inline]
     pub fn head_stamp(&self) -> Stamp {
-        self.history.stamp_at(self.head())
+        self.history.stamp_at(self.head()).max(self.watermark)
     }
 
     /// The lull that leads from `position` to the start of its history, if there is one.

@@ -32,11 +32,13 @@ impl<'a> Cut<'a> {
     ///
     /// That time is no later than `cap`, unless `lowest` or the start of a mirror's history is. Such a bound takes all zones
     /// along. The shared shard has no part in this, and ends at a whole version. `start` is where the frame begins.
+    /// Every zone `is_awaited`, unless a bug is planted.
     pub fn latest(
         all: &'a dyn Mirrors,
         start: &Frontier,
         lowest: &Frontier,
         cap: Option<Stamp>,
+        is_awaited: impl Fn(ShardId) -> bool,
     ) -> Result<Self, Wait> {
         let (mut frontier, work) = (lowest.clone(), all.work());
         work.add(Step::Change, lowest.len());
@@ -54,7 +56,8 @@ impl<'a> Cut<'a> {
         let zones = &mirrors[..mirrors.len() - usize::from(shared.is_some())];
         let bounds = zones.iter().zip(frontier.iter()).map(|(it, (_, low))| it.history.highest_stamp_at(low));
         let least = bounds.max().unwrap_or_default();
-        let closed = zones.iter().map(|it| it.head_stamp()).min().unwrap_or_default();
+        let closed = zones.iter().filter(|it| is_awaited(it.shard)).map(|it| it.head_stamp()).min();
+        let closed = closed.or_else(|| zones.iter().map(|it| it.head_stamp()).max()).unwrap_or_default();
         let unheard = shared.and_then(|shared| first_use_of_unheard_version(zones, shared));
         let latest = unheard.map_or(closed, |it| closed.min(Stamp(it.0.saturating_sub(1))));
         let held_by = shared.filter(|_| latest < closed).map(|it| it.shard);

@@ -19,6 +19,7 @@ use crate::{Mirrors, Want};
 use smallvec::SmallVec;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
@@ -26,6 +27,8 @@ use zonedb_protocol::SubscriptionId;
 const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
 /// A reset drops every result, so its frame has room for this many snapshots of the largest size.
 const SNAPSHOTS_A_RESET: usize = 4;
+/// No frame ends within a transaction, so the changes of one may take this many times the size of a snapshot.
+const SNAPSHOTS_A_TRANSACTION: usize = 4;
 
 /// What a draft keeps when it begins again.
 #[derive(Clone, Default)]
@@ -125,7 +128,11 @@ impl Draft {
                 lowest.raise(shard, position);
             }
         }
-        let end = Cut::latest(mirrors, &start, &lowest, terms.cap)?;
+        let is_awaited = |zone| {
+            !Bug::FramesPassLateZones.is_planted()
+                && (!Bug::FramesAwaitOnlyAnchors.is_planted() || stream.anchors().any(|(_, it)| it == zone))
+        };
+        let end = Cut::latest(mirrors, &start, &lowest, terms.cap, is_awaited)?;
         stream.check_held_version(&start, &end, shared)?;
         // A zone that joins may have been heard only up to the frame's start, where nothing reaches it yet.
         if !terms.with_snapshots
@@ -335,7 +342,7 @@ impl Draft {
         let (rows, mut wants) =
             (std::mem::take(&mut self.findings.rows), std::mem::take(&mut self.findings.mirrors));
         if rows.is_empty() && wants.is_empty() {
-            return Ok(());
+            return self.check_anchor_count(stream, request);
         }
         // A mirror is asked for once, with all that the queries will read in it.
         let anchors = Resolution::anchors_of(&self.parts);
@@ -344,6 +351,16 @@ impl Draft {
         end.work.add(Step::Change, 2 * (anchors.len() + wants.len()));
         wants.iter_mut().for_each(|want| want.feed_filter = want.feed_filter | reads.filter(want.shard));
         Err(Stop::Lacks { mirrors: wants, rows })
+    }
+
+    /// Only at the frame's end do all queries stand at one time, so only there can their followed rows be added up.
+    fn check_anchor_count(&self, stream: &Stream, request: &Request) -> Result<(), Stop> {
+        if self.findings.anchor_count <= request.limits.anchors {
+            return Ok(());
+        }
+        let count = |part: &Part| part.bindings(stream).flat_map(|(it, binding)| binding.anchors(it)).count();
+        let grown = self.parts.iter().rfind(|part| count(part) > stream.query(part.id).anchor_count());
+        grown.map_or(Ok(()), |part| Err(Wait::TooManyRows(part.id).into()))
     }
 
     /// Writes the rows that enter and leave each result, and the snapshots.
@@ -383,7 +400,7 @@ impl Draft {
                 false => self.parts[index].close(
                     query,
                     cuts,
-                    room.min(request.limits.snapshot_bytes),
+                    if is_snapshot { room.min(request.limits.snapshot_bytes) } else { room },
                     request,
                     workbench,
                 ),
@@ -405,7 +422,11 @@ impl Draft {
     /// How many more bytes of snapshots, or of changes, the frame may have. Each kind has its own allowance.
     fn room(&self, is_snapshot: bool, stream: &Stream, request: &Request) -> usize {
         let taken = self.parts.iter().filter(|part| part.is_snapshot == is_snapshot).map(Part::bytes).sum();
-        let times = if is_snapshot && stream.awaits_snapshots() { SNAPSHOTS_A_RESET } else { 1 };
+        let times = match is_snapshot {
+            true if stream.awaits_snapshots() => SNAPSHOTS_A_RESET,
+            false if stream.stride == 0 => SNAPSHOTS_A_TRANSACTION,
+            _ => 1,
+        };
         request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
 }

@@ -13,7 +13,7 @@ use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_format::log::Transit;
 use zonedb_model::{Frontier, Grid, Place, ShardId, rare};
-use zonedb_protocol::{Frame, Reset};
+use zonedb_protocol::Frame;
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
 const TRANSITS_MAX: usize = 16;
@@ -84,11 +84,8 @@ impl Stream {
         if left.is_empty() {
             return None;
         }
-        if self.awaits_snapshots() && request.may_drop_results {
-            self.drop_obstacles();
-        }
-        if self.awaits_snapshots() {
-            self.reset(Reset::Redefined);
+        self.make_way_for_endings(request.may_drop_results);
+        if self.reset.is_some() {
             return None;
         }
         rare!("gateway: a stream leaves a stopped zone without reading it");

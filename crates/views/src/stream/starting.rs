@@ -9,7 +9,7 @@ use super::{Closing, Query, Request, Sighting, Stream, Wait};
 use crate::{Mirrors, Want};
 use std::collections::BTreeMap;
 use zonedb_model::{FastSet, Frontier, RowId, ShardId, Stamp, rare};
-use zonedb_protocol::SubscriptionId;
+use zonedb_protocol::{Reset, SubscriptionId};
 
 /// Where a subscription stands until its snapshot.
 #[derive(Clone, Copy, PartialEq)]
@@ -145,6 +145,15 @@ impl Stream {
     /// The next frame drops those results, and their snapshots follow like those of new subscriptions.
     pub fn drop_obstacles(&mut self) {
         self.obstacles().into_iter().for_each(|id| self.drop_result(id));
+    }
+
+    /// Only a frame in which no zone moves can leave a stopped zone, and that cannot have a redefined query's snapshot.
+    pub fn make_way_for_endings(&mut self, may_drop_results: bool) {
+        match self.reset.is_none() && self.awaits_snapshots() {
+            true if may_drop_results => self.drop_obstacles(),
+            true => self.reset(Reset::Redefined),
+            false => {}
+        }
     }
 
     fn drop_result(&mut self, id: SubscriptionId) {

@@ -241,7 +241,7 @@ impl Stream {
             (self.frontier, self.is_dated) = (frontier, is_dated);
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
-                && queries.is_empty() == state.queries.is_empty();
+                && ids.is_empty() == state.queries.is_empty();
             let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
                 let bindings = sealed.resume(plan, keys, &anchors, grid);

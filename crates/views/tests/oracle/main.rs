@@ -22,6 +22,7 @@ use play::Play;
 use rayon::prelude::*;
 use std::time::Duration;
 use zonedb_checker::{History, Rules, Setting, ShardLog, Violation};
+use zonedb_model::planted::{self, Bug};
 use zonedb_model::{ShardId, Timestamp};
 
 fn first_violation(play: &Play) -> Option<Violation> {
@@ -51,6 +52,27 @@ fn frames_hold_it_in_a_crowd_that_takes_short_steps() {
 #[test]
 fn a_made_up_frontier_gets_a_reset() {
     try_seeds(true, false);
+}
+
+#[test]
+fn both_judges_find_each_weaker_rule_for_the_end_of_a_frame() {
+    for bug in [
+        Bug::FramesPassLateZones,
+        Bug::FramesAwaitOnlyAnchors,
+        Bug::CloseTimeWithoutLogging,
+        Bug::JoinZoneAtItsFloor,
+    ] {
+        let is_found = |seed: &u64| {
+            planted::plant(Some(bug));
+            let play = std::panic::catch_unwind(|| Play::run(*seed, false, false));
+            planted::plant(None);
+            play.is_ok_and(|it| {
+                judge::judge(&it, &mut Counts::default(), false).is_err_and(|why| why.starts_with("frame"))
+                    && first_violation(&it).is_some()
+            })
+        };
+        println!("{bug:?} is found in seed {}", (0..100).find(is_found).expect("a bug was not found"));
+    }
 }
 
 fn assert_both_judges_accept(seed: u64) {

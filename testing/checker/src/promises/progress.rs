@@ -229,15 +229,23 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         && let Some(promise) = broken_by(setting, &wait)
     {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
-    } else if step.now > overdue && !of_shared && !knew_of_a_stall(stream, from) {
-        let what =
-            format!("a change took {:?} to come, and the client was not told of a stall", step.now - from);
+    } else if step.now > overdue && !of_shared && !knew_of_its_stall(stream, &Wait { until: overdue, ..wait })
+    {
+        let what = format!(
+            "a change took {:?} to come, and the client was not told of its stall in time",
+            step.now - from
+        );
         verdict.add(step.breaks(Promise::ST1, what));
     }
 }
 
-fn knew_of_a_stall(stream: &Stream, since: Moment) -> bool {
-    stream.stalled_since.is_some() || stream.stalled_until > Some(since)
+/// Whether the client was told, during a wait, of a shard that the wait rested on and that was out.
+fn knew_of_its_stall(stream: &Stream, wait: &Wait) -> bool {
+    let setting = &stream.history.setting;
+    let is_out = |shard| wait.outages(setting).any(|stopped| stopped == Some(shard));
+    let first = stream.stalls.partition_point(|(told, _)| *told <= wait.from).saturating_sub(1);
+    let told = stream.stalls[first..].iter().take_while(|(told, _)| *told <= wait.until);
+    told.flat_map(|(_, shards)| shards).any(|shard| is_out(*shard) && (wait.touches)(*shard))
 }
 
 /// L1. A stall that began during the faults has been called off by the end.

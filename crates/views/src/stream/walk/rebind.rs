@@ -134,7 +134,9 @@ impl Walk {
         let mut next = Binding { target, cutoff: self.binding.cutoff.clone(), named: named.map(Arc::new) };
         let count = |binding: &Binding| binding.anchors(selection).count();
         let others = cx.reader.findings.anchor_count.saturating_sub(count(&self.binding));
-        if next.named.is_some() && others + count(&next) > cx.reader.request.limits.anchors {
+        // The earlier queries stand at the frame's end and the later ones at its start, and each time has the whole limit.
+        let times = if time == Time::END { 1 } else { 3 };
+        if next.named.is_some() && others + count(&next) > times * cx.reader.request.limits.anchors {
             return Err(Wait::TooManyRows(cx.subscription).into());
         }
         in_use.extend(next.target.owner());

@@ -14,6 +14,7 @@ use super::{Changes, Context, Events, Walk};
 use crate::mirror::{Event, Kind, Mark, Spot};
 use crate::plan::Selection;
 use crate::work::Step;
+use zonedb_model::planted::Bug;
 use zonedb_model::{RowId, ShardId};
 
 /// A row that is named by key.
@@ -43,6 +44,12 @@ impl Walk {
             let is_keyed = matches!(self.binding.target, Target::Keys(_));
             if !is_keyed {
                 reader.join(shard, time)?;
+            }
+            let mut time = time;
+            if Bug::JoinZoneAtItsFloor.is_planted()
+                && let Some(((mirror, _), floor)) = reader.end.get(shard).zip(reader.stream.floors.get(shard))
+            {
+                time = time.max(Time::at(mirror, floor.max(mirror.history.oldest())));
             }
             self.joined
                 .insert(index, (shard, if is_keyed || time == Time::END { Time::START } else { time }));

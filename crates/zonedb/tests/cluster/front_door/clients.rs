@@ -349,6 +349,27 @@ async fn subscribe_fails_if_it_cannot_write_its_rows() {
     }
 }
 
+/// Bug leads-29.
+#[tokio::test]
+async fn subscribe_once_says_that_it_waits_for_a_stopped_zone() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    let game = r#"
+        import { query, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position() });
+        export const all = query({}, (q) => q.from(player).keys([1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]));"#;
+    let cluster = crate::types::start(game).await;
+    assert!(cluster.cli(&["subscribe", "all", "--once", "--as", "7"]).await.status.success());
+    cluster.nodes[1..].iter().for_each(|node| node.pause());
+    let mut command = tokio::process::Command::from(crate::harness::zonedb());
+    command.args(["subscribe", "all", "--once", "--as", "7"]).kill_on_drop(true);
+    command.env("ZONEDB_JWT_SECRET", crate::harness::JWT_SECRET).env("ZONEDB_URL", &cluster.urls()[0]);
+    let mut waiting = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(waiting.stderr.take().unwrap()).lines();
+    let line =
+        tokio::time::timeout(crate::harness::PATIENCE, said.next_line()).await.expect("it waits in silence");
+    assert!(line.as_ref().unwrap().as_ref().unwrap().starts_with("waiting for the shards"), "{line:?}");
+}
+
 /// Bug libraries-1.
 #[tokio::test]
 async fn subscribe_prints_a_reset_before_the_snapshot_of_a_redefined_query() {

@@ -285,15 +285,17 @@ fn l3_a_stream_that_waits_for_a_shard_that_it_does_not_touch() {
     excused.outage(A);
     let unannounced = check(&excused.pack(Detail::Everything));
     assert_eq!(Vec::from_iter(unannounced.broken.into_keys()), [Promise::ST1]);
-    let mut excused = Forgery::new();
-    excused.delay_the_end();
-    excused.outage(A);
-    let events = &mut excused.clients[WATCHER];
-    let delayed = events.iter().position(|(now, _)| *now >= Moment(0) + Duration::from_secs(3600)).unwrap();
-    let now = events[delayed].0;
-    let news = [vec![A], Vec::new()]
-        .map(|shards| (now, Event::Received(Cow::Owned(ServerMessage::Stalled(shards)))));
-    events.splice(delayed..delayed, news);
-    let verdict = check(&excused.pack(Detail::Everything));
-    assert!(verdict.held(), "{verdict}");
+    for is_in_time in [true, false] {
+        let mut excused = Forgery::new();
+        excused.delay_the_end();
+        excused.outage(A);
+        let events = &mut excused.clients[WATCHER];
+        let delayed =
+            events.iter().position(|(now, _)| *now >= Moment(0) + Duration::from_secs(3600)).unwrap();
+        let news = [(events[delayed - usize::from(is_in_time)].0, vec![A]), (events[delayed].0, Vec::new())]
+            .map(|(now, shards)| (now, Event::Received(Cow::Owned(ServerMessage::Stalled(shards)))));
+        events.splice(delayed..delayed, news);
+        let verdict = check(&excused.pack(Detail::Everything));
+        assert_eq!(verdict.held(), is_in_time, "{verdict}");
+    }
 }

@@ -1,0 +1,24 @@
+# ledger-6: A row in transit keeps a stream tied to a stopped zone that it has unsubscribed from
+
+**Status:** open
+
+## How it showed
+
+An independent tester that checked a record against every promise (a model) found it on real processes. A client's only remaining view lay within a healthy zone, and its write there had not come after 20 s.
+
+## Cause
+
+No frame can pass the stopped zone's last stamp. The row is in transit then, and in the view, so the frontier must keep that zone (R4).
+
+## Fix
+
+None was built, since each that we could think of breaks another promise. Leaving the zone at once makes the row leave and come again, against R4. Going on to the arrival needs the stopped zone closed, against R2. A new snapshot loses the view's events, against S6.
+A game can free itself by subscribing to the view again, as when its player has walked away from a stopped zone.
+
+## Test
+
+`a_stream_leaves_a_stopped_zone_from_which_a_row_was_on_its_way_into_a_view` in the gateway's `cuts` is expected to fail.
+
+## Cost
+
+None.

@@ -1,0 +1,25 @@
+# ledger-8: A stream falls far behind over one slow link, and is never told
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester that checked a record against every promise (a model) found it on real processes. A view of one zone came to be up to 24 s old, with no `Stalled`.
+
+## Cause
+
+A zone counted as late only if another mirror of the same stream had a later stamp.
+
+## Fix
+
+A gateway holds each batch's stamp against its own clock. If batches take 2 s longer than the quickest did, for a second, it reports a stall and tries another replica.
+
+A lag that has not grown for 10 s is taken for a step of a clock, and no longer reported. A link that is equally slow from the start is not noticed.
+
+## Test
+
+`a_stream_of_one_zone_is_told_while_its_feed_falls_behind` in the gateway's `cuts`.
+
+## Cost
+
+A zone whose commits take over 2 s, or a gateway that is that far behind with its feeds, also has its feeds moved every 10 s.
