@@ -367,13 +367,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | fixed |
 | [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | fixed |
 | [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | fixed |
-| [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | open |
+| [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | fixed |
 | [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | fixed |
 | [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | fixed |
 | [disks-8](bugs/disks-8-hung-disk-makes-a-restart-stop-the-world.md) | While one disk has hung, an orderly restart of another node stops all their shards | open |
 | [leads-9](bugs/leads-9-failed-write-stops-the-world.md) | A moment of failed writes stops the world, while another node is away | open |
 | [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | open |
-| [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | open |
+| [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | fixed |
 | [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | fixed |
 
 ## Other broken promises
@@ -417,7 +417,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
 | [calls-2442](bugs/calls-2442-http-call-is-closed-before-its-504.md) | A call over HTTP whose exchange took 30 s was closed without its 504 | fixed |
 | [record-4](bugs/record-4-publish-loses-events-of-unchanged-queries.md) | A publish loses the events of queries that it does not change | fixed |
-| [stress-7](bugs/stress-7-one-transaction-fails-small-subscriptions.md) | One transaction of small updates ends subscriptions as "too large" | open |
+| [stress-7](bugs/stress-7-one-transaction-fails-small-subscriptions.md) | One transaction of small updates ends subscriptions as "too large" | fixed |
 | [upgrades-7](bugs/upgrades-7-corrected-migration-held-to-old-types.md) | A failed migration cannot be corrected by widening the type that was too narrow | fixed |
 | [studio-11](bugs/studio-11-last-good-source-is-accepted-over-migrated-rows.md) | The last good source is accepted over rows that the bad version has migrated | fixed |
 | [studio-4](bugs/studio-4-test-passes-a-refused-publish.md) | `zonedb test` passes a publish that a cluster refuses | fixed |
@@ -456,7 +456,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
 | [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | fixed |
 | [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | fixed |
-| [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | open |
+| [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | fixed |
 | [cuts-1](bugs/cuts-1-upgrade-resets-a-query-of-a-migrated-column.md) | A rolling upgrade resets every stream that reads a column which came with a migration | fixed |
 | [cuts-3](bugs/cuts-3-quiet-token-expires-before-finalize.md) | Before `finalize`, another client's stream expires a token that has missed nothing | fixed |
 | [cuts-4](bugs/cuts-4-migration-resets-a-client-within-the-retention.md) | A finished migration of one row resets a client that resumes within the retention | fixed |
@@ -483,7 +483,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-3100](bugs/checks-3100-audit-rejects-early-heartbeats.md) | The audit rejects the heartbeats that a busy gateway sends before its welcome | fixed |
 | [x-early-disconnect](bugs/x-early-disconnect.md) | `onDisconnect` may run for a player who is still connected | open |
 | [x-secrets](bugs/x-secrets.md) | A leaked secret cannot be contained | open |
-| [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | open |
+| [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | fixed |
 | [x-history-lost](bugs/x-history-lost.md) | A zone that has lost transactions stops until the world is restored | open |
 | [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | open |
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | open |
