@@ -51,7 +51,8 @@ impl GatewayRoster {
         for (_, gone) in Vec::from_iter(self.listed.extract_if(.., |id, _| !processes.contains_key(id))) {
             let successors = self.listed.values_mut().filter(|it| {
                 let is_newcomer = it.since - gone.since > TOGETHER_WITHIN && now - it.since < MISSED_FOR;
-                !it.has_replaced_one && (it.url == gone.url || is_newcomer)
+                // Only one process serves a URL, so it succeeds all that had it before.
+                it.url == gone.url || is_newcomer && !it.has_replaced_one
             });
             match successors.max_by_key(|it| (it.url == gone.url, it.since)) {
                 Some(successor) => successor.has_replaced_one = true,
@@ -106,4 +107,19 @@ fn a_gateway_that_died_before_the_node_started_is_not_missed() {
     assert_eq!(roster.missing(at(5)).concat(), "");
     roster.follow(at(60), 4, [].into_iter());
     assert_eq!(roster.missing(at(60)).concat(), "new");
+}
+
+/// Bug ops-14.
+#[test]
+fn a_gateway_that_restarts_twice_at_its_url_is_not_missed() {
+    let mut roster = GatewayRoster::default();
+    roster.hear_directory(Moment(0), 0);
+    for (version, starts) in (1..).zip([&[1][..], &[1, 2], &[1, 2, 3], &[2, 3], &[3]]) {
+        roster.follow(
+            Moment(version * 1_000_000),
+            version,
+            starts.iter().map(|it| (GatewayId(it << 32), "a")),
+        );
+    }
+    assert_eq!(roster.missing(Moment(9_000_000)).concat(), "");
 }
