@@ -73,6 +73,8 @@ pub struct Net {
     pauses: FastMap<Peer, Duration>,
     /// The peers whose last dial found no process, and which have not connected since.
     absent: FastSet<Peer>,
+    /// The seeds that have led to this very process.
+    own_seeds: FastSet<Peer>,
     /// Since when it has had no link, and has been told that its release is too new.
     too_new_since: Option<Instant>,
     unsupported: Arc<OnceLock<Unsupported>>,
@@ -109,6 +111,7 @@ impl Net {
             routes: FastMap::default(),
             pauses: FastMap::default(),
             absent: FastSet::default(),
+            own_seeds: FastSet::default(),
             too_new_since: None,
             unsupported: Arc::default(),
             listener: None,
@@ -146,6 +149,17 @@ impl Net {
         }
         self.set_history(map.world.history);
         self.raise_cluster_version(map.cluster_version);
+    }
+
+    /// Whether the seeds belong to the cluster whose map has come from `sender`. They do if the sender is one of them, or if
+    /// this node is in use and the map lists all its other seeds, which may be down.
+    pub fn is_seeded_by(&self, sender: Peer, map: &Map) -> bool {
+        let mut seeds = (0..).map(Peer::Seed).zip(&self.identity.config.seeds);
+        let is_listed = |address: &String| map.nodes.values().any(|member| member.address == *address);
+        let is_drained = matches!(self.identity.config.me, Peer::Node(me) if map.is_emptied(me));
+        seeds.clone().any(|(seed, _)| self.routes.get(&seed).is_some_and(|id| self.links[id].peer == sender))
+            || !is_drained
+                && seeds.all(|(seed, address)| self.own_seeds.contains(&seed) || is_listed(address))
     }
 
     /// From now on no peer of another cluster is heard.
@@ -384,8 +398,33 @@ impl Net {
             self.routes.insert(to, id);
             return Some(id);
         }
-        let (id, identity, pause) = (self.add_link(to), self.identity.clone(), self.pauses.get(&to).copied());
+        let id = self.begin_dial(to, address);
         self.routes.insert(to, id);
+        Some(id)
+    }
+
+    /// The listed address of a node to which the way is an open link that was dialled elsewhere, as to a seed or to the node's
+    /// former address. That may lead to a process which has been replaced, and only nodes can tell.
+    fn bypassed_address(&self, peer: Peer) -> Option<&String> {
+        let link = self.links.get(self.routes.get(&peer)?).filter(|link| link.stream.is_some())?;
+        let (dialled, listed) = (link.dialled.as_ref()?, self.addresses.get(&peer)?);
+        let cannot_tell = matches!(peer, Peer::Node(_)) && !matches!(self.identity.config.me, Peer::Node(_));
+        (cannot_tell && dialled != listed).then_some(listed)
+    }
+
+    /// The present way stays in use until the listed address answers, since it may be the map that is out of date.
+    fn dial_bypassed_addresses(&mut self) {
+        let bypassed =
+            self.routes.keys().filter_map(|peer| Some((*peer, self.bypassed_address(*peer)?.clone())));
+        for (peer, address) in Vec::from_iter(bypassed) {
+            if !self.links.values().any(|link| link.peer == peer && link.stream.is_none()) {
+                self.begin_dial(peer, address);
+            }
+        }
+    }
+
+    fn begin_dial(&mut self, to: Peer, address: String) -> LinkId {
+        let (id, identity, pause) = (self.add_link(to), self.identity.clone(), self.pauses.get(&to).copied());
         self.links.entry(id).and_modify(|link| link.dialled = Some(address.clone()));
         self.dials.spawn(async move {
             if let Some(pause) = pause {
@@ -393,7 +432,7 @@ impl Net {
             }
             (id, identity.dial(address, to).await)
         });
-        Some(id)
+        id
     }
 
     fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
@@ -401,6 +440,10 @@ impl Net {
         match result.and_then(|greeted| self.check_cluster(greeted)) {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
+                let bypassed = self.bypassed_address(greeted.peer);
+                if bypassed.is_some() && bypassed == self.links[&id].dialled.as_ref() {
+                    self.routes.insert(greeted.peer, id);
+                }
                 // A seed may lead to a node whose address on the map is dead.
                 let route = self.routes.entry(greeted.peer).or_insert(id);
                 let stuck = self.links.get_mut(route).filter(|old| *route != id && old.stream.is_none());
@@ -414,6 +457,9 @@ impl Net {
                 let pause =
                     if matches!(failure, Failure::Io(_)) { REDIAL_AFTER } else { REDIAL_REFUSED_AFTER };
                 self.pauses.insert(wanted, pause);
+                if let (Failure::Myself, Peer::Seed(_)) = (&failure, wanted) {
+                    self.own_seeds.insert(wanted);
+                }
                 if failure.shows_absence() {
                     self.absent.insert(wanted);
                 }
@@ -512,6 +558,7 @@ impl Net {
         for (id, why) in ended {
             self.close(id, &io::Error::other(why).into());
         }
+        self.dial_bypassed_addresses();
     }
 }
 

@@ -389,3 +389,32 @@ async fn a_peer_is_absent_from_a_refused_redial_until_it_connects_again() {
     hear(1, &mut two, &mut one).await;
     assert!(!two.check_absence(ONE));
 }
+
+/// Bug disks-12. The old process is the gateway's seed, and goes on answering.
+#[tokio::test]
+async fn messages_go_to_the_process_at_a_nodes_listed_address_although_an_older_one_still_answers() {
+    for knew_the_former in [true, false] {
+        let ((mut old, former), (mut new, listed)) = (node(config(ONE)).await, node(config(ONE)).await);
+        let mut gateway = Net::new(Config { seeds: vec![former.clone()], ..config(GATEWAY) });
+        if knew_the_former {
+            gateway.set_address(NodeId(1), &former);
+        }
+        gateway.send(Peer::Seed(0), &numbered(0));
+        hear(1, &mut old, &mut gateway).await;
+        gateway.set_address(NodeId(1), &listed);
+        let (mut ticks, mut events) =
+            (tokio::time::interval(Duration::from_millis(20)), [(); 3].map(|()| Vec::new()));
+        let [of_old, of_new, of_gateway] = &mut events;
+        let until_the_new_one_hears = async {
+            while of_new.is_empty() {
+                tokio::select! {
+                    _ = ticks.tick() => gateway.send(ONE, &numbered(1)),
+                    () = old.receive(of_old) => {}
+                    () = new.receive(of_new) => {}
+                    () = gateway.receive(of_gateway) => {}
+                }
+            }
+        };
+        timeout(PATIENCE, until_the_new_one_hears).await.expect("the new process hears the gateway");
+    }
+}
