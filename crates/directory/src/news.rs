@@ -41,8 +41,10 @@ pub enum Health {
 struct NodeNews {
     heard: Moment,
     release: Release,
-    /// When it last reported a disk that could be written to.
+    /// When it last reported a disk that could be written to. A relapse puts that back to before the first failure.
     useful: Moment,
+    /// What `useful` was when the disk first failed, until it has been well for a while and the replicas have caught up.
+    useful_before_failure: Option<Moment>,
     well_from: Moment,
     disk: Disk,
     is_joining: bool,
@@ -122,6 +124,7 @@ impl News {
             heard: now,
             release: report.release,
             useful: self.listening_since,
+            useful_before_failure: None,
             well_from: now + STEADY_AFTER,
             disk: report.disk,
             is_joining: report.is_joining,
@@ -135,8 +138,12 @@ impl News {
         if report.disk != Disk::Well {
             node.well_from = now + RECOVERED_AFTER;
         }
-        if !matches!(report.disk, Disk::Full | Disk::Hung) {
+        if matches!(report.disk, Disk::Full | Disk::Hung) {
+            node.useful = *node.useful_before_failure.get_or_insert(node.useful);
+        } else {
             node.useful = now;
+            let is_behind = || report.replicas.iter().any(|replica| replica.role == Role::CatchingUp);
+            node.useful_before_failure.take_if(|_| now >= node.well_from && !is_behind());
         }
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
         node.release = report.release;
@@ -202,6 +209,10 @@ impl News {
             Some(news) if now - news.heard <= SILENT_AFTER && now >= news.well_from => Health::Well,
             _ => Health::Unsure,
         }
+    }
+
+    pub fn has_slow_disk(&self, now: Moment, node: NodeId) -> bool {
+        self.hears(now, node) && self.nodes.get(&node).is_some_and(|news| news.disk == Disk::Slow)
     }
 
     pub fn writes_badly(&self, node: NodeId) -> bool {

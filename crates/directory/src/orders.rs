@@ -96,11 +96,11 @@ pub fn add_shared_shard(map: &Map, is_well: impl Fn(NodeId) -> bool) -> Verdict 
     }
 }
 
-pub fn drain(map: &Map, nodes: &[NodeId], draining: bool, is_lost: impl Fn(NodeId) -> bool) -> Verdict {
+pub fn drain(map: &Map, nodes: &[NodeId], draining: bool, is_down: impl Fn(NodeId) -> bool) -> Verdict {
     if let Some(node) = nodes.iter().find(|node| !map.nodes.contains_key(node)) {
         return failed(format!("there is no node {node}: `zonedb status` lists them"));
     }
-    if draining && let Some(why) = lack_of_machines(map, nodes, is_lost) {
+    if draining && let Some(why) = lack_of_machines(map, nodes, is_down) {
         return failed(why);
     }
     let changed = nodes.iter().filter(|node| map.nodes[node].draining != draining);
@@ -113,11 +113,11 @@ pub fn drain(map: &Map, nodes: &[NodeId], draining: bool, is_lost: impl Fn(NodeI
     }
 }
 
-/// Says why the cluster cannot do without `nodes`, if it cannot. A lost node can take none of their replicas.
-fn lack_of_machines(map: &Map, nodes: &[NodeId], is_lost: impl Fn(NodeId) -> bool) -> Option<String> {
+/// Says why the cluster cannot do without `nodes`, if it cannot. A node that is down can take none of their replicas.
+fn lack_of_machines(map: &Map, nodes: &[NodeId], is_down: impl Fn(NodeId) -> bool) -> Option<String> {
     let have_replicas =
         map.groups().any(|(_, placement)| placement.nodes().any(|node| nodes.contains(&node)));
-    let is_left = |id: &NodeId| !(nodes.contains(id) || have_replicas && is_lost(*id));
+    let is_left = |id: &NodeId| !(nodes.contains(id) || have_replicas && is_down(*id));
     // The directory and one shard stand for all: every shard can go where any can.
     let groups = map.groups().take(2).map(|(group, _)| group);
     groups.filter(|group| nodes.iter().any(|node| map.nodes[node].holds.admits(*group))).find_map(|group| {
@@ -125,7 +125,7 @@ fn lack_of_machines(map: &Map, nodes: &[NodeId], is_lost: impl Fn(NodeId) -> boo
         let machines = others.map(|(_, other)| &other.machine).collect::<BTreeSet<_>>().len();
         let (names, replicas) = (names(nodes), map.world.replicas);
         (machines < usize::from(replicas)).then(|| {
-            format!("without {names} there would be {machines} machines for the {replicas} replicas of {group}: add a node first")
+            format!("without {names} there would be {machines} live machines for the {replicas} replicas of {group}: add a node first, or start one that is down")
         })
     })
 }

@@ -218,7 +218,10 @@ impl Planner {
         for mut open in std::mem::take(&mut self.orders) {
             let (to, ticket) = (open.from, open.ticket);
             let is_old = now - *open.first_judged.get_or_insert(now) >= ORDER_KEPT_FOR;
-            let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
+            let is_down = |node| {
+                !self.news.hears(now, node)
+                    || self.news.health(now, node, self.settings.repair_after) == Health::Lost
+            };
             let verdict = match &open.order {
                 DirectoryOrder::Overview if self.expects_gateway_report(now, map) => {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
@@ -230,8 +233,8 @@ impl Planner {
                     Some(_) => Verdict::Answer(Response::Done { map_version: map.version }),
                     None => self.place_shared_shard(now, map),
                 },
-                DirectoryOrder::Drain { node, draining } => orders::drain(map, &[*node], *draining, is_lost),
-                DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_lost),
+                DirectoryOrder::Drain { node, draining } => orders::drain(map, &[*node], *draining, is_down),
+                DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_down),
                 DirectoryOrder::Finalize(version) => self.finalizing.judge(now, map, &self.news, *version),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
                     edits.push(self.record(map, Command::new(*id, name, details)));

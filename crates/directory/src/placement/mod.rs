@@ -42,7 +42,10 @@ impl Placer {
                 resting: self.resting_until.contains_key(&group),
             })
         });
-        layout.sites.iter_mut().for_each(|(node, site)| site.writes_badly = news.writes_badly(*node));
+        for (node, site) in &mut layout.sites {
+            (site.writes_badly, site.has_slow_disk) =
+                (news.writes_badly(*node), news.has_slow_disk(now, *node));
+        }
         layout.repair();
         layout.spread_replicas(settings.hot_load);
         layout.spread_heat(settings.hot_load);
@@ -87,6 +90,7 @@ struct Site<'a> {
     /// It takes replicas, but writers only as a last resort. It is slow, or its clock is wrong, so that ticks would wait
     /// out the periods that they had run there.
     writes_badly: bool,
+    has_slow_disk: bool,
     replicas: usize,
     /// The replicas that it is being sent, or is sending as their writer.
     copying: usize,
@@ -112,7 +116,11 @@ struct Activity {
 
 impl Site<'_> {
     fn takes(&self, group: Group) -> bool {
-        self.health == Health::Well && !self.member.draining && self.member.holds.admits(group)
+        self.health == Health::Well && self.admits(group)
+    }
+
+    fn admits(&self, group: Group) -> bool {
+        !self.member.draining && self.member.holds.admits(group)
     }
 }
 
@@ -129,6 +137,7 @@ impl<'a> Layout<'a> {
                     member,
                     health: health(*id),
                     writes_badly: false,
+                    has_slow_disk: false,
                     replicas: 0,
                     copying: 0,
                     peers: FastMap::default(),

@@ -31,12 +31,16 @@ impl Layout<'_> {
             if !self.may_copy(slot, COPIES_AT_ONCE) {
                 continue;
             }
-            let free = self.sites.iter().filter(|(_, site)| site.takes(slot.group));
+            // A drain must end, so a slow disk is its last resort.
+            let is_drain = self.sites[&old].member.draining;
+            let free = self.sites.iter().filter(|(_, site)| {
+                site.takes(slot.group) || is_drain && site.has_slow_disk && site.admits(slot.group)
+            });
             // The best node is waited for if it is busy, or those that are free would get all the peers.
             let best = free.filter(|(new, _)| self.fits(slot, old, **new)).min_by_key(|(new, site)| {
                 let shares_directory =
                     slot.group == Group::Directory && site.member.holds != Holds::Directory;
-                (shares_directory, self.peers_over(slot, old, **new), site.replicas)
+                (site.has_slow_disk, shares_directory, self.peers_over(slot, old, **new), site.replicas)
             });
             if let Some((&new, _)) = best.filter(|(_, site)| site.copying < COPIES_AT_ONCE) {
                 rare!("replica rebuilt elsewhere");

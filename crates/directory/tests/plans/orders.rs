@@ -58,6 +58,19 @@ fn a_drain_is_refused_if_only_a_lost_node_could_take_the_replicas() {
     assert!(matches!(stage.order(drain(4)), Response::Done { .. }));
 }
 
+/// Bug leads-16.
+#[test]
+fn a_drain_does_not_count_on_a_node_that_has_only_just_gone_silent() {
+    let (mut stage, node) = (Stage::new(2, 2, 4), zonedb_model::NodeId);
+    let drain = || DirectoryOrder::Drain { node: node(1), draining: true };
+    stage.silent.insert(node(4));
+    stage.run(4);
+    assert!(matches!(stage.order(drain()), Response::Failed(why) if why.contains("2 live machines")));
+    stage.silent.clear();
+    stage.run(1);
+    assert!(matches!(stage.order(drain()), Response::Done { .. }));
+}
+
 #[test]
 fn of_two_publishes_at_once_one_fails_and_one_that_is_sent_again_counts_once() {
     let mut stage = Stage::new(1, 1, 3);

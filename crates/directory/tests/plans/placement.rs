@@ -310,3 +310,35 @@ fn a_new_node_takes_its_share_at_the_pace_of_a_repair() {
     }
     assert!(replicas(stage.map())[&NodeId(5)] >= 54, "{:?}", replicas(stage.map()));
 }
+
+/// Bug disks-6.
+#[test]
+fn replicas_leave_a_disk_that_keeps_failing_but_not_one_that_seldom_fails() {
+    for (well_for, is_left) in [(2, true), (20, false)] {
+        let mut stage = Stage::new(2, 2, 4);
+        stage.settle();
+        for _ in 0..20 {
+            stage.disks.insert(NodeId(4), Disk::Full);
+            stage.run(1);
+            stage.disks.clear();
+            stage.run(well_for);
+        }
+        let is_empty = stage.map().groups().all(|(_, it)| it.nodes().all(|node| node != NodeId(4)));
+        assert_eq!(is_empty, is_left);
+    }
+}
+
+/// Bug leads-17.
+#[test]
+fn a_drain_uses_a_slow_disk_only_if_there_is_no_other() {
+    for (nodes, is_used) in [(4, true), (5, false)] {
+        let mut stage = Stage::new(2, 2, 3);
+        stage.disks.insert(NodeId(4), Disk::Slow);
+        (4..=nodes).for_each(|node| stage.join(member(node, node)));
+        stage.settle();
+        stage.order(DirectoryOrder::Drain { node: NodeId(1), draining: true });
+        stage.settle();
+        let holds = |id| stage.map().groups().any(|(_, it)| it.nodes().any(|node| node == NodeId(id)));
+        assert_eq!((holds(1), holds(4)), (false, is_used));
+    }
+}
