@@ -1,14 +1,23 @@
-# tools-11: A waiting `drain MACHINE` undoes a confirmed `drain --undo`
+# tools-11: A waiting `drain MACHINE` undid a confirmed `drain --undo`
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the operator's tools (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of the operator's tools (a model) drained a machine with two nodes, and put the second back in use while the command waited for the first. The second was drained again.
 
-- **Class:** PROMISE, minor. **Takes:** plain use, with two nodes on a machine. **Promise:** OP5.
-- **Cause:** `drain_with_progress` (crates/operator/src/orders.rs) calls `set_draining(node, true)` again when each node's turn comes. **Sibling:** an order that is sent again after a lost answer.
+## Cause
+
+The command gave its order again when each node's turn came.
+
+## Fix
+
+It gives one order, and then only waits. An order whose answer is lost is still sent again, but that is before the command has confirmed anything, so it and an undo at that time may take effect in either order.
 
 ## Test
 
-`testing/known-bugs/tools/11_drain_undoes_an_undo.py` is expected to fail.
+`a_drain_says_why_it_waits_and_does_not_undo_an_undo`, in `crates/zonedb/tests/cluster/reshaping.rs`.
+
+## Cost
+
+None.

@@ -10,7 +10,7 @@ use zonedb_format::Peer;
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, Survey, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
-use zonedb_format::operator::{DirectoryOrder, Order, Response, Role};
+use zonedb_format::operator::{DirectoryOrder, Disk, Order, Response, Role};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
@@ -19,6 +19,7 @@ use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A group says whose folder it waits for only after some seconds.
 const REPORTED_WITHIN: Duration = Duration::from_secs(5);
+const DRAIN_STUCK_AFTER: Duration = Duration::from_secs(10);
 
 impl Operator {
     /// Every seed's id and flags, to found a cluster with. It fails if any of them is of a cluster already.
@@ -201,12 +202,18 @@ impl Operator {
 
     /// Returns when no group needs the node, however long that takes.
     pub async fn drain(&self, node: NodeId) -> Result<()> {
-        self.drain_with_progress(node, |_| {}).await
+        self.set_draining(node, true).await?;
+        self.wait_until_drained(node, |_, _| {}).await
     }
 
-    /// `progress` is told how many replicas are left.
-    pub async fn drain_with_progress(&self, node: NodeId, mut progress: impl FnMut(usize)) -> Result<()> {
-        self.set_draining(node, true).await?;
+    /// It gives no order, and so undoes nobody's. `progress` is told how many replicas are left and, once none has moved for
+    /// a while, which node may be the reason.
+    pub async fn wait_until_drained(
+        &self,
+        node: NodeId,
+        mut progress: impl FnMut(usize, Option<String>),
+    ) -> Result<()> {
+        let mut last_move = (usize::MAX, Instant::now());
         loop {
             let map = self.map().await?;
             if !map.nodes[&node].draining {
@@ -214,7 +221,14 @@ impl Operator {
             }
             let left =
                 map.groups().filter(|(_, placement)| placement.nodes().any(|held| held == node)).count();
-            progress(left);
+            let mut obstacle = None;
+            if left != last_move.0 {
+                last_move = (left, Instant::now());
+            } else if last_move.1.elapsed() >= DRAIN_STUCK_AFTER {
+                obstacle = self.status().await.ok().and_then(|status| obstacle_to_drain(&status));
+                last_move.1 = Instant::now();
+            }
+            progress(left, obstacle);
             if left == 0 {
                 return Ok(());
             }
@@ -302,6 +316,19 @@ impl Operator {
         );
         Err(if changes_map && was_unanswered { Error::InDoubt(Box::new(error)) } else { error })
     }
+}
+
+/// Names a node that is in use, and is given no replicas for now.
+fn obstacle_to_drain(status: &Status) -> Option<String> {
+    status.map.nodes.iter().filter(|(_, member)| !member.draining).find_map(|(node, _)| {
+        let why = match status.reports.get(node).map(|report| report.disk) {
+            None => "it is silent",
+            Some(Disk::Full) => "its disk is full or has failed",
+            Some(Disk::Hung) => "its disk has hung",
+            Some(Disk::Well | Disk::Slow) => return None,
+        };
+        Some(format!("node {node} takes no replicas, because {why}"))
+    })
 }
 
 pub(crate) fn failure(response: Response) -> Error {

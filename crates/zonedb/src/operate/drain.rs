@@ -30,9 +30,15 @@ pub async fn run(args: Args) -> Result<()> {
         }
         eprintln!("Draining node {node}. That goes on if you interrupt this, until `zonedb drain --undo`.");
         let spinner = ProgressBar::new_spinner();
-        operator
-            .drain_with_progress(node, |left| spinner.set_message(format!("{left} replicas to go")))
-            .await?;
+        let mut said = None;
+        let progress = |left, obstacle: Option<String>| {
+            spinner.set_message(format!("{left} replicas to go"));
+            if let Some(why) = obstacle.filter(|why| said.as_ref() != Some(why)) {
+                spinner.suspend(|| eprintln!("The drain is waiting: {why}."));
+                said = Some(why);
+            }
+        };
+        operator.wait_until_drained(node, progress).await?;
         spinner.finish_and_clear();
         println!("Node {node} is empty, and may be stopped for good.");
     }

@@ -58,14 +58,38 @@ pub(crate) async fn reach(access: &Access) -> Result<Operator> {
 
 /// The nodes that a person means by an id, an address or a machine's name.
 fn nodes_named(map: &Map, name: &str) -> Result<Vec<NodeId>> {
-    if let Some(node) = name.parse().ok().map(NodeId).filter(|node| map.nodes.contains_key(node)) {
-        return Ok(vec![node]);
-    }
+    let by_id = name.parse().ok().map(NodeId).filter(|node| map.nodes.contains_key(node));
     let named = map.nodes.iter().filter(|(_, member)| member.address == name || member.machine == name);
-    match named.map(|(node, _)| *node).collect::<Vec<_>>() {
-        none if none.is_empty() => {
+    let named = Vec::from_iter(named.map(|(node, _)| *node));
+    match by_id {
+        Some(node) if named.iter().any(|other| *other != node) => {
+            bail!("`{name}` is both a node's id and a machine's name: name each node by its address")
+        }
+        Some(node) => Ok(vec![node]),
+        None if named.is_empty() => {
             bail!("`{name}` is no node's id, address or machine: `zonedb status` lists them")
         }
-        nodes => Ok(nodes),
+        None => Ok(named),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_format::map::{Holds, Member, World};
+    use zonedb_model::{Grid, HistoryId};
+
+    /// Bug ops-12.
+    #[test]
+    fn a_name_that_is_one_nodes_id_and_anothers_machine_is_refused() {
+        let member = |(id, machine)| (NodeId(id), Member::new(format!("host{id}:1"), machine, Holds::Both));
+        let (grid, retention) =
+            (Grid { columns: 1, rows: 1, zone_mm: 100_000 }, std::time::Duration::from_secs(60));
+        let world = World { history: HistoryId(1), grid, replicas: 1, retention };
+        let map = zonedb_directory::found(world, [(1, "1"), (2, "0"), (3, "2")].map(member).into()).unwrap();
+        assert!(nodes_named(&map, "2").is_err_and(|why| why.to_string().contains("address")));
+        for (name, id) in [("1", 1), ("0", 2), ("host2:1", 2), ("3", 3)] {
+            assert_eq!(nodes_named(&map, name).unwrap(), [NodeId(id)]);
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! The cluster changes shape, or loses its directory, while players play.
 
-use crate::harness::{Cluster, Crowd, PATIENCE, Process, Shape, Tally, node_id, node_index, patiently};
+use crate::harness::{
+    ADMIN_TOKEN, Cluster, Crowd, PATIENCE, Process, Shape, Tally, eventually, node_id, node_index, patiently,
+};
 use zonedb_client::{Event, json};
 use zonedb_format::map::{Group, Holds, Map};
 use zonedb_format::operator::Role;
@@ -164,4 +166,26 @@ async fn shards_that_wait_for_a_lost_machine_go_on_when_it_is_named() {
     crowd.carry_on().await;
     // Both disks were current, so nothing is lost.
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
+}
+
+/// Bugs tools-11 and leads-16. The second machine's disk is full, so nothing moves until after the undo.
+#[tokio::test]
+async fn a_drain_says_why_it_waits_and_does_not_undo_an_undo() {
+    let shape = Shape { nodes: 3, nodes_a_machine: 2, replicas: 1, gateways: 0, ..Shape::default() };
+    let mut cluster = Cluster::start(shape).await;
+    cluster.nodes[2].switch_now("disk_cramped on").await;
+    let is_full = |it: &Status| it.trouble().is_some_and(|why| why.contains("full"));
+    cluster.operator.wait_until(PATIENCE, |it| (!is_full(it)).then(|| "it has room".into())).await.unwrap();
+    tokio::time::sleep(2 * zonedb_format::operator::REPORT_EVERY).await;
+
+    let said = cluster.folder().join("drain.log");
+    let mut command = tokio::process::Command::from(crate::harness::zonedb());
+    command.args(["drain", &cluster.machine(0), "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
+    let mut drain = command.stderr(std::fs::File::create(&said).unwrap()).kill_on_drop(true).spawn().unwrap();
+    let has_said = |text| std::fs::read_to_string(&said).unwrap().contains(text);
+    eventually("the reason", async || has_said("node 3 takes no replicas").then_some(())).await;
+    cluster.operator.set_draining(node_id(1), false).await.unwrap();
+    patiently("its end", drain.wait()).await.unwrap();
+    assert!(has_said("someone has put node 2 back in use"));
+    assert!(!cluster.operator.latest_map().await.unwrap().nodes[&node_id(1)].draining);
 }
