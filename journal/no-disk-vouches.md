@@ -57,6 +57,7 @@ In each row, the disks and messages are the same in both histories. A, B and C a
 |---|---|---|
 | The new wait, and a false `stop-waiting` | C is down. A crashes, and B is emptied | C is down. A and B commit, A goes back to before that, and B is emptied |
 | Two unnoticed rollbacks, or one with a single replica | C is down, and A and B crash | C is down. A and B commit, and both go back to before that |
+| A stored `stop-waiting` | B is cut off, and C is down and named. A restarts | The same, but meanwhile C comes back, commits with A and dies, and A goes back to before that |
 | A false `adopt` | C is down. A stops, its folder is copied and adopted, and B is emptied | The same, but A and B commit between the copy and the stop |
 
 The first needs two faults, so it waits for a word. The second is every power cut, so it cannot wait.
@@ -66,4 +67,5 @@ The first needs two faults, so it waits for a word. The second is every power cu
 - A restart beside a disk that has yet to catch up needs an operator. A power cut that also destroys one disk is such a case.
 - An orderly restart beside a dead machine needs `zonedb stop-waiting`, as a crash did.
 - Each commit takes two syncs, one after the other. We have not measured that.
+- A process that opens its disk again after failed writes is spared both waits ([leads-9](bugs/leads-9-failed-write-stops-the-world.md)).
 - A start waits 500 ms for any node on the map that is down, and exchanges heartbeats with every node for 3 s.

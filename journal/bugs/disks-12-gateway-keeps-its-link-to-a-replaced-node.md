@@ -1,23 +1,25 @@
-# disks-12: A gateway keeps talking to a replaced node's old process, and refuses its zones' calls
+# disks-12: A gateway kept talking to a replaced node's old process
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of disks and clocks (a model) cut a node off from the other nodes but not from a gateway, and replaced it. Once the replacement had taken its writers back, no call to them committed for 30 s, while `zonedb status --check` passed.
 
-**Class:** HANG. **It takes:** a node that is cut off from the other nodes but not from a gateway, and its replacement.
+## Cause
 
-**Promise.** `docs/operating/grow-and-shrink.md`, Replace a machine: "You need not be sure that the old machine is dead." L3: only a stopped shard holds up calls, and here none is stopped.
+A new address counted only for the next dial. The old process answered pings, so its link never ended, and only nodes can tell that a process is superseded.
 
-**Seen,** with `12_gateway_keeps_its_link_to_a_replaced_node.py`. Calls commit during the cut, until the replacement takes its writers back. Then none commits for 30 s, while `zonedb status --check` passes. It showed in 5 of 5 runs. In the control the gateway is cut off from the old process too, and calls commit.
+## Fix
 
-**Cause.** `Net::set_address` in `crates/net/src/net.rs` changes the address for the next dial, and leaves the open link as the route. The old process answers pings, so that link never ends. Only nodes tell a process that it is superseded.
+While its way to a node is a link that it dialled at another address than the map's, a gateway, backup agent or command also dials the listed one, and changes over when that answers.
 
-**Elsewhere.** By reading, every user of `Net` that only dials: the backup agent and long commands.
-
-**Direction.** When a node's address changes, close the links that were dialled to its former one.
+Closing the links to a former address would have missed a gateway that starts later, with the old process among its seeds. Dropping the old way at once would have cut off a command from a moved node that only a seed leads to.
 
 ## Test
 
-`testing/known-bugs/disks/12_gateway_keeps_its_link_to_a_replaced_node.py` is expected to fail.
+`messages_go_to_the_process_at_a_nodes_listed_address_although_an_older_one_still_answers`, in `crates/net/tests/links.rs`.
+
+## Cost
+
+A seed that is spelled otherwise than on the map gets a second connection.

@@ -1,23 +1,23 @@
-# disks-4: A writer whose only live follower is waiting takes calls that it must refuse
+# disks-4: A writer whose only live follower was waiting took calls that it had to refuse
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of disks and clocks (a model) killed one node, and restarted a second within 500 ms. Six seconds later a call to a quiet zone ended as `unknown` after 10 s, though C8 promises a refusal within two.
 
-**Class:** PROMISE. **It takes:** one node that is down, and a crash of a second that is started again within 500 ms. The packaged systemd unit waits for a second, so it takes a quicker supervisor.
+## Cause
 
-**Promise.** C8: "A call that is made two seconds or more after the shard lost its majority is refused, within two seconds of each attempt."
+The writer counted a follower if its node was up and its disk was not blocked. The restarted replica took no part, since it waited for the dead one.
 
-**Seen,** with `4_writer_without_majority_takes_calls.py`. A call to a quiet zone, 6 s after the restart, ends as `unknown` after 10 s. Until that call, the status shows the zone with a writer and no stall. It showed in 3 of 3 runs. In the control, the node stays down for 2 s, and the call is refused after 1.5 s.
+## Fix
 
-**Cause.** `tend_leading` in `crates/consensus/src/leading.rs` counts a follower if its *node* is up and its disk is not blocked. The restarted replica takes no part, and says so with each `Inquiry`. This is replication-17 by another road.
-
-**Elsewhere.** By reading: followers that come back doubted within 500 ms, and a follower that is fetching a snapshot when the other dies.
-
-**Direction.** Count a follower only if it has answered since it last inquired or was offered a snapshot, and decline calls without such a majority.
+A follower does not count from its inquiry until its next acknowledgement, nor while it needs a snapshot. Without a majority that counts, the writer declines calls and reports a stall.
 
 ## Test
 
-`testing/known-bugs/disks/4_writer_without_majority_takes_calls.py` is expected to fail.
+`a_quiet_writer_declines_calls_while_its_only_live_follower_waits_to_start` and `a_quiet_writer_declines_calls_while_its_only_live_follower_fetches_a_snapshot`, in `crates/node/tests/node/bad_disks.rs`.
+
+## Cost
+
+None.

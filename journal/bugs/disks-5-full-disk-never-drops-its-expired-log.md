@@ -1,23 +1,23 @@
-# disks-5: Nearly full disks never drop a log that has expired, so the world stops for good
+# disks-5: Nearly full disks never dropped a log that had expired, so the world stopped for good
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of disks and clocks (a model) gave each node 56 MiB beyond the checkpoints of 16 zones of 12 MiB. After 25 s of light writes all three disks were nearly full. Every call was still refused 45 s later, when the whole log had long expired.
 
-**Class:** HANG. **It takes:** plain use, on disks with little room beyond their checkpoints.
+## Cause
 
-**Promise.** `docs/operating/repair.md`, `DISK FULL`: "The node takes no writes until half of its log has expired." `docs/operating/grow-and-shrink.md`: "A disk holds checkpoints of those rows, and the log back to `--retention`. Leave room for four times that log." L1.
+A replica took a checkpoint only once its log had an eighth of the last one's size, and at least 16 KiB. A nearly full node takes no entries, so no log ever got there, and none was trimmed.
 
-**Seen,** with `5_full_disk_never_drops_its_expired_log.py`. The world has 16 zones of 12 MiB, and about 2 MiB of log within the retention. Each disk has 56 MiB beyond its checkpoints. After about 25 s of light writes, all three nodes are full. 45 s later the whole log has long expired, but it still takes 17 MiB, and every call is refused. It showed in 2 of 2 runs. In the control the same writes go to one zone, and all commit.
+## Fix
 
-**Cause.** `consider_checkpoint` in `crates/node/src/replica/checkpoints.rs` takes a checkpoint only once a log has an eighth of the last one's size, even on a nearly full disk. Such a node takes no entries, so no log ever gets there, and nothing is trimmed. `Purger::purge` then finds the log still wanted. So a disk needs room for an eighth of all its rows, whatever the retention, and equal disks fill together.
-
-**Elsewhere.** By reading, the least size of 16 KiB has the same effect with thousands of quiet zones.
-
-**Direction.** While the disk is nearly full, take a checkpoint of each replica that has expired entries, those with the most first. The reserve already has room for one.
+On a nearly full disk, any log whose entries are about to expire is worth a checkpoint. The log's reserve has room for one at a time.
 
 ## Test
 
-`testing/known-bugs/disks/5_full_disk_never_drops_its_expired_log.py` is expected to fail.
+`nearly_full_disks_drop_expired_logs_that_are_too_small_to_be_worth_a_checkpoint`, in `crates/node/tests/node/bad_disks.rs`.
+
+## Cost
+
+Each time that a disk becomes nearly full, every shard that has changed writes its checkpoint once. A disk with less room than an eighth of its rows still becomes nearly full now and then, and takes no writes until those are done.

@@ -1,23 +1,25 @@
-# disks-6: A replica is never moved off a node whose writes keep failing
+# disks-6: A replica was never moved off a node whose writes kept failing
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of disks and clocks (a model) gave a follower of a zone of 60 MiB an empty disk with 50 MiB free. It fetched the snapshot, failed and opened its disk again about once a second. The zone had two replicas after 45 s, beside an idle node and with `--repair-after 5`.
 
-**Class:** HANG. **It takes:** one ordinary fault, which is a disk without room for a snapshot that its node needs.
+## Cause
 
-**Promise.** `docs/operating/repair.md`: "Writes fail [...]: The node's writers move away, and after `--repair-after` its replicas do too", and "a cluster survives the loss of any one machine or disk by itself."
+Each new core reported a well disk, and one such report made the directory begin its count again. Nothing compared a snapshot with the room.
 
-**Seen,** with `6_replica_stays_on_a_disk_that_keeps_failing.py`. A follower of a zone of 60 MiB gets an empty disk with 50 MiB free. A fourth node is idle, and `--repair-after` is 5 s. The node fetches the snapshot, fails and opens its disk again, about once a second. After 45 s the zone still has two replicas, and the status says "is catching up". It showed in 3 of 3 runs. In the control every write fails, and the replica is moved.
+## Fix
 
-**Cause.** `Medium::recover` in `crates/storage/src/medium.rs` takes a disk to work once it holds 8 MiB, and the new core reports `Disk::Well`. One such report resets `useful` in `News::on_node_report` (`crates/directory/src/news.rs`), so the node never counts as lost. `on_piece` in `crates/node/src/replica/snapshots.rs` does not compare a snapshot's size with the room.
+The directory counts a relapse from the first failure, until the disk has been well for 10 s and no replica on it is catching up. A node reports a failure at once, since it may be over before the next report.
 
-**Elsewhere.** By reading: any disk that fails again and again but passes the probe. Each round also restarts all of that node's other replicas.
-
-**Direction.** Let a node count as useful only once its disk has been well for a while, as `well_from` does. Decline a snapshot that does not fit, and report the disk as full.
+A node also declines a snapshot that is larger than its free space. It reports its disk as full, and its other replicas keep running.
 
 ## Test
 
-`testing/known-bugs/disks/6_replica_stays_on_a_disk_that_keeps_failing.py` is expected to fail.
+`replicas_leave_a_disk_that_keeps_failing_but_not_one_that_seldom_fails`, in `crates/directory/tests/plans/placement.rs`, and `a_replica_is_rebuilt_elsewhere_if_its_snapshot_does_not_fit`, in `crates/node/tests/node/bad_disks.rs`.
+
+## Cost
+
+The directory knows no disk's size. So all replicas leave such a node, and it may later be offered a large one again. A move to it takes no voter away until the copy has caught up.

@@ -2,6 +2,15 @@
 
 **Status:** open
 
+## Where it stands
+
+The wait remains. The status says to run `zonedb stop-waiting` again, which ends it, and the runbook no longer says that the machine stays named. A restarted node cannot tell these histories apart (reasoned):
+
+- Node 3 is named, and stays down. Node 1 restarts.
+- Node 3 is named, and the logical clock starts. Node 3 comes back and gets that clock while node 1 is down. It is then cut off, and nodes 1 and 2 restart.
+
+A stored name would start a second clock in the second history, and two clocks misorder the zones that they stamp. Passing the name on from another node's memory has the same flaw if that node was cut off throughout. Neither was built.
+
 ## How it showed
 
 An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.

@@ -1,14 +1,25 @@
-# leads-17: With one replica, a drain to a slow disk does not end
+# leads-17: A drain did not end if the disks that stayed were slow
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) drained the node of a world with one replica to a node whose syncs took 300 ms. After 50 s no writer had moved, and nothing said why.
 
-HANG, with syncs of 300 ms, in 3 runs of 3. The drain should return "when the node is empty". After 50 s no writer had moved, and the check said only that "the directory is moving". Calls went on.
-By reading, `flee` in `crates/node/src/replica/reshape.rs` skips an `Unwell` node. Let a writer that must leave take its only successor, or name the reason.
+## Cause
+
+A writer never removes itself from its group. It handed over only to a node that was well, and a slow node would neither take over nor keep the lead.
+
+## Fix
+
+A writer whose replica must leave hands over to a slow voter if no other is well. That one accepts, and does not hand back to the leaver while its own disk takes entries.
+
+The directory also moves a drained replica to a slow disk, if no node that is well can take it.
 
 ## Test
 
-`testing/known-bugs/leads/17_drain_to_a_slow_disk_never_ends.py` is expected to fail.
+`a_drain_ends_although_every_other_disk_is_slow`, in `crates/node/tests/node/bad_disks.rs`, with one replica and with three. `a_drain_uses_a_slow_disk_only_if_there_is_no_other`, in `crates/directory/tests/plans/placement.rs`.
+
+## Cost
+
+None.

@@ -1,14 +1,23 @@
-# leads-18: A node whose reads fail does not obey SIGTERM
+# leads-18: A node whose reads failed did not obey SIGTERM
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) made every read of one node fail. It passed `zonedb status --check`, and still ran 45 s after SIGTERM.
 
-HANG, with one ordinary fault, in 3 runs of 3. `docs/operating/repair.md` has only a `DAMAGED` node wait, and this one passed `status --check`. It still ran after 45 s, and the systemd unit has no limit. In a probe it exited as soon as reads worked.
-`has_lost_files` in `crates/storage/src/lib.rs` takes an error for a loss. Bound `repair_before_exit` where other replicas have everything.
+## Cause
+
+A stopping node took an error in the check of its files for a loss, and then waited without limit until it had read them back.
+
+## Fix
+
+If no file is known to be lost and shards have other replicas, it gives that up after 5 s, and exits with an error. A `DAMAGED` node still waits, and so does one in a world with one replica, since its memory may be the only copy.
 
 ## Test
 
-`testing/known-bugs/leads/18_unreadable_disk_keeps_a_node_from_stopping.py` is expected to fail.
+`a_node_whose_reads_fail_stops_when_it_is_told_to`, in `crates/zonedb/tests/cluster/disks.rs`.
+
+## Cost
+
+If such a node's files prove to be lost, it comes back as a lost disk.

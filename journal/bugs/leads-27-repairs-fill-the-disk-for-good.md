@@ -1,14 +1,25 @@
-# leads-27: Repairs fill the disk for good
+# leads-27: Repairs filled the disk for good
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester who followed up other testers' leads (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester who followed up other testers' leads (a model) damaged a few bytes of a log twice, on a disk of 100 MiB. The repairs left about 70 MiB in `corrupt/`, and the node took no more writes.
 
-HANG, with repeated damage on a small disk. Two repairs left about 70 MiB in `corrupt/` on a disk of 100 MiB, and the node took no more writes, in 3 runs of 3. With 150 MiB it showed in 1 run of 2. `docs/operating/repair.md` says that `DISK FULL` lasts "until half of its log has expired", and no page says to empty that folder.
-`replace_log` in `crates/storage/src/rewrite.rs` keeps every old log whole. Keep only the damaged files, and delete those when room is short.
+## Cause
+
+Each repair kept the whole old log for ever.
+
+## Fix
+
+A log that has been written again from memory is marked as superseded, and is deleted once the disk is nearly full, has failed for want of room, or is too full to start on.
+
+Anything else in `corrupt/` may be the only copy of some calls, so it stays. That includes a log that a start has set aside, and one that somebody has put under a running node, which its manifest's seal shows. The runbook says when to delete those.
 
 ## Test
 
-`testing/known-bugs/leads/27_repairs_fill_the_disk_for_good.py` is expected to fail.
+`a_log_that_was_written_again_is_kept_until_room_is_short`, in `crates/storage/src/fault_tests/aimed.rs`. `a_log_that_was_put_back_is_kept_although_room_is_short` guards the rest.
+
+## Cost
+
+On a full disk, the damaged log is no longer there to be examined.

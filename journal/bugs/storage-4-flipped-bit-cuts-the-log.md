@@ -1,6 +1,6 @@
 # storage-4: A flipped bit in the newest log file was taken for a torn write
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -31,6 +31,9 @@ In `crates/storage/src/fault_tests`:
 - `nor_is_it_in_a_file_without_seals`
 - `nor_is_damage_to_the_last_batch_of_the_only_copy_after_a_crash`
 - `a_node_that_marks_its_syncs_loses_nothing_in_a_power_cut_or_to_a_failed_change`
+
+`a_torn_batch_whose_records_look_like_batches_is_only_torn_in_a_file_without_seals` shows what is open, and is expected to fail. A file of release 0.2 has no secret, so a player's records can be the very bytes of later batches.
+If the power cut takes the page with their frame, the file is the same as one in which damage has taken that page before real batches. Cutting it would lose confirmed calls in the second case, so the log is set aside in both.
 
 `a_stop_records_how_much_of_the_log_is_synced`, in `crates/zonedb/tests/cluster/disks.rs`.
 

@@ -206,7 +206,10 @@ impl Consensus {
 
     pub(crate) fn on_take_over(&mut self, host: &mut impl Host, term: u64) {
         let durable = self.raft.raft_log.persisted == self.log().end().index;
-        let fit = host.health() < Health::Unwell && self.may_lead(host.is_fetching()) && durable;
+        let must_leave =
+            |leader: GroupMember| !host.placement().replicas.contains(&(leader.replica, leader.node));
+        let is_willing = host.health() < Health::Unwell || self.leader().is_some_and(must_leave);
+        let fit = is_willing && self.may_lead(host.is_fetching()) && durable;
         if fit && term == self.raft.term && !self.is_leader() {
             host.emit(Output::Campaigned);
             self.raft.campaign(CAMPAIGN_TRANSFER);

@@ -35,7 +35,7 @@ impl Consensus {
             if index > end {
                 return;
             }
-            follower.watched = watched;
+            (follower.watched, follower.is_starting) = (watched, false);
             // Raft takes no notice of an answer that acknowledges nothing new, but it ends a probe all the same.
             resumed = progress.state == ProgressState::Probe && index == progress.matched;
             if resumed {
@@ -169,10 +169,17 @@ impl Consensus {
             self.tend_follower(host, at);
         }
         let stores =
-            |group_member: GroupMember| host.is_up(group_member.node) && !host.is_blocked(group_member.node);
+            |it: GroupMember| host.is_up(it.node) && !host.is_blocked(it.node) && self.takes_entries(it);
         let lacks_disks = !self.log().members().has_majority(stores);
         self.role.leading_mut().into_iter().for_each(|leading| leading.lacks_disks = lacks_disks);
         self.absorb(host);
+    }
+
+    /// A member takes none while it waits to start, or needs a snapshot.
+    fn takes_entries(&self, member: GroupMember) -> bool {
+        let mut followers = self.role.leading().into_iter().flat_map(|leading| &leading.followers);
+        !followers.any(|it| it.group_member == member && it.is_starting)
+            && self.raft.prs().get(member.replica.0).is_none_or(|it| it.state != ProgressState::Snapshot)
     }
 
     fn tend_follower(&mut self, host: &mut impl Host, at: usize) {

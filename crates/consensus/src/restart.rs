@@ -63,6 +63,8 @@ pub struct Standing {
     written_off: BTreeSet<NodeId>,
     /// See [`Hearing::rests_on_a_word`].
     is_vouched_for: bool,
+    /// See [`Consensus::inherit`].
+    has_kept_its_disk: bool,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -87,6 +89,7 @@ impl Standing {
             concluded: host.now(),
             written_off: BTreeSet::new(),
             is_vouched_for: false,
+            has_kept_its_disk: false,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -180,6 +183,13 @@ impl Consensus {
         }
     }
 
+    /// This replica replaces `earlier` within one process and incarnation, which has found on its disk all that it had synced.
+    /// If that was enough to make `earlier` sound, the disk lacks no commit. So no voter that is away or doubted is awaited.
+    pub fn inherit(&mut self, earlier: &Self) {
+        let was_sound = earlier.is_sound() && earlier.standing.admits(self.log().end());
+        self.standing.has_kept_its_disk = was_sound || earlier.standing.has_kept_its_disk;
+    }
+
     /// An operator has said that no disk has gone back but those of these nodes.
     pub fn write_off(&mut self, nodes: &[NodeId]) {
         self.standing.written_off.extend(nodes);
@@ -242,6 +252,7 @@ impl Consensus {
             self.stand_down(host);
             host.emit(Output::Rouse);
         }
+        self.role.follower(from.replica.0).into_iter().for_each(|follower| follower.is_starting = true);
         self.probe_afresh(host, from, u64::MAX);
     }
 
@@ -325,15 +336,19 @@ impl Consensus {
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
         let is_founding = may_be_new && inquiry.hearing.sum().end.index <= FOUNDED_AT;
+        let has_kept_its_disk = self.standing.has_kept_its_disk;
         let outlook = Outlook {
             me,
             is_doubted: self.provenance.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
             is_retired: &|group_member| host.is_retired(group_member.replica),
-            is_waived: &|group_member| host.is_waived(group_member.node),
+            is_waived: &|it| host.is_waived(it.node) || has_kept_its_disk && !host.is_up(it.node),
             is_written_off: &|it| {
-                is_founding || self.is_adopted || self.standing.written_off.contains(&it.node)
+                is_founding
+                    || has_kept_its_disk
+                    || self.is_adopted
+                    || self.standing.written_off.contains(&it.node)
             },
             is_beside: &|group_member| host.is_beside(group_member.node),
         };

@@ -52,6 +52,8 @@ pub struct Follower {
     pub since: Moment,
     /// When it last acknowledged more entries, or asked for a further piece of a snapshot.
     pub advanced: Option<Moment>,
+    /// It has inquired, as a replica does that takes no part, and has acknowledged nothing since.
+    pub is_starting: bool,
 }
 
 pub struct Handover {
@@ -95,6 +97,7 @@ impl Leading {
                 matched: 0,
                 since,
                 advanced: None,
+                is_starting: false,
             };
             self.followers = others.map(new).collect();
         }

@@ -313,7 +313,7 @@ impl fmt::Display for Stall {
                 "its writer declines calls, because its log or its queue of writes is full"
             }
             StallCause::ChangingWriter => "its writer keeps changing",
-            StallCause::FollowersDisks => "its followers' disks are nearly full or have hung",
+            StallCause::FollowersDisks => "its followers' disks are nearly full or have hung, or those replicas have yet to start or catch up",
             StallCause::UnknownTime => "its writer's clock is not confirmed, and no follower can take over",
             StallCause::Timers => "its timers are overdue",
             StallCause::Unanswered => "calls arrive at its writer and none is answered",

@@ -16,6 +16,7 @@ use crate::Backoff;
 use std::time::Duration;
 use zonedb_format::backup::BackupOrder;
 use zonedb_format::detour::{Content, Detour};
+use zonedb_format::fencing::Fencing;
 use zonedb_format::operator::Order;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, Moment, NodeId, codec, rare};
@@ -95,6 +96,14 @@ fn is_read(message: &Message) -> bool {
     }
 }
 
+/// A relay knows only the addressee's node id, and these are for when two processes may have that.
+fn is_for_one_process(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Fencing(Fencing::Probe { .. } | Fencing::Answer { .. } | Fencing::Superseded(_))
+    )
+}
+
 /// Pings go with this traffic, so it needs no watching, and costs no look-up.
 fn is_bulk(message: &Message) -> bool {
     matches!(message, Message::Request(_) | Message::Reply(_))
@@ -111,8 +120,7 @@ impl Detours {
     /// Notes a message that is about to be sent, and addresses it to a relay if its peer has one.
     #[inline]
     pub fn route(&mut self, now: Moment, to: &mut Peer, message: &mut Message) {
-        // Fencing asks which process is at an address, so only the direct link can answer.
-        if matches!(message, Message::Fencing(_)) {
+        if is_for_one_process(message) {
             return;
         }
         if is_server(*to) && !is_bulk(message) {

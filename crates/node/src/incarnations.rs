@@ -40,6 +40,14 @@ impl Incarnations {
         Self { known: vector.into_iter().map(known).collect(), vacated, reused, is_unsaved: false }
     }
 
+    /// All that `self` knows, for a node whose next write is `write`.
+    pub fn handed_on(&self, write: WriteId) -> Self {
+        let mut table =
+            Self { vacated: self.vacated.clone(), reused: self.reused.clone(), ..Self::default() };
+        self.vector().into_iter().for_each(|(node, incarnation)| _ = table.learn(node, incarnation, write));
+        table
+    }
+
     pub fn of(&self, node: NodeId) -> Option<Incarnation> {
         self.known.get(&node).map(|known| known.incarnation)
     }

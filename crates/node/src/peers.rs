@@ -228,6 +228,11 @@ impl Peers {
         })
     }
 
+    /// Whether `from` had lately heard this node when it sent `header`.
+    pub fn hears_me(&self, from: NodeId, header: &Header) -> bool {
+        self.links.get(&from).is_some_and(|link| header.silence <= DOWN_AFTER + link.grace)
+    }
+
     /// Whether `node` has said that its disk takes no new entries.
     pub fn is_blocked(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_blocked)

@@ -102,10 +102,12 @@ impl Replicas {
     }
 
     /// Returns the groups of which the disk has something that is not a whole replica.
+    /// `is_latest` says that the disk is known not to have gone back.
     pub fn recover(
         &mut self,
         node: &mut NodeContext,
         stored: BTreeMap<GroupId, RecoveredGroup>,
+        is_latest: bool,
     ) -> Vec<GroupId> {
         let mut damaged = Vec::new();
         for (group, disk) in stored {
@@ -119,7 +121,7 @@ impl Replicas {
             };
             match (on_map && !is_foreign).then(recover) {
                 Some(Ok(mut replica)) => {
-                    if node.trust.is_adopted() {
+                    if is_latest {
                         replica.drive(node, |consensus, host| consensus.adopt(host));
                     }
                     node.peers.clock.recall(replica.last_stamp());

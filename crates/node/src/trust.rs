@@ -133,7 +133,7 @@ impl Trust {
         self.record.adopted_as != DiskVersion::default() && self.record.adopted_as.moves == me.moves
     }
 
-    /// Whether `zonedb stop-waiting` has named this node, and nothing has come from it since.
+    /// Whether `zonedb stop-waiting` has named this node, and it has neither started nor been in touch since.
     pub fn is_waived(&self, node: NodeId) -> bool {
         self.record.waived.contains(&node)
     }
@@ -142,7 +142,7 @@ impl Trust {
         &self.record.waived
     }
 
-    pub fn waive(&mut self, nodes: &[NodeId]) {
+    pub fn waive(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.record.waived.extend(nodes);
     }
 
@@ -171,7 +171,6 @@ impl Trust {
         theirs: Versions,
         writes: &mut Writes,
     ) -> (Versions, Option<(Doubt, DiskVersion)>) {
-        self.end_waiver(from);
         let mut answer = Versions { own: DiskVersion::default(), heard: Some(self.hear(from, theirs.own)) };
         let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
         let doubt = self

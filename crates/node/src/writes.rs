@@ -46,6 +46,10 @@ pub struct Writes {
     pub is_cramped: bool,
     /// When `is_cramped` last changed.
     pub cramped_since: Moment,
+    /// How large a new checkpoint may be, if the driver has said.
+    pub room: Option<u64>,
+    /// A snapshot has lately been declined for want of room.
+    too_small_until: Moment,
 }
 
 impl Writes {
@@ -103,6 +107,11 @@ impl Writes {
         self.failed
     }
 
+    /// Whether there is no telling when, if ever, the next write will be durable.
+    pub fn has_failed_or_hung(&self, now: Moment) -> bool {
+        self.failed || now < self.hung_until
+    }
+
     pub fn is_synced(&self, id: WriteId) -> bool {
         id <= self.synced
     }
@@ -137,6 +146,22 @@ impl Writes {
     /// Whether no new entry would become durable for now.
     pub fn is_blocked(&self, now: Moment) -> bool {
         self.is_stuck || matches!(self.condition(now), Disk::Full | Disk::Hung)
+    }
+
+    /// Whether a snapshot of this size can be stored. If not, the disk is reported as full for a while.
+    pub fn admit_snapshot(&mut self, now: Moment, bytes: u64) -> bool {
+        let fits = self.room.is_none_or(|room| bytes <= room);
+        if !fits && std::mem::replace(&mut self.too_small_until, now + SLOW_FOR) <= now {
+            tracing::error!(
+                "the disk has no room for a snapshot of {bytes} bytes, which a replica needs to catch up"
+            );
+        }
+        fits
+    }
+
+    /// What the directory and operators are told. A disk that is too small for one replica still serves the others.
+    pub fn reported_condition(&self, now: Moment) -> Disk {
+        if now < self.too_small_until { Disk::Full } else { self.condition(now) }
     }
 
     pub fn condition(&self, now: Moment) -> Disk {

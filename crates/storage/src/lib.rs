@@ -59,7 +59,7 @@ use log_files::LogFiles;
 use purger::Purger;
 use repair::Repair;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -89,8 +89,8 @@ pub enum Report {
 }
 
 /// Whether a start might find a file missing, or one that is known to be damaged. It reads no file's contents.
-pub fn has_lost_files(folder: &Path, medium: &Medium) -> bool {
-    !repair::has_whole_log(folder, medium).unwrap_or(false) || !medium.checkpoints().damaged().is_empty()
+pub fn has_lost_files(folder: &Path, medium: &Medium) -> std::io::Result<bool> {
+    Ok(!medium.checkpoints().damaged().is_empty() || !repair::has_whole_log(folder, medium)?)
 }
 
 enum Chore {
@@ -115,6 +115,8 @@ struct Shared {
     backlog_bytes: Arc<AtomicUsize>,
     /// How much of the log has yet to be trimmed.
     wanted_bytes: Arc<AtomicUsize>,
+    /// The free space, as the thread for checkpoints last measured it.
+    room: Arc<AtomicU64>,
     /// What was last reported.
     is_cramped: Arc<Mutex<bool>>,
 }
@@ -147,6 +149,7 @@ impl Disk {
             reports: reporter,
             backlog_bytes: Arc::default(),
             wanted_bytes: Arc::new(usize::MAX.into()),
+            room: Arc::new(log.files().room().into()),
             is_cramped: Arc::default(),
         };
         // The core must know before it takes its first write.
@@ -165,7 +168,7 @@ impl Disk {
         let spawned = self.shared.spawn("repair", move |shared| {
             join(old_threads);
             shared.medium.check()?;
-            let mut repair = Repair::new(&folder, &shared.medium, memory, shared.files().synced());
+            let mut repair = Repair::new(&folder, &shared.medium, memory, &shared.files());
             repair.write_lost_files()?;
             let (log, _) = repair.open_log()?;
             drop(repair);
@@ -186,10 +189,13 @@ impl Disk {
     pub fn reopen(self, folder: &Path, memory: Memory) -> (Self, Recovered) {
         let (medium, files) = (self.shared.medium.clone(), self.shared.files.clone());
         self.close();
-        let synced = files.lock().expect("no holder of this lock panics").synced();
-        let (mut repair, mut has_complained) = (Repair::new(folder, &medium, memory, synced), false);
+        let files = files.lock().expect("no holder of this lock panics").clone();
+        let (mut repair, mut has_complained) = (Repair::new(folder, &medium, memory, &files), false);
         loop {
             std::thread::sleep(Duration::from_micros(medium.scaled(REOPEN_EVERY_MICROS)));
+            if medium.has_failed_for_want_of_room() {
+                aside::delete_superseded(folder);
+            }
             let opened = medium.recover(folder).map_err(Into::into).and_then(|()| {
                 repair.write_lost_files().inspect_err(|error| {
                     if !std::mem::replace(&mut has_complained, true) {
@@ -241,6 +247,11 @@ impl Disk {
 
     pub fn set_wanted_bytes(&self, bytes: usize) {
         self.shared.wanted_bytes.store(bytes, Relaxed);
+    }
+
+    /// The free space in bytes, as of about a second ago. It never blocks.
+    pub fn room(&self) -> u64 {
+        self.shared.room.load(Relaxed)
     }
 
     /// Cancel safe.
@@ -348,7 +359,8 @@ fn do_chores(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         purger.purge(shared.wanted_bytes.load(Relaxed))?;
-        shared.report_room(|| purger.is_cramped());
+        shared.report_room(|| purger.files().is_cramped());
+        shared.room.store(purger.files().room(), Relaxed);
     }
 }
 

@@ -7,7 +7,7 @@ use super::layout::{APPENDED, COPIED, FILE_BYTES, HEADER_BYTES, Seal};
 use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::{self, if_found, sync_folder};
 use super::tail::{self};
-use super::{Medium, mark};
+use super::{Medium, aside, mark};
 use crate::damage::damage;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ impl LogFiles {
                     <= Some((name, marked))
             });
         // A process that knows what it has synced needs no mark for that.
-        let was_end_marked = !(marks.intact.is_empty() || may_lack_a_batch && synced.is_empty());
+        let was_end_marked = !(synced.is_empty() && (marks.intact.is_empty() || may_lack_a_batch));
         let durable = lengths.into_iter().map(|(name, length)| (name, Arc::new(length.into()))).collect();
         let files = Self(Arc::new(Shared {
             medium: medium.clone(),
@@ -204,6 +204,18 @@ impl LogFiles {
     /// Whether the node should stop taking writes. The margin above the reserve is for those that it has taken already.
     pub fn is_cramped(&self) -> bool {
         self.room() < self.reserve() + self.margin() || self.0.medium.seems_cramped()
+    }
+
+    /// Deletes the logs that repairs have superseded, if room is short.
+    pub fn make_room(&self) {
+        if self.is_cramped() {
+            self.0.folder.parent().into_iter().for_each(aside::delete_superseded);
+        }
+    }
+
+    /// The seal that its manifest names.
+    pub fn stored_seal(&self) -> Option<Seal> {
+        self.listing().stored.seal
     }
 
     /// Lets a purge copy into the reserve, until only this many bytes are free.

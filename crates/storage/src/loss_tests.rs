@@ -186,11 +186,11 @@ fn a_purge_whose_copies_do_not_fit_does_not_take_the_last_of_the_room() {
     store(DiskOp::Trim { group: GROUP, below: 46 });
     let mut purger = log.purger();
     purger.purge(30 << 20).unwrap();
-    assert!(purger.is_cramped());
+    assert!(purger.files().is_cramped());
 
     log.stage(DiskOp::Trim { group: GroupId(1), below: 25 }).and_then(|()| log.sync()).unwrap();
     purger.purge(6 << 20).unwrap();
-    assert!(!purger.is_cramped());
+    assert!(!purger.files().is_cramped());
 }
 
 /// An open disk whose log has lost its first file, and the 60 records of a MiB each that the log held.

@@ -65,6 +65,14 @@ pub fn owner(folder: &Path) -> io::Result<Option<Owner>> {
     Ok(if_found(fs::read(&path))?.and_then(|file| Some(Owner::read(&path, &file)?.0)))
 }
 
+/// Whether the manifest in `folder` is intact and names another seal, as in a log that somebody has put there.
+pub fn is_of_another_run(folder: &Path, seal: Option<Seal>) -> io::Result<bool> {
+    let path = folder.join(MANIFEST);
+    let file = if_found(fs::read(&path))?.unwrap_or_default();
+    let manifest = Owner::read(&path, &file).map(|(_, body)| Manifest::decode(body));
+    Ok(manifest.is_some_and(|it| !it.is_ok_and(|it| it.seal == seal)))
+}
+
 /// Reads the manifest, and checks each listed file's label and length. Returns `None` if there is no log at all.
 pub fn verify(folder: &Path, owner: Owner) -> io::Result<Option<Manifest>> {
     let path = folder.join(MANIFEST);

@@ -10,7 +10,7 @@
 
 use super::Medium;
 use super::layout::Seal;
-use super::medium::if_found;
+use super::medium::{InPlace, if_found};
 use std::path::Path;
 use std::{fs, io};
 use zonedb_format::label::Owner;
@@ -30,7 +30,7 @@ type Stored = (Seal, String, [u8; 8]);
 
 #[derive(Default)]
 pub struct Marker {
-    open: [Option<fs::File>; 2],
+    open: [Option<InPlace>; 2],
     next: usize,
 }
 
@@ -66,8 +66,12 @@ fn encode(path: &Path, owner: Owner, body: &[u8]) -> Vec<u8> {
 }
 
 /// The body of the first intact copy. The two differ only if their batch was never acknowledged.
+///
+/// A folder's marks keep their labels when it moves, since the seal says which log they belong to.
 fn decode<'a>(path: &Path, owner: Owner, file: &'a [u8]) -> Option<&'a [u8]> {
-    file.chunks(PAGE_BYTES).find_map(|page| owner.accept(path, &page[..file.len() % PAGE_BYTES]).ok())
+    let mut intact =
+        file.chunks(PAGE_BYTES).filter_map(|page| Owner::read(path, &page[..file.len() % PAGE_BYTES]));
+    intact.find_map(|(writer, body)| owner.is(Owner { disk: owner.disk, ..writer }).then_some(body))
 }
 
 #[derive(Default)]
@@ -87,18 +91,6 @@ pub fn read(folder: &Path, owner: Owner) -> io::Result<Marks> {
         marks.intact.extend(stored.map(|(seal, name, length)| (seal, (name, u64::from_le_bytes(length)))));
     }
     Ok(marks)
-}
-
-/// Gives the intact marks of `from` to the medium's owner.
-pub fn relabel(folder: &Path, from: Owner, medium: &Medium) -> io::Result<()> {
-    for path in SLOTS.map(|slot| folder.join(slot)) {
-        if let Some(file) = if_found(fs::read(&path))?
-            && let Some(body) = decode(&path, from, &file)
-        {
-            medium.replace(&path, &[&encode(&path, medium.owner(), body)])?;
-        }
-    }
-    Ok(())
 }
 
 /// For marks that do not show where the log should end. The log then counts as a copy.

@@ -29,6 +29,12 @@ pub struct Medium {
     checkpoints: Arc<Mutex<Inventory>>,
 }
 
+/// A small file that is written over again and again. The scrubber checks only that it still has its name.
+pub(super) struct InPlace {
+    file: fs::File,
+    _watch: Arc<Mutex<Sum>>,
+}
+
 #[derive(Default)]
 struct State {
     owner: Owner,
@@ -234,14 +240,17 @@ impl Medium {
     pub(super) fn write_in_place(
         &self,
         path: &Path,
-        open: &mut Option<fs::File>,
+        open: &mut Option<InPlace>,
         bytes: &[u8],
     ) -> io::Result<()> {
-        if let Some(file) = open {
+        if let Some(InPlace { file, .. }) = open {
             return self.change(|| file.write_all_at(bytes, 0).and_then(|()| file.sync_data()));
         }
         self.replace(path, &[bytes])?;
-        *open = self.change(|| if_found(OpenOptions::new().write(true).open(path)))?;
+        if let Some(file) = self.change(|| if_found(OpenOptions::new().write(true).open(path)))? {
+            let metadata = self.change(|| file.metadata())?;
+            *open = Some(InPlace { file, _watch: self.watch(path, &metadata, Sum::default()) });
+        }
         Ok(())
     }
 
@@ -323,13 +332,18 @@ impl Medium {
 
     fn log_file(&self, path: &Path, file: fs::File) -> io::Result<File> {
         let metadata = file.metadata()?;
-        let mut sum = Sum::read(&file, metadata.len(), drop)?;
-        sum.file = file_id(&metadata);
+        let sum = self.watch(path, &metadata, Sum::read(&file, metadata.len(), drop)?);
+        Ok(File { medium: self.clone(), path: path.into(), file: file.into(), sum: Some(sum) })
+    }
+
+    /// The scrubber checks this file of the log for as long as the result is kept.
+    fn watch(&self, path: &Path, metadata: &fs::Metadata, mut sum: Sum) -> Arc<Mutex<Sum>> {
+        sum.file = file_id(metadata);
         let sum = Arc::new(Mutex::new(sum));
         let sums = &mut self.state().sums;
         sums.retain(|_, sum| sum.strong_count() > 0);
         sums.insert(path.into(), Arc::downgrade(&sum));
-        Ok(File { medium: self.clone(), path: path.into(), file: file.into(), sum: Some(sum) })
+        sum
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

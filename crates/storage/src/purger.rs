@@ -38,9 +38,10 @@ impl Purger {
     ///
     /// A damaged record is no failure of the disk. The log is then left as it is, to be written again from memory.
     pub fn purge(&mut self, wanted_bytes: usize) -> Result<()> {
+        self.files.make_room();
         let used = self.engine.get_used_size();
-        let is_due =
-            used > self.kept_bytes.max(self.least_kept()) * 2 || wanted_bytes < used / 2 && self.is_cramped();
+        let is_due = used > self.kept_bytes.max(self.least_kept()) * 2
+            || wanted_bytes < used / 2 && self.files.is_cramped();
         if is_due
             && !self.medium.is_log_damaged()
             && let Err(error) = self.shrink_towards(wanted_bytes)
@@ -118,9 +119,8 @@ impl Purger {
         self.medium.scaled(KEPT_BYTES_MIN) as usize
     }
 
-    /// Whether the log has nearly filled the disk.
-    pub fn is_cramped(&self) -> bool {
-        self.files.is_cramped()
+    pub fn files(&self) -> &LogFiles {
+        &self.files
     }
 
     /// They are hardly read, and would take as much memory again as the log that the node keeps.

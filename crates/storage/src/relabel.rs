@@ -8,7 +8,7 @@ use super::checkpoints::Checkpoints;
 use super::layout::{APPENDED, COPIED};
 use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::if_found;
-use super::{Medium, log, mark, rewrite, tail};
+use super::{Medium, log, rewrite, tail};
 use crate::layout::FILE_BYTES;
 use std::path::Path;
 use std::{fs, io};
@@ -54,7 +54,6 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
         let inferred = Manifest { lengths: infer_lengths(folder, &names)?, ..Manifest::default() };
         return medium.replace(&path, &[&manifest::encode(folder, to, &inferred)]);
     };
-    mark::relabel(folder, from, medium)?;
     let path = folder.join(MANIFEST);
     if let Some(file) = if_found(fs::read(&path))?
         && let Ok(body) = from.accept(&path, &file)

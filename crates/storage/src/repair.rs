@@ -4,7 +4,9 @@
 //! on the way is written again from it, and no group is given up.
 
 use super::checkpoints::Checkpoints;
+use super::layout::Seal;
 use super::log::{self, Log};
+use super::log_files::LogFiles;
 use super::manifest::{self, Lengths};
 use super::{Medium, as_damage, open_or_set_aside, rewrite};
 use anyhow::{Context, Result, bail};
@@ -43,13 +45,16 @@ pub struct Repair {
     encoded: Vec<(GroupId, Bytes)>,
     /// What the log's files are known to have held.
     synced: Lengths,
+    /// The seal that its manifest named.
+    seal: Option<Seal>,
     failed_reads: u32,
 }
 
 impl Repair {
-    pub fn new(folder: &Path, medium: &Medium, memory: Memory, synced: Lengths) -> Self {
+    pub fn new(folder: &Path, medium: &Medium, memory: Memory, files: &LogFiles) -> Self {
+        let (synced, seal) = (files.synced(), files.stored_seal());
         let (folder, medium) = (folder.to_owned(), medium.clone());
-        Self { folder, medium, memory, encoded: Vec::new(), synced, failed_reads: 0 }
+        Self { folder, medium, memory, encoded: Vec::new(), synced, seal, failed_reads: 0 }
     }
 
     /// Writes what is known to be lost. The checkpoints come first, because a trimmed log is of no use without them.
@@ -108,7 +113,7 @@ impl Repair {
     /// The old log is deleted first only if the new one has failed for want of room, and reading the old has shown damage.
     fn replace_log(&mut self) -> Result<()> {
         let (folder, medium, ops) = (&self.folder, &self.medium, &self.memory.log);
-        self.synced = match rewrite::replace_log(folder, medium, ops) {
+        self.synced = match rewrite::replace_log(folder, medium, ops, self.seal) {
             Err(_)
                 if medium.has_failed_for_want_of_room()
                     && rewrite::fits_only_in_place(folder, medium, ops) =>
@@ -118,7 +123,7 @@ impl Repair {
                     return Ok(());
                 }
                 rewrite::delete_damaged_log(folder, medium)?;
-                rewrite::replace_log(folder, medium, ops)?
+                rewrite::replace_log(folder, medium, ops, self.seal)?
             }
             other => other?,
         };

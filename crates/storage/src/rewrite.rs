@@ -3,7 +3,8 @@
 //! The new log is made whole in a folder of its own before the old one is moved aside. So if there is no log in
 //! its place, the new one is whole, and otherwise it may not be.
 
-use super::aside::place_aside;
+use super::aside::{SUPERSEDED, place_aside};
+use super::layout::Seal;
 use super::log::{FOLDER, Log};
 use super::manifest::{self, Lengths};
 use super::medium::{make_folder, stored_bytes, sync_folder};
@@ -15,8 +16,8 @@ use zonedb_node::DiskOp;
 
 pub const WORKSHOP: &str = "rewritten";
 
-/// Returns how much of each new file has been synced.
-pub fn replace_log(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<Lengths> {
+/// Returns how much of each new file has been synced. `seal` is that of the log which `ops` stand for.
+pub fn replace_log(folder: &Path, medium: &Medium, ops: &[DiskOp], seal: Option<Seal>) -> Result<Lengths> {
     settle(folder)?;
     // What is left of a deleted log marks the new one as unfinished.
     make_folder(folder.join(FOLDER))?;
@@ -25,6 +26,10 @@ pub fn replace_log(folder: &Path, medium: &Medium, ops: &[DiskOp]) -> Result<Len
     if folder.join(FOLDER).try_exists()? {
         let aside = place_aside(folder)?;
         fs::rename(folder.join(FOLDER), aside.join(FOLDER))?;
+        if manifest::is_of_another_run(&aside.join(FOLDER), seal).is_ok_and(|it| !it) {
+            // Without this file the old log is only kept for longer.
+            let _ = fs::File::create(aside.join(SUPERSEDED));
+        }
         sync_folder(&aside)?;
     }
     settle(folder)?;

@@ -9,7 +9,7 @@ use super::log::{FOLDER, Log};
 use super::log_files::LogFiles;
 use super::manifest::{self, Lengths};
 use super::medium::sync_folder;
-use super::{Medium, tail};
+use super::{Medium, aside, tail};
 use anyhow::Result;
 use std::fs;
 use std::path::Path;
@@ -17,6 +17,9 @@ use zonedb_format::label::LABEL_BYTES;
 
 /// Does nothing unless the disk is full. What goes wrong is left for the start to find.
 pub fn make(data: &Path, medium: &Medium) {
+    if medium.room(data) < medium.least_room() {
+        aside::delete_superseded(data);
+    }
     if medium.room(data) < medium.least_room()
         && manifest::owner(&data.join(FOLDER)).is_ok_and(|it| it.is_some_and(|it| it.is(medium.owner())))
         && let Err(error) = empty_spare_files(data, medium)

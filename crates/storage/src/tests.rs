@@ -290,7 +290,7 @@ fn a_cramped_log_gives_its_room_back_without_having_doubled() {
     }
     let before = log_files(folder.path()).len();
     purger.purge(1 << 20).unwrap();
-    assert_eq!((purger.is_cramped(), log_files(folder.path()).len()), (false, before));
+    assert_eq!((purger.files().is_cramped(), log_files(folder.path()).len()), (false, before));
     medium.set_cramped(true);
     purger.purge(1 << 20).unwrap();
     assert!(log_files(folder.path()).len() < before - 1);
@@ -319,7 +319,7 @@ fn a_new_log_for_which_there_is_no_room_is_cleared_away() {
     let (folder, medium) = (tempfile::tempdir().unwrap(), Medium::default());
     drop(Log::open(folder.path(), &medium).unwrap());
     medium.set_full(true);
-    assert!(rewrite::replace_log(folder.path(), &medium, &append(1, 10).ops).is_err());
+    assert!(rewrite::replace_log(folder.path(), &medium, &append(1, 10).ops, None).is_err());
     assert_eq!([log::FOLDER, rewrite::WORKSHOP].map(|name| folder.path().join(name).exists()), [true, false]);
 }
 

@@ -9,6 +9,10 @@ use zonedb_format::replica::{EntryId, GroupId};
 use zonedb_model::{FastMap, ReplicaId};
 use zonedb_node::LogView;
 
+/// Which of a node's cores it is, and its incarnation. The core that follows a failed disk keeps the second, but lacks the entries
+/// that were never synced.
+type Start = (u64, Incarnation);
+
 #[derive(Default)]
 pub struct Commits(FastMap<GroupId, History>);
 
@@ -21,7 +25,7 @@ struct History {
     /// The index of the newest committed membership.
     settled: u64,
     /// How many committed entries each replica has been seen to hold, and in which start of its node.
-    held: FastMap<ReplicaId, (Incarnation, u64)>,
+    held: FastMap<ReplicaId, (Start, u64)>,
 }
 
 impl History {
@@ -36,7 +40,7 @@ impl History {
         log.id_at(index) == self.id_at(index)
     }
 
-    fn check(&mut self, log: &LogView, start: Incarnation) -> Result<(), String> {
+    fn check(&mut self, log: &LogView, start: Start) -> Result<(), String> {
         let known = self.terms.len() as u64;
         if log.committed > known && log.base().index > known {
             // A restored shard begins with its first entry trimmed.
@@ -71,7 +75,7 @@ impl Sim {
         let (mut breach, mut settled) = (None, Vec::new());
         for log in core.logs() {
             let (history, members) = (self.commits.0.entry(log.group).or_default(), log.settled_members());
-            if let Err(why) = history.check(&log, core.incarnation()) {
+            if let Err(why) = history.check(&log, (self.nodes[node].process.life, core.incarnation())) {
                 breach = Some(format!("Node({node})'s replica of {} {why} (C3)", log.group));
             }
             if members.index > history.settled {

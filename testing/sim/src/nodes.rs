@@ -28,6 +28,8 @@ pub struct SimNode {
     pub disk: Disk,
     /// The core has been told that the disk failed.
     pub disk_failed: bool,
+    /// The core whose disk had failed, until the same process makes the next.
+    pub failed_core: Option<Box<Node>>,
     /// It is handing over, and will then be away for this long.
     pub stopping: Option<Duration>,
     pub rewrites_log: bool,
@@ -69,9 +71,15 @@ impl Sim {
             },
             limits: self.scenario.limits,
         };
+        let (earlier, origin) = (node.failed_core.take(), node.process.origin);
         node.process.start(&mut self.dice);
+        if earlier.is_some() {
+            node.process.origin = origin;
+        }
         let (now, wall) = (node.process.steady(self.now), node.process.wall(self.now));
-        node.core = Some(Box::new(Node::new(config, node.disk.read(), Box::new(game::load), now, wall)));
+        let core =
+            node.core.insert(Box::new(Node::new(config, node.disk.read(), Box::new(game::load), now, wall)));
+        earlier.into_iter().for_each(|earlier| core.inherit(&earlier));
         node.load = Some(LoadControl::new(self.scenario.cpu.shortest_round));
         self.choose_release(Host::Node(index));
         self.poll_soon(Host::Node(index));
@@ -80,7 +88,7 @@ impl Sim {
     pub fn stop_node(&mut self, index: usize, until: Moment) {
         let node = &mut self.nodes[index];
         (node.core, node.disk_failed, node.stopping, node.doomed) = (None, false, None, None);
-        node.rewrites_log = false;
+        (node.rewrites_log, node.failed_core) = (false, None);
         node.inbox.clear();
         node.process.life += 1;
         node.disk.interrupt(&mut self.dice);
@@ -132,7 +140,9 @@ impl Sim {
             log.into_iter().for_each(|ops| self.nodes[index].disk.replace_log(ops));
             self.nodes[index].disk.at_stop = self.nodes[index].disk.contents();
         } else if node.disk_failed && self.now >= node.disk.full_until && has_stopped() {
+            let earlier = self.nodes[index].core.take().expect("it has stopped");
             self.stop_node(index, self.now);
+            self.nodes[index].failed_core = Some(earlier);
         }
     }
 

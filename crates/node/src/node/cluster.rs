@@ -145,6 +145,11 @@ impl Cluster {
         }
     }
 
+    /// Makes the next report due at the next tick.
+    pub fn report_soon(&mut self) {
+        (self.awaited, self.report_at) = (None, Moment::default());
+    }
+
     pub fn is_directory_silent(&self, node: &NodeContext) -> bool {
         node.now - self.report_taken_at > DIRECTORY_SILENT_AFTER
     }
@@ -230,9 +235,9 @@ impl Node {
                 self.claimant().ask_all_about_disk();
             }
             self.games.load_game(&mut self.context);
-            self.stager().end_staging();
-            let damaged =
-                self.replicas.recover(&mut self.context, std::mem::take(&mut self.cluster.unclaimed));
+            let is_latest = self.stager().end_staging() || self.context.trust.is_adopted();
+            let stored = std::mem::take(&mut self.cluster.unclaimed);
+            let damaged = self.replicas.recover(&mut self.context, stored, is_latest);
             self.claimant().doubt_moved_disk();
             self.replicas.follow_map(&mut self.context);
             for group in damaged {
@@ -331,7 +336,7 @@ impl Node {
             map_version: node.atlas.version(),
             game_version: node.game_version(),
             shared_version: node.shared.version(),
-            disk: node.writes.condition(node.now),
+            disk: node.writes.reported_condition(node.now),
             is_damaged: self.is_damaged,
             is_slow: self.slowness.is_slow,
             missing_gateways: self.cluster.gateway_roster.missing(node.now),
@@ -415,7 +420,10 @@ impl Node {
             Order::Found(map) => self.on_found(*map),
             Order::Override { mut without } => {
                 without.retain(|node| *node != self.context.me());
-                self.context.trust.waive(&without);
+                // Of a node that runs, only the disk is written off. A stored name could come back with an old disk.
+                let peers = &self.context.peers;
+                let away = without.iter().copied().filter(|it| !peers.is_up(*it) || !peers.is_in_touch(*it));
+                self.context.trust.waive(away);
                 self.context.trust.store(&mut self.context.writes);
                 self.replicas.iter_mut().for_each(|replica| replica.consensus.write_off(&without));
                 self.roll_call.stop_waiting_for(&without);

@@ -267,6 +267,21 @@ impl Claimant<'_> {
         self.identity.accepted_by.clear();
     }
 
+    /// Goes on as the incarnation that `earlier` was, with its promises. A new one could outdo a process that has superseded
+    /// `earlier`, and so would have to hear every voter. Nothing has been sent or written yet.
+    pub(super) fn inherit(&mut self, earlier: &Node) {
+        if !self.identity.is_held() || !earlier.identity.is_held() {
+            return;
+        }
+        self.context.incarnations = earlier.context.incarnations.handed_on(self.context.writes.next_id());
+        self.context.peers.badge.incarnation = earlier.incarnation();
+        self.identity.accepted_by.clone_from(&earlier.identity.accepted_by);
+        for replica in self.replicas.iter_mut() {
+            let same = earlier.replicas.get(replica.group()).filter(|it| it.id == replica.id);
+            same.into_iter().for_each(|it| replica.consensus.inherit(&it.consensus));
+        }
+    }
+
     /// Any node may have heard of a later state of this disk, whether or not it shares a group with this one now.
     pub(super) fn ask_all_about_disk(&mut self) {
         let me = self.context.me();
@@ -346,9 +361,13 @@ impl Claimant<'_> {
     /// Takes the versions in a peer's header, and returns those to send back.
     pub(super) fn exchange_versions(&mut self, from: NodeId, header: &Header) -> Versions {
         let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
-        // A newer map may name more nodes to ask.
-        if header.versions.heard.is_some() && header.map_version <= self.context.atlas.version() {
-            self.context.trust.check.unanswered.remove(&from);
+        // One that hears nothing from this node would never answer it, and so stays named.
+        if header.versions.heard.is_some() && self.context.peers.hears_me(from, header) {
+            self.context.trust.end_waiver(from);
+            // A newer map may name more nodes to ask.
+            if header.map_version <= self.context.atlas.version() {
+                self.context.trust.check.unanswered.remove(&from);
+            }
         }
         doubt.into_iter().for_each(|(doubt, lost)| self.doubt_disk(doubt, Some(lost)));
         answer
@@ -551,7 +570,8 @@ impl Claimant<'_> {
 
     /// Keeps an inquiry back until its sender's incarnation is durable. Returns whether it did.
     ///
-    /// A node whose disk has failed answers at once. It counts as a lost disk until it has restarted and inquired.
+    /// A node whose disk has failed or hung answers at once. Only a crash can make it forget the incarnation, and it then counts
+    /// as a lost disk until it has inquired.
     pub(super) fn defer_inquiry(
         &mut self,
         group: GroupId,
@@ -560,8 +580,8 @@ impl Claimant<'_> {
         replica_message: &ReplicaMessage,
     ) -> bool {
         let node = &*self.context;
-        let must_wait =
-            !node.writes.is_synced(node.incarnations.write_of(from.node)) && !node.writes.has_failed();
+        let must_wait = !node.writes.is_synced(node.incarnations.write_of(from.node))
+            && !node.writes.has_failed_or_hung(node.now);
         if must_wait && self.identity.deferred.len() < DEFERRED_MAX {
             self.identity.deferred.push((group, from, to, replica_message.clone()));
         }

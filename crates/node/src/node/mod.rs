@@ -273,13 +273,18 @@ impl Node {
         self.replicas.rouse_all(now);
     }
 
+    /// Says how many bytes a new checkpoint may take. A larger snapshot is not fetched, since storing it would fail the disk.
+    pub fn set_room(&mut self, bytes: u64) {
+        self.context.writes.room = Some(bytes);
+    }
+
     pub fn is_cramped(&self) -> bool {
         self.context.writes.is_cramped
     }
 
     /// Whether its report says that the disk is full, failing or hung.
     pub fn is_disk_useless(&self) -> bool {
-        matches!(self.context.writes.condition(self.context.now), Disk::Full | Disk::Hung)
+        matches!(self.context.writes.reported_condition(self.context.now), Disk::Full | Disk::Hung)
     }
 
     /// A write, sync or checkpoint failed. The driver carries out no later one. This node hands over its writers
@@ -288,6 +293,8 @@ impl Node {
     pub fn on_disk_failed(&mut self, now: Moment) {
         rare!("node: the disk failed");
         self.context.writes.fail();
+        // The failure may be over before a report is due.
+        self.cluster.report_soon();
         self.begin_shutdown(now);
     }
 
@@ -306,7 +313,9 @@ impl Node {
     }
 
     /// Takes over what `earlier` knew and could not store. That is the node which this one replaces after its disk had failed.
+    /// The driver must have checked that the disk has all that `earlier` had synced.
     pub fn inherit(&mut self, earlier: &Self) {
+        self.claimant().inherit(earlier);
         self.context.trust.inherit(&earlier.context.trust);
         self.context.with_time(|time| time.inherit(&earlier.context.time));
     }

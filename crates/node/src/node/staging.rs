@@ -168,9 +168,10 @@ impl Stager<'_> {
     }
 
     /// The node has joined a cluster, so the states that have not been stored in full never will be.
-    pub(super) fn end_staging(&mut self) {
-        for group in std::mem::take(self.staging).arriving.into_keys() {
-            self.context.erase(group);
-        }
+    /// Returns whether this process has run since before a restore founded that cluster, so that its disk can lack no commit.
+    pub(super) fn end_staging(&mut self) -> bool {
+        let Staging { arriving, sender, .. } = std::mem::take(self.staging);
+        arriving.into_keys().for_each(|group| self.context.erase(group));
+        sender == Some(self.context.map().world.history)
     }
 }

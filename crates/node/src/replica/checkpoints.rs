@@ -133,7 +133,9 @@ impl Replica {
             return;
         }
         let needed = node.config.limits.checkpoint_bytes.max(last.bytes / WORTH);
-        if log.bytes() >= needed && self.applied > last.index && !self.snapshots.is_fetching() {
+        // The log of a nearly full disk takes no entries, so it would never grow to that size.
+        let is_worth_it = log.bytes() >= needed || node.writes.is_cramped;
+        if is_worth_it && self.applied > last.index && !self.snapshots.is_fetching() {
             self.checkpoints.due = node.random.random_range(0.8..1.0);
             self.begin_checkpoint(node);
         }

@@ -80,12 +80,22 @@ impl Replica {
     fn flee(&mut self, node: &mut NodeContext, for_its_clock: bool) -> bool {
         let placement = node.placement(self.group);
         let mut voters = self.log().members().voters.clone();
-        voters.retain(|group_member| {
-            group_member.replica != self.id && node.peers.health(group_member.node) < Health::Unwell
-        });
+        voters.retain(|it| it.replica != self.id);
+        let stays = |it: &GroupMember| placement.replicas.contains(&(it.replica, it.node));
+        let is_well = |it: &GroupMember| node.peers.health(it.node) < Health::Unwell;
+        let must_leave = !stays(&GroupMember { replica: self.id, node: node.me() });
+        // A move must end even if all that stay are slow. So one of them takes over, and does not hand back.
+        if must_leave && !voters.iter().any(is_well) {
+            voters.retain(|it| stays(it) && !node.peers.is_blocked(it.node));
+        } else {
+            let can_write = !must_leave && !for_its_clock && !node.writes.is_blocked(node.now);
+            let leaver =
+                self.log().members().swap.map(|swap| swap.old).filter(|old| can_write && !stays(old));
+            voters.retain(|it| is_well(it) && Some(*it) != leaver);
+        }
         voters.retain(|group_member| !for_its_clock || node.peers.is_time_confirmed(group_member.node));
         let merit = |group_member: &GroupMember| {
-            let leaving = !placement.replicas.contains(&(group_member.replica, group_member.node));
+            let leaving = !stays(group_member);
             let spread = (group_member.replica.0 + u64::from(self.group.0 / 2)) % 2;
             let is_unconfirmed = !node.peers.is_time_confirmed(group_member.node);
             (

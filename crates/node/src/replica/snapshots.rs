@@ -233,6 +233,10 @@ impl Replica {
         if (sender, piece.snapshot, piece.offset) != (*from, *id, bytes.len() as u64) {
             return;
         }
+        if !node.writes.admit_snapshot(node.now, piece.total) {
+            self.stop_fetching(node);
+            return;
+        }
         bytes.extend_from_slice(&piece.bytes);
         (*heard, *misses, *awaited) = (node.now, 0, awaited.saturating_sub(1));
         if (bytes.len() as u64) < piece.total {

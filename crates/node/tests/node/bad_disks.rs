@@ -1,10 +1,12 @@
 //! Disks that fail, fill up, hang or are slow.
 
+use crate::fencing::core;
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_format::map::Group;
 use zonedb_format::operator::{Disk, Order, Response, Role};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
+use zonedb_node::Limits;
 
 fn one_zone() -> Rig {
     Rig::new(Shape { columns: 1, ..Shape::default() })
@@ -121,6 +123,158 @@ fn a_quiet_writer_declines_calls_while_both_its_followers_disks_have_hung() {
         rig.players.active = true;
         rig.run(ms(1000));
         assert!(rig.metrics(writer).transactions == before, "a call was taken");
+    }
+}
+
+/// Bug disks-4.
+#[test]
+fn a_quiet_writer_declines_calls_while_its_only_live_follower_waits_to_start() {
+    let mut rig = one_zone();
+    let [writer, away, restarted] = rig.cast();
+    rig.hosts[away].crash();
+    rig.players.active = false;
+    rig.run(ms(4000));
+    rig.restart(restarted);
+    assert_declines_after_two_seconds(&mut rig, writer);
+    rig.restart(away);
+    rig.finish();
+}
+
+/// Bug disks-4.
+#[test]
+fn a_quiet_writer_declines_calls_while_its_only_live_follower_fetches_a_snapshot() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
+    let [writer, away, behind] = rig.cast();
+    rig.hosts[behind].deaf = true;
+    rig.run(ms(8000));
+    rig.players.active = false;
+    rig.lose(|_, _, message| matches!(message, ReplicaMessage::Piece(_)));
+    rig.hosts[behind].deaf = false;
+    rig.run(ms(4000));
+    rig.hosts[away].crash();
+    assert_declines_after_two_seconds(&mut rig, writer);
+    rig.lose_nothing();
+    calls_go_on(&mut rig);
+}
+
+#[track_caller]
+fn assert_declines_after_two_seconds(rig: &mut Rig, writer: usize) {
+    rig.run(ms(2000));
+    let end = |rig: &Rig| core(rig, writer).logs().find(|log| log.group == ZONE.into()).unwrap().end();
+    let before = end(rig);
+    rig.players.active = true;
+    rig.run(ms(1000));
+    assert!(end(rig) == before, "a call was taken");
+}
+
+/// Bug disks-5.
+#[test]
+fn nearly_full_disks_drop_expired_logs_that_are_too_small_to_be_worth_a_checkpoint() {
+    let limits = Limits { checkpoint_bytes: 1 << 30, ..Limits::default() };
+    let shape = Shape { retention: ms(500), ..Shape::default() };
+    let mut rig = Rig::within(shape, zonedb_script::driftmere().into(), limits);
+    rig.run(ms(3000));
+    (0..3).for_each(|node| rig.hosts[node].node.as_mut().unwrap().set_cramped(rig.now, true));
+    let before = rig.total(|metrics| metrics.log_bytes);
+    rig.until("the logs are trimmed", ms(20_000), |rig| rig.total(|metrics| metrics.log_bytes) < before / 10);
+}
+
+/// Bug disks-6.
+#[test]
+fn a_replica_is_rebuilt_elsewhere_if_its_snapshot_does_not_fit() {
+    let shape =
+        Shape { nodes: 4, columns: 1, retention: ms(500), repair_after: ms(3000), ..Shape::default() };
+    let mut rig = Rig::new(shape);
+    rig.run(ms(6000));
+    let [_, small, _] = rig.cast();
+    rig.hosts[small].disk = Default::default();
+    rig.restart(small);
+    rig.hosts[small].node.as_mut().unwrap().set_room(100);
+    rig.run(ms(1000));
+    rig.until("it is rebuilt", ms(20_000), |rig| rig.nodes_that_are(Role::Follower).len() == 2);
+    assert_eq!(rig.metrics(small).snapshots_installed, 0);
+}
+
+/// Bug disks-8.
+#[test]
+fn a_restart_does_not_wait_for_a_node_whose_disk_has_hung() {
+    let mut rig = one_zone();
+    let [_, hung, restarted] = rig.cast();
+    rig.hosts[hung].sync_time = ms(3_600_000);
+    rig.run(ms(2000));
+    rig.restart(restarted);
+    calls_go_on(&mut rig);
+}
+
+/// Bug disks-8.
+#[test]
+fn a_node_that_is_heard_but_hears_nothing_stays_named() {
+    let mut rig = one_zone();
+    let [_, deaf, restarted] = rig.cast();
+    rig.hosts[deaf].deaf = true;
+    rig.run(ms(2000));
+    rig.order(restarted, Order::Override { without: vec![NodeId(deaf as u32)] });
+    rig.run(ms(2000));
+    rig.restart(restarted);
+    calls_go_on(&mut rig);
+}
+
+fn fail_writes_briefly(rig: &mut Rig, node: usize) {
+    rig.hosts[node].disk_full = true;
+    rig.until("its core has stopped", ms(5000), |rig| core(rig, node).has_stopped());
+    rig.hosts[node].disk_full = false;
+}
+
+/// Bug leads-9.
+#[test]
+fn a_moment_of_failed_writes_does_not_make_a_node_wait_for_one_that_is_away() {
+    let mut rig = one_zone();
+    let [writer, follower, away] = rig.cast();
+    rig.hosts[away].crash();
+    for failed in [writer, follower, follower] {
+        fail_writes_briefly(&mut rig, failed);
+        calls_go_on(&mut rig);
+    }
+    rig.restart(away);
+    rig.finish();
+}
+
+#[test]
+fn failed_writes_do_not_end_the_wait_of_a_restarted_node() {
+    let mut rig = one_zone();
+    let [_, restarted, away] = rig.cast();
+    rig.hosts[away].crash();
+    rig.restart(restarted);
+    fail_writes_briefly(&mut rig, restarted);
+    rig.run(ms(5000));
+    assert_eq!(rig.role(restarted), Some(Role::Starting));
+}
+
+/// A later process may have committed calls with the voter that this one no longer waits for.
+#[test]
+fn failed_writes_do_not_let_a_process_outdo_a_later_one() {
+    let mut rig = one_zone();
+    let before = core(&rig, 0).incarnation();
+    fail_writes_briefly(&mut rig, 0);
+    rig.until("it is back", ms(5000), Rig::is_ready);
+    assert_eq!(core(&rig, 0).incarnation(), before);
+}
+
+/// Bug leads-17.
+#[test]
+fn a_drain_ends_although_every_other_disk_is_slow() {
+    for replicas in [1, 3] {
+        let mut rig = Rig::new(Shape { nodes: replicas.into(), replicas, columns: 1, ..Shape::default() });
+        let (old, new) = (rig.nodes_that_are(Role::Writer)[0], rig.add_node());
+        rig.run(ms(5000));
+        rig.lose(move |_, to, _| to == new);
+        crate::promotions::drain(&mut rig, old);
+        rig.until("the move is planned", ms(5000), |rig| rig.replicas(new).len() == 2);
+        (0..=new).filter(|node| *node != old).for_each(|node| rig.hosts[node].sync_time = ms(600));
+        rig.players.active = false;
+        rig.run(ms(3000));
+        rig.lose_nothing();
+        rig.until("it is empty", ms(40_000), |rig| rig.replicas(old).is_empty());
     }
 }
 

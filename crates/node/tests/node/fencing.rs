@@ -379,3 +379,13 @@ fn a_machine_that_ran_the_last_release_only_by_itself_does_not_oust_its_replacem
     rig.restart(0);
     rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
 }
+
+/// Bug disks-10.
+#[test]
+fn a_node_joins_while_its_link_to_the_directorys_writer_is_cut() {
+    let mut rig = one_zone();
+    let writer = core(&rig, 0).map().unwrap().directory.writer;
+    let new = NodeId(rig.add_node() as u32);
+    rig.cuts = vec![(new, writer), (writer, new)];
+    rig.until("it is on the map", ms(10_000), |rig| core(rig, 0).map().unwrap().nodes.contains_key(&new));
+}

@@ -331,6 +331,32 @@ fn a_disk_that_has_gone_back_does_not_revive_an_override() {
     rig.finish();
 }
 
+/// Bug x-revived-word. The named node was running, and the word was only about the disk that it had lost.
+#[test]
+fn a_disk_that_has_gone_back_does_not_revive_the_naming_of_a_running_node() {
+    let mut rig = one_zone();
+    let [restored, behind, named] = [0, 1, 2];
+    rig.hosts[named].disk = Recovered::default();
+    [restored, named].into_iter().for_each(|node| rig.restart(node));
+    rig.write_off(&[named]);
+    rig.run(ms(3));
+    let mut copy = rig.hosts[restored].disk.clone();
+    rig.until("it has caught up", ms(10_000), Rig::is_ready);
+    rig.hosts[behind].deaf = true;
+    commit_more(&mut rig);
+    [restored, named].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    rig.hosts[behind].deaf = false;
+    // No version shows the rollback.
+    let mut trust = Trust::restore(&copy);
+    trust.record.versions = Trust::restore(&rig.hosts[restored].disk).record.versions;
+    copy.apply(trust.transcribe());
+    start_in_place(&mut rig, restored, copy);
+    rig.run(ms(5000));
+    rig.restart(named);
+    rig.finish();
+}
+
 #[test]
 fn nodes_restart_in_turn_once_a_voter_that_is_away_has_been_named() {
     let mut rig = one_zone();

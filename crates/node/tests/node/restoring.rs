@@ -129,6 +129,18 @@ fn what_a_restore_has_staged_outlasts_a_power_cut() {
     assert!(scene.position_of_writer() >= scene.position);
 }
 
+/// Bug ops-10.
+#[test]
+fn a_restored_world_begins_although_one_disk_is_lost_as_it_is_founded() {
+    let mut scene = Scene::new();
+    scene.map.version = 2;
+    scene.stage_everywhere(1, ZONE);
+    scene.rig.hosts[2].disk = Recovered::default();
+    scene.rig.restart(2);
+    scene.found(1);
+    assert!(scene.position_of_writer() >= scene.position);
+}
+
 #[test]
 fn a_restore_that_was_overtaken_neither_takes_the_nodes_back_nor_founds_a_cluster() {
     let mut scene = Scene::new();

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep};
 use zonedb_format::backup::BackupOrder;
-use zonedb_format::map::Map;
+use zonedb_format::map::{Map, MapUpdate};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, NodeId, Timestamp};
@@ -44,6 +44,8 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_millis(100);
 /// A disk that has hung must not keep the process from ending.
 const RECORD_LENGTHS_WITHIN: Duration = Duration::from_secs(2);
+/// Nor must one that cannot be read, if no file is known to be lost and the shards have other replicas.
+const UNREADABLE_FOR: Duration = Duration::from_secs(5);
 const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before";
 const MAP_LOST: &str = "this node already belongs to a cluster, which was founded before, and has lost its log or was \
     cut off then. Start the cluster's other nodes. If none has its files, put those back or restore a backup onto new \
@@ -216,7 +218,12 @@ impl Driver {
         if self.holds_nothing() && self.scrubber.damaged_checkpoints().is_empty() {
             return Ok(());
         }
-        if self.is_log_damaged() || has_lost_files(self.folder.path(), &self.medium) {
+        let is_damaged = self.is_log_damaged() || !self.scrubber.damaged_checkpoints().is_empty();
+        let loss = has_lost_files(self.folder.path(), &self.medium);
+        if is_damaged || !matches!(loss, Ok(false)) {
+            let has_peers = self.node.map().is_some_and(|map| map.world.replicas > 1);
+            let may_give_up = !is_damaged && loss.is_err() && has_peers;
+            let give_up_at = Instant::now() + UNREADABLE_FOR;
             tracing::warn!(
                 "writing damaged or missing files again from memory before stopping, which waits for room if it must"
             );
@@ -226,6 +233,9 @@ impl Driver {
                     _ = self.storage.report() => {}
                     switch = switches.next() => self.flip(switch)?,
                     () = stop.requested() => bail!("told again to stop, before the disk was repaired"),
+                    () = tokio::time::sleep_until(give_up_at), if may_give_up => {
+                        bail!("stopped without checking the log, because the disk cannot be read")
+                    }
                 }
             }
         }
@@ -287,6 +297,13 @@ impl Driver {
                 {
                     let response = self.already_founded();
                     self.net.lock().send(from, &Message::Response { ticket, response });
+                }
+                Event::Message(from, Message::Map(MapUpdate::Whole(map)))
+                    if self.node.map().is_none()
+                        && self.folder.cluster().is_none()
+                        && !self.net.lock().is_seeded_by(from, &map) =>
+                {
+                    self.welcome.note_stranger(now, from)
                 }
                 Event::Message(from, message) => self.load.receive(&mut self.node, now, from, message),
                 Event::Broken(peer @ Peer::Node(node)) if self.net.lock().check_absence(peer) => {
@@ -431,6 +448,7 @@ impl Driver {
         self.mend_damage();
         let core = self.node.metrics();
         self.storage.working().inspect(|disk| disk.set_wanted_bytes(core.log_bytes as usize));
+        self.storage.working().into_iter().for_each(|disk| self.node.set_room(disk.room()));
         let disk_works = self.storage.working().is_some() && !self.node.is_disk_useless();
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),

@@ -14,6 +14,7 @@ use zonedb_net::{Config, Event, Net, Refusal, ask_admission};
 use zonedb_storage::Marks;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(60);
 /// The longest that silent seeds delay a start, unless the folder is to be converted.
 const ASK_WITHIN: Duration = Duration::from_millis(500);
 
@@ -59,6 +60,8 @@ async fn check_age(mut answers: JoinSet<Option<Result<(), Refusal>>>) -> Result<
 pub struct Welcome {
     accepted: bool,
     refused: Option<(Moment, Refusal)>,
+    /// When to say next that a map is being ignored.
+    warn_at: Option<Moment>,
 }
 
 impl Welcome {
@@ -72,6 +75,18 @@ impl Welcome {
                 }
             }
             Event::Message(..) | Event::Broken(_) => {}
+        }
+    }
+
+    /// A cluster that the seeds may not belong to has sent its map, as one does that has had a node at this address. A seed
+    /// may yet send the same map, so the first time is not logged.
+    pub fn note_stranger(&mut self, now: Moment, peer: Peer) {
+        if now >= *self.warn_at.get_or_insert(now + PATIENCE) {
+            self.warn_at = Some(now + WARN_EVERY);
+            tracing::warn!(
+                ?peer,
+                "ignoring the map of a cluster that --join does not name. To join it, list one of its running nodes"
+            );
         }
     }
 

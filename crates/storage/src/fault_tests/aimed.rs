@@ -378,6 +378,35 @@ fn a_log_that_is_put_back_under_a_node_with_other_data_is_set_aside_whole() {
     assert!(files.iter().all(|file| kept.contains(file)));
 }
 
+/// The disk's own thread looks at the room after each checkpoint.
+fn run_short_of_room(node: &mut StandIn) {
+    node.medium().set_cramped(true);
+    (0..2).for_each(|_| node.checkpoint(SLOW[0], "rows".into()));
+}
+
+/// Bug leads-27.
+#[test]
+fn a_log_that_was_written_again_is_kept_until_room_is_short() {
+    let mut node = new_node();
+    node.work(4);
+    (0..2).for_each(|_| node.repair());
+    node.work(8);
+    assert!(!all_files(&node.data().join("corrupt")).is_empty());
+    run_short_of_room(&mut node);
+    assert!(all_files(&node.data().join("corrupt")).is_empty());
+    node.start();
+}
+
+#[test]
+fn a_log_that_was_put_back_is_kept_although_room_is_short() {
+    let (mut node, _, files) = with_files_put_back();
+    node.work(12);
+    node.repair();
+    run_short_of_room(&mut node);
+    let kept = all_files(&node.data().join("corrupt"));
+    assert!(files.iter().all(|file| kept.contains(file)));
+}
+
 #[test]
 fn a_start_deletes_no_log_file_that_an_older_manifest_lacks() {
     let mut node = new_node();
@@ -429,16 +458,21 @@ fn damage_before_the_last_batch_is_not_taken_for_a_torn_write() {
     assert_is_noticed(&node, &file, |bytes| bytes[starts[1]..starts[2]].fill(0), "a batch of zeros");
 }
 
-#[test]
-fn nor_is_it_in_a_file_without_seals() {
-    let (mut node, file, starts) = with_small_batches();
-    node.stop();
+/// Makes a stopped node's manifest one of release 0.2.
+fn remove_seal(node: &StandIn) {
     let log = node.data().join("log");
     let owner = manifest::owner(&log).unwrap().unwrap();
     let unsealed = manifest::Manifest { seal: None, ..manifest::verify(&log, owner).unwrap().unwrap() };
     Medium::default()
         .replace(&log.join(manifest::MANIFEST), &[&manifest::encode(&log, owner, &unsealed)])
         .unwrap();
+}
+
+#[test]
+fn nor_is_it_in_a_file_without_seals() {
+    let (mut node, file, starts) = with_small_batches();
+    node.stop();
+    remove_seal(&node);
     for at in starts[0]..starts[3] {
         assert_is_noticed(&node, &file, |bytes| bytes[at] ^= 1, &format!("a bit of byte {at}"));
     }
@@ -571,6 +605,37 @@ fn a_mark_that_is_wholly_lost_costs_nothing_if_its_batch_is_intact() {
     }
 }
 
+/// Bug ops-7.
+#[test]
+fn a_mark_that_is_deleted_under_a_running_node_is_noticed_and_written_again() {
+    for slot in crate::mark::SLOTS {
+        let mut node = new_node();
+        node.work(2);
+        let (scrubber, path) =
+            (Scrubber::without_threads(&node.data(), &node.medium()), node.data().join("log").join(slot));
+        fs::remove_file(&path).unwrap();
+        scrubber.check_presence();
+        assert!(scrubber.is_log_damaged());
+        node.repair();
+        node.work(1);
+        scrubber.check_presence();
+        assert!(path.exists() && !scrubber.is_log_damaged() && !node.open().is_copy);
+    }
+}
+
+/// Bug ops-4. Release 0.3 gives a moved folder's other files a new label, and leaves the marks alone.
+#[test]
+fn marks_count_although_they_have_the_label_of_the_folders_former_address() {
+    let (mut node, ..) = with_small_batches();
+    node.stop();
+    let paths = crate::mark::SLOTS.map(|slot| node.data().join("log").join(slot));
+    let marks = paths.each_ref().map(|path| fs::read(path).unwrap());
+    node.address = "there";
+    drop(Folder::claim(&node.data(), None, NodeId(1), node.address).unwrap());
+    paths.iter().zip(marks).for_each(|(path, mark)| edit(path, |bytes| *bytes = mark));
+    assert!(!node.open().is_copy);
+}
+
 /// Bug marks-5. An adoption that succeeds writes new marks, so this one is refused after it has opened the log.
 #[test]
 fn adopting_all_folders_leaves_a_sound_log_its_marks() {
@@ -612,6 +677,22 @@ fn a_torn_batch_whose_records_look_like_batches_is_only_torn() {
         }
     });
     recover(&torn.unwrap(), &node.states[4..5], "here");
+}
+
+/// What is open of bug storage-4. Without seals, the same bytes are left by damage to a batch that a real one follows.
+#[test]
+#[should_panic(expected = "a torn write was taken for damage")]
+fn a_torn_batch_whose_records_look_like_batches_is_only_torn_in_a_file_without_seals() {
+    let (mut node, file, starts) = with_small_batches();
+    let (bytes, group) = (fs::read(&file).unwrap(), SLOW[0]);
+    let records = vec![bytes[starts[2]..starts[3]].repeat(200).into()];
+    let start = tail::end_of_intact_batches(&file.file_name().unwrap().to_string_lossy(), &bytes) as usize
+        + zonedb_format::label::LABEL_BYTES;
+    stop_in_mid_write(&mut node, DiskOp::Append { group, first: 1, records });
+    edit(&file, |bytes| bytes[start..4096].fill(0));
+    remove_seal(&node);
+    node.open();
+    assert!(!node.data().join("corrupt").exists(), "a torn write was taken for damage");
 }
 
 /// Leaves the files as they are before this write is marked as synced, and so before it is acknowledged.
@@ -761,7 +842,8 @@ fn make_room(platter: &Platter, states: &[Recovered]) -> Vec<PathBuf> {
 fn an_error_is_no_proof_that_a_log_is_whole() {
     let node = started();
     node.watch.set_faults(&[Fault { errno: Errno::EMFILE, ..Fault::once(Call::Open, "manifest") }]);
-    assert!(has_lost_files(&node.data(), &node.medium()) && !has_lost_files(&node.data(), &node.medium()));
+    assert!(has_lost_files(&node.data(), &node.medium()).is_err());
+    assert!(!has_lost_files(&node.data(), &node.medium()).unwrap());
 }
 
 /// The purge has read where the group's records are, and the log's thread replaces them before they are copied.

@@ -329,3 +329,24 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 pub fn copy_folder(from: &Path, to: &Path) {
     assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
+
+/// Bug leads-18.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_whose_reads_fail_stops_when_it_is_told_to() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let (library, flag) =
+        (crate::syncs::build_library("unreadable", cluster.folder()), cluster.folder().join("flag"));
+    let node = &mut cluster.nodes[0];
+    node.kill();
+    node.environment = vec![("LD_PRELOAD", library), ("UNREADABLE_WHILE", flag.clone())];
+    node.start();
+    node.wait_ready().await;
+    fs::write(&flag, "").unwrap();
+    crate::harness::send_signal(node.pid(), nix::sys::signal::Signal::SIGTERM);
+    assert_eq!(node.wait().await.code(), Some(1));
+    assert!(node.log().contains("the disk cannot be read"));
+    fs::remove_file(flag).unwrap();
+    node.start();
+    cluster.wait_ready().await;
+}

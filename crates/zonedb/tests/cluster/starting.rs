@@ -165,3 +165,23 @@ async fn a_node_that_loses_power_while_it_is_founded_can_be_founded_again() {
     let output = cluster.cli(&found).await;
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+/// Bug tools-8. The old cluster keeps dialling the address, and has the secret.
+#[tokio::test]
+async fn an_empty_node_joins_only_a_cluster_that_its_seeds_belong_to() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let newcomer = cluster.add_node().address;
+    let node = &mut cluster.nodes[0];
+    node.wipe();
+    node.set("--join", format!("{},{newcomer}", node.address));
+    node.start();
+    node.wait_for_log("ignoring the map").await;
+    assert!(node.get("/ready").await.unwrap().1.contains("waiting to join"));
+
+    for seed in [node.address.to_string(), format!("localhost:{}", node.address.port())] {
+        node.wipe();
+        node.set("--join", seed);
+        node.start();
+        node.wait_ready().await;
+    }
+}

@@ -60,14 +60,19 @@ async fn all_that_was_acknowledged_is_in_what_the_system_was_asked_to_sync() {
 }
 
 /// Returns the library to preload, and the folder for its copies.
-fn prepare_watch(folder: &Path) -> (PathBuf, PathBuf) {
-    let (library, durable) = (folder.join("syncs.so"), folder.join("durable"));
-    // The build needs a C compiler anyway, for QuickJS.
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+/// Builds one of the C files beside this one, for `LD_PRELOAD`. The build needs a C compiler anyway, for QuickJS.
+pub fn build_library(name: &str, folder: &Path) -> PathBuf {
+    let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = folder.join(name).with_extension("so");
+    let built = Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status();
     assert!(built.unwrap().success());
+    library
+}
+
+fn prepare_watch(folder: &Path) -> (PathBuf, PathBuf) {
+    let durable = folder.join("durable");
     fs::create_dir(&durable).unwrap();
-    (library, durable)
+    (build_library("syncs", folder), durable)
 }
 
 fn note_as_durable(path: &Path, durable: &Path) {
