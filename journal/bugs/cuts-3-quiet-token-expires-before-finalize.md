@@ -18,7 +18,7 @@ That memory is not stored, and a run is at most 65,536 transactions long. So suc
 
 ## Test
 
-`a_gateway_gets_blanks_for_the_empty_transactions_that_have_expired` in the node's `feeds`.
+`a_gateway_is_told_of_the_empty_transactions_that_have_expired` in the node's `feeds`.
 
 ## Cost
 

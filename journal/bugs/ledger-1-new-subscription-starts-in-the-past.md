@@ -12,7 +12,9 @@ A snapshot of a fixed area needs no search, so nothing raised its time above the
 
 ## Fix
 
-A snapshot must reach the head that each joining zone's mirror had when a draft first met it.
+A snapshot must reach the head that each zone's mirror had when a draft first met it.
+
+Our first version did that only for zones that join the frontier. A client that subscribed just after it had resumed was still shown the past.
 
 ## Test
 

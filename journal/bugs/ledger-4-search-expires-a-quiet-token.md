@@ -12,11 +12,13 @@ A search for a row commits an empty transaction that is no part of a lull, and t
 
 ## Fix
 
-The blanks of [cuts-3](cuts-3-quiet-token-expires-before-finalize.md) are sent in every cluster version, with the same two limits.
+The run of empty transactions that a replica remembers for [cuts-3](cuts-3-quiet-token-expires-before-finalize.md) is sent as a lull. It is not stored, so the token still expires if every replica has restarted since it trimmed them.
+
+Our first version sent blanks here too. Those have no stamps, so a frame could stop short of one, and a seed of the simulator broke R2.
 
 ## Test
 
-`a_gateway_gets_blanks_for_the_empty_transactions_that_have_expired` in the node's `feeds`.
+`a_gateway_is_told_of_the_empty_transactions_that_have_expired` in the node's `feeds`.
 
 ## Cost
 

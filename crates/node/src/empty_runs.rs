@@ -1,7 +1,8 @@
 //! Keeps a token good whose client has missed only empty transactions that are no lull.
 //!
 //! Searches for rows make such transactions, and so do closings until an upgrade from release 0.3 is finalized. A replica
-//! remembers whether the last ones that it trimmed were empty, and sends a gateway blanks in their place.
+//! remembers whether the last ones that it trimmed were empty, and tells a gateway of them as a lull. Release 0.3 cannot
+//! decode one, so until then it sends blanks in their place.
 
 use zonedb_consensus::Log;
 use zonedb_format::log::{Batch, Lull, Txn};
@@ -22,13 +23,10 @@ impl EmptyRun {
         self.0 = self.ending_at(log, through);
     }
 
-    /// If all was empty from `position` through the entry `index`: the stamp before that run, and blanks for it.
-    pub fn blanks_after(&self, log: &Log, position: Position, index: u64) -> Option<(Stamp, Batch)> {
-        let end = log.base_at(index).filter(|end| position < end.position)?;
-        let run = self.ending_at(log, index).filter(|run| run.covers(position))?;
-        let count = Some(run.last.0 - run.after.0).filter(|count| *count <= BLANKS_MAX)? as u32;
-        let (first, stamp, txns) = (run.after.next(), end.stamp, blanks(count, end.stamp).into());
-        Some((run.stamp, Batch { first, count, stamp, txns, ..Batch::default() }))
+    /// The run that leads from `position` through the entry `index`, if all in between was empty.
+    pub fn between(&self, log: &Log, position: Position, index: u64) -> Option<Lull> {
+        log.base_at(index).filter(|end| position < end.position)?;
+        self.ending_at(log, index).filter(|run| run.covers(position))
     }
 
     fn ending_at(&self, log: &Log, index: u64) -> Option<Lull> {
@@ -45,4 +43,16 @@ impl EmptyRun {
         let trimmed = self.0.filter(|run| run.last == base.position);
         Some(Lull { last, ..trimmed.unwrap_or(Lull { after: base.position, stamp: base.stamp, last }) })
     }
+}
+
+/// What stands for a run that ends at `stamp`, unless it is too long.
+pub fn blanks_for(run: Lull, stamp: Stamp) -> Option<Batch> {
+    let count = Some(run.last.0 - run.after.0).filter(|count| *count <= BLANKS_MAX)? as u32;
+    Some(Batch {
+        first: run.after.next(),
+        count,
+        stamp,
+        txns: blanks(count, stamp).into(),
+        ..Batch::default()
+    })
 }

@@ -1,6 +1,7 @@
 //! The start of a feed: a shard's rows at one position and the past that led there, given out a part at a time.
 
 use crate::context::NodeContext;
+use crate::empty_runs::blanks_for;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
 use zonedb_format::log::{Batch, Lull};
 use zonedb_format::record::Payload;
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::{Position, Row, Stamp, codec, prefetch};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_model::{Position, Row, codec, prefetch};
 use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
@@ -44,9 +46,13 @@ impl FeedSnapshot {
         self.lull.is_some_and(|lull| lull.covers(position))
     }
 
-    /// Makes its past begin with these blanks, which follow a transaction of that stamp.
-    pub fn begin_with(&mut self, (stamp, blanks): (Stamp, Batch)) {
-        (self.outline.stamp_before_past, self.blanks) = (stamp, Some(blanks));
+    /// Has it tell of the empty transactions that lead up to its past.
+    pub fn begin_after(&mut self, run: Lull, version: ClusterVersion) {
+        if version >= ClusterVersion::SECOND {
+            self.lull = Some(run);
+        } else if let blanks @ Some(_) = blanks_for(run, self.outline.stamp_before_past) {
+            (self.outline.stamp_before_past, self.blanks) = (run.stamp, blanks);
+        }
     }
 
     /// In bytes, like all work on feeds.

@@ -485,3 +485,33 @@ fn a_stream_of_one_zone_is_told_while_its_feed_falls_behind() {
         assert_eq!(stalls(&world), told);
     }
 }
+
+/// Bug ledger-1, for a subscription that comes with a token.
+#[test]
+fn an_old_token_does_not_show_the_past_through_a_new_subscription() {
+    let mut world = watching_both_ends();
+    let token = world.token();
+    put_up(&mut world, EAST, 7, "long gone");
+    world.update(world.row("sign", 7, &[("text", text("present"))]));
+    world.resume(token, Frontier::default());
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(2);
+    assert_eq!(world.heard(), ["present"]);
+}
+
+/// Bug ledger-11.
+#[test]
+fn a_token_from_before_a_lull_can_leave_a_stopped_zone() {
+    let mut world = watching_both_ends();
+    let token = world.token();
+    put_up(&mut world, EAST, 7, "closes the west");
+    world.pass(1);
+    world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+    world.stopped.push(EAST);
+    world.resume(token, Frontier::default());
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    shout(&mut world, 256, "freed");
+    world.pass(4);
+    assert_eq!((world.heard(), resets(&world)), (vec!["freed".to_owned()], vec![]));
+}

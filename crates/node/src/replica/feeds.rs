@@ -270,10 +270,10 @@ impl Replica {
                     FeedSnapshot::take(self.machine.shard(), log, self.applied, start, feed.detail);
                 if let (Some(Since::Position(position)), Peer::Gateway(_)) = (*since, feed.reader)
                     && !feed_snapshot.has_lull_at(position)
-                    && let Some(blanks) =
-                        self.feeds.empty_run.blanks_after(log, position, feed_snapshot.next_entry() - 1)
+                    && let Some(run) =
+                        self.feeds.empty_run.between(log, position, feed_snapshot.next_entry() - 1)
                 {
-                    feed_snapshot.begin_with(blanks);
+                    feed_snapshot.begin_after(run, node.map().cluster_version);
                 }
                 let work = feed_snapshot.work_to_take();
                 feed.stage = Stage::FeedSnapshot(Box::new(feed_snapshot));

@@ -162,11 +162,11 @@ fn the_first_closing_after_a_restart_is_no_earlier_than_the_restart() {
 
 /// Bugs cuts-3 and ledger-4.
 #[test]
-fn a_gateway_gets_blanks_for_the_empty_transactions_that_have_expired() {
-    [ClusterVersion::FIRST, ClusterVersion::NEWEST].into_iter().for_each(assert_blanks_come);
+fn a_gateway_is_told_of_the_empty_transactions_that_have_expired() {
+    [ClusterVersion::FIRST, ClusterVersion::NEWEST].into_iter().for_each(assert_it_is_told);
 }
 
-fn assert_blanks_come(cluster_version: ClusterVersion) {
+fn assert_it_is_told(cluster_version: ClusterVersion) {
     let mut rig = Rig::new(Shape { retention: ms(1000), cluster_version, ..Shape::default() });
     rig.run(ms(2000));
     rig.players.active = false;
@@ -190,13 +190,17 @@ fn assert_blanks_come(cluster_version: ClusterVersion) {
         let mut messages = rig.ask_as(crate::rig::GATEWAY, follower, Message::FeedRequest(open));
         rig.run(ms(100));
         messages.append(&mut rig.received);
-        let past =
-            Vec::from_iter(messages.into_iter().filter_map(feed_event).flat_map(|event| match event {
-                FeedEvent::Part { part: Part::Past(batches), .. } => batches,
-                _ => Vec::new(),
-            }));
+        let events = Vec::from_iter(messages.into_iter().filter_map(feed_event));
+        let has_lull = events
+            .iter()
+            .any(|it| matches!(it, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(since)));
+        let past = Vec::from_iter(events.into_iter().flat_map(|event| match event {
+            FeedEvent::Part { part: Part::Past(batches), .. } => batches,
+            _ => Vec::new(),
+        }));
         assert_consecutive(&past);
-        assert_eq!(past[0].first == since.next(), is_served);
+        let is_old = cluster_version == ClusterVersion::FIRST;
+        assert_eq!([past[0].first == since.next(), has_lull], [is_served && is_old, is_served && !is_old]);
     }
 }
 

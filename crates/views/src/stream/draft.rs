@@ -119,8 +119,12 @@ impl Draft {
             return Err(Wait::Mirrors(terms.joining.clone()).into());
         }
         for want in terms.joining.iter().filter(|want| !start.contains(want.shard)) {
-            let head = stream.goal.heads.get(want.shard).filter(|_| terms.with_snapshots);
-            lowest.raise(want.shard, head.max(stream.floors.get(want.shard)).unwrap_or_default());
+            lowest.raise(want.shard, stream.floors.get(want.shard).unwrap_or_default());
+        }
+        for (zone, head) in stream.goal.heads.iter().filter(|_| terms.with_snapshots) {
+            if lowest.contains(zone) {
+                lowest.raise(zone, head);
+            }
         }
         // Only a snapshot of a shared table can show a write to one.
         for (shard, position) in stream.goal.answered.iter().filter(|_| terms.with_snapshots) {

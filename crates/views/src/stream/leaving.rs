@@ -67,8 +67,16 @@ impl Stream {
         workbench: &mut Workbench,
     ) -> Option<Frame> {
         let grid = request.mirrors.grid();
-        if !self.is_unverified || self.reach_searches.is_none() && !self.find_centres(request.mirrors) {
+        if !self.is_unverified {
             return None;
+        }
+        if self.reach_searches.is_none() {
+            self.pass_lulls(request.mirrors);
+            let has_centres = self.find_centres(request.mirrors);
+            self.return_before_lulls();
+            if !has_centres {
+                return None;
+            }
         }
         let is_needed = |shard| {
             shard == grid.shared_shard()

@@ -26,14 +26,18 @@ pub struct Goal {
     pub sightings: BTreeMap<RowId, Sighting>,
     /// How far the client had been answered then.
     pub answered: Frontier,
-    /// The head of each zone that joins the frontier, when a draft first met its mirror. Otherwise a quiet zone would set
+    /// The head of each zone of their frame, when a draft first met its mirror. Otherwise a quiet zone would set
     /// the snapshots' time.
     pub heads: Frontier,
 }
 
 impl Stream {
     pub(super) fn note_heads(&mut self, joining: &[Want], mirrors: &dyn Mirrors) {
-        for mirror in joining.iter().filter_map(|want| mirrors.mirror(want.shard)) {
+        if self.due().all(|query| query.plan.is_shared()) {
+            return;
+        }
+        let shards = self.frontier.shards().chain(joining.iter().map(|want| want.shard));
+        for mirror in shards.filter_map(|shard| mirrors.mirror(shard)) {
             if mirror.shard != mirrors.grid().shared_shard() && !self.goal.heads.contains(mirror.shard) {
                 self.goal.heads.set(mirror.shard, mirror.head());
             }
