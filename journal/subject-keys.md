@@ -64,7 +64,7 @@ A number used to need no zone to sign in. To keep that, a gateway with one issue
 ## Exports
 
 A file of claims alone would be left behind by whoever loads one table or pipes some lines, so each row's line carries the claims to its key. That is not enough: if the first of two colliding subjects has no row, the second would get its first key in the new world and miss its rows.
-The claims without rows therefore have a file, which a load reads from beside its own. It does not end in `.jsonl`, so that those files stay tables. Lines from a pipe come without it.
+All claims are therefore in one more file, which a load reads from beside its own. It does not end in `.jsonl`, so that those files stay tables. Lines from a pipe come without it.
 A load at first made all of that file, which locked live players out (keys-1). It now takes the accounts of only the keys that its rows name, and asks whether to keep them. The other options were not built:
 
 | Option | Why not |

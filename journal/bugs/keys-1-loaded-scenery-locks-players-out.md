@@ -22,4 +22,4 @@ A load considers accounts only for the keys that its rows have or name. If this 
 
 ## Cost
 
-Moving a world whose players have an issuer needs `--accounts keep`. To move the accounts that no row names, the operator loads `claims.ndjson` itself.
+Moving a world whose players have an issuer needs `--accounts keep`, unless the operator first loads `claims.ndjson`. That also moves the accounts that no row names.

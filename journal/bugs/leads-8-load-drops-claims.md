@@ -12,7 +12,7 @@ An export left out the registry.
 
 ## Fix
 
-Each exported row's line has the claims to its key, and `claims.ndjson` has those to keys without rows. A load makes the claims before any row, and refuses if another account has one of the keys ([the design](../subject-keys.md#exports)).
+Each exported row's line has the claims to its key, and `claims.ndjson` has all of them. A load makes the claims before any row, and refuses if another account has one of the keys ([the design](../subject-keys.md#exports)).
 
 Release 0.2 stored only the key, so no program can tell whose its rows are. `zonedb load --subjects` takes the operator's list for those.
 

@@ -4,7 +4,7 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{When, blocking, store};
-use crate::operate::claims::{CLAIMS_WITHOUT_ROWS, Claims};
+use crate::operate::claims::{CLAIMS_FILE, Claims};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
@@ -37,7 +37,7 @@ such a file back, with the same keys. DuckDB reads it too:
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
 Each line names its cluster and any other minters of its keys, since a key is unique only within one world. It also names
 any migrations that its row has had. A name that has had another meaning in the world counts as one, such as gold#2.
-A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to keys without rows, and a load
+A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to all keys, and a load
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
@@ -130,7 +130,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     let kept = lines_of_other_tables(&unmigrated, &tables)
         .with_context(|| format!("cannot read {}", unmigrated.display()))?;
     let claims = Claims::of_world(&restored.shards, restored.world.grid);
-    write_claims_without_rows(&claims, &rows, &folder.join(CLAIMS_WITHOUT_ROWS))?;
+    write_claims(&claims, &folder.join(CLAIMS_FILE))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored));
     let mut shared_source = Source::of(restored.world.history);
@@ -260,12 +260,12 @@ fn write_table(
     })
 }
 
-fn write_claims_without_rows(claims: &Claims, rows: &[Vec<Row>], path: &Path) -> Result<()> {
-    let lines = claims.lines_without(rows.iter().flatten().map(|row| row.id.key()));
-    if lines.is_empty() && !path.exists() {
+fn write_claims(claims: &Claims, path: &Path) -> Result<()> {
+    if claims.count() == 0 && !path.exists() {
         return Ok(());
     }
-    let written = write_file(path, |out| lines.iter().try_for_each(|line| writeln!(out, "{}", json!(line))));
+    let written =
+        write_file(path, |out| claims.lines().try_for_each(|line| writeln!(out, "{}", json!(line))));
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 

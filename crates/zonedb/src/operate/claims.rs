@@ -1,9 +1,10 @@
 //! Carries the registry's claims from an export to a load, so that each key stays with its account.
 //!
-//! A row's line has the claims to its key, so they stay with any lines that are picked out. The claims to keys without
-//! rows have a file of their own. They matter too: a row may name such a key, and its claim may be why another subject
-//! has its second key. A claim keeps all other accounts out, so a load makes only those that its rows need, and only the
-//! operator can say whether the other world's accounts are this one's too.
+//! A row's line has the claims to its key, so they stay with any lines that are picked out. One more file has all the
+//! claims, since a row may name any key, and a claim may be why another subject has its second key.
+//!
+//! A claim keeps all other accounts out. So a load makes only those that its rows need, and only the operator can say
+//! whether the other world's accounts are this one's too.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,7 +22,7 @@ use zonedb_server::gateway::{account_fingerprint, key_of_subject};
 use zonedb_shard::Shard;
 
 /// In an export's folder. No table's file has this ending.
-pub const CLAIMS_WITHOUT_ROWS: &str = "claims.ndjson";
+pub const CLAIMS_FILE: &str = "claims.ndjson";
 /// What a failure has left, once claims are being made.
 pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may be reserved for the file's accounts. Run this again \
     to finish, or with --accounts release to undo that";
@@ -67,7 +68,7 @@ impl TryFrom<String> for Hex {
     }
 }
 
-/// A line of `CLAIMS_WITHOUT_ROWS`.
+/// A line of `CLAIMS_FILE`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Line {
@@ -144,11 +145,8 @@ impl Claims {
         Ok(())
     }
 
-    /// The lines for all keys but these.
-    pub fn lines_without(&self, keys: impl Iterator<Item = Key>) -> Vec<Line> {
-        let mut rest = self.by_key.clone();
-        keys.for_each(|key| _ = rest.remove(&key));
-        rest.into_iter().map(|(key, claim)| Line { key, claim }).collect()
+    pub fn lines(&self) -> impl Iterator<Item = Line> {
+        self.by_key.iter().map(|(&key, &claim)| Line { key, claim })
     }
 
     /// Notes the keys that an exported row names, for `add_beside`.
@@ -158,7 +156,7 @@ impl Claims {
         });
     }
 
-    /// All the claims in a file such as `CLAIMS_WITHOUT_ROWS`.
+    /// All the claims in a file such as `CLAIMS_FILE`.
     pub fn of_file(path: &Path) -> Result<Self> {
         let mut claims = Self::default();
         let mut add_all = || {
@@ -172,7 +170,7 @@ impl Claims {
 
     /// Adds those of the claims beside this file that its rows need.
     pub fn add_beside(&mut self, file: &Path) -> Result<()> {
-        let path = file.with_file_name(CLAIMS_WITHOUT_ROWS);
+        let path = file.with_file_name(CLAIMS_FILE);
         if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
             return Ok(());
         }

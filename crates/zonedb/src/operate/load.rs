@@ -2,7 +2,7 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
-use super::claims::{Accounts, CLAIMS_WITHOUT_ROWS, Claim, Claims, ONLY_CLAIMED};
+use super::claims::{Accounts, CLAIMS_FILE, Claim, Claims, ONLY_CLAIMED};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -27,7 +27,7 @@ Leave a key out to have one minted.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
 migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
-To move a whole world, load claims.ndjson itself too, which claims all the keys without rows.
+To move a whole world, first load claims.ndjson itself, which makes all its accounts known.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
-    if args.subjects || file_name.is_some_and(|name| name == CLAIMS_WITHOUT_ROWS) {
+    if args.subjects || file_name.is_some_and(|name| name == CLAIMS_FILE) {
         let claims = match args.subjects {
             true => Claims::of_subjects(args.dialect.decode(input), args.issuer.as_deref()),
             false => Claims::of_file(&args.file),

@@ -241,6 +241,21 @@ async fn a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_t
     assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("b", "9")).await, Err(ErrorCode::Forbidden));
 }
 
+/// The bug ops-1. The account's own row is in a table that is not exported.
+#[tokio::test]
+async fn an_export_has_the_claim_to_a_key_whose_rows_it_leaves_out() {
+    let _turn = crate::harness::take_turn().await;
+    let (old, new) = tokio::join!(with_two_issuers(), with_two_issuers());
+    let player = Client::builder(old.urls().iter()).credential(jwt_of("a", "7")).connect().await.unwrap();
+    player.call("join", json!({})).await.unwrap();
+    load_plaques(&old, &[json!({ "id": 1, "by": [7] })]).await;
+    assert!(old.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
+    let file = old.folder().join("rows/plaque.jsonl").display().to_string();
+    assert!(new.cli(&["load", &file, "--accounts", "keep"]).await.status.success());
+    assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
+    assert_eq!(sign_in(&new.gateways[0], &jwt_of("a", "7")).await, Ok(Key(7)));
+}
+
 async fn load_plaques(world: &Cluster, rows: &[serde_json::Value]) {
     let lines = rows.iter().map(|row| format!("{}\n", json!({ "table": "plaque", "row": row })));
     std::fs::write(world.folder().join("own"), String::from_iter(lines)).unwrap();
