@@ -11,8 +11,8 @@ use std::task::{Context, Poll, ready};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-/// hyper asks for no more of a body while this much of it is unsent.
-const BUFFER_BYTES: usize = 32 << 10;
+/// hyper asks for no more of a body while this much of it is unsent. A request's head must fit too.
+const BUFFER_BYTES: usize = super::request::REQUEST_BYTES_MAX;
 
 /// Answers one request. `start` is what has already been read of it.
 pub async fn serve(router: Router, stream: Stream, start: Vec<u8>) {

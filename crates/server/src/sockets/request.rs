@@ -4,7 +4,8 @@ use axum::http::Uri;
 use std::net::{IpAddr, SocketAddr};
 use zonedb_protocol::{Subprotocol, websocket};
 
-const REQUEST_BYTES_MAX: usize = 16 << 10;
+/// It has room for a JWT with the most claims, which take a third more in base64.
+pub(super) const REQUEST_BYTES_MAX: usize = 32 << 10;
 const HEADERS_MAX: usize = 64;
 
 #[derive(Debug, PartialEq)]
@@ -28,7 +29,7 @@ pub fn parse(bytes: &[u8], origins: &Origins) -> Option<Request> {
     match request.parse(bytes) {
         Ok(httparse::Status::Complete(length)) => Some(classify(&request, length, origins)),
         Ok(_) if bytes.len() < REQUEST_BYTES_MAX => None,
-        Ok(_) => Some(refuse("431 Request Header Fields Too Large", "the request is too long")),
+        Ok(_) => Some(refuse("431 Request Header Fields Too Large", "the request's head is over 32 KiB")),
         Err(_) => Some(refuse("400 Bad Request", "this is not an HTTP request")),
     }
 }
@@ -113,6 +114,16 @@ mod tests {
             listening.parse().unwrap(),
             url,
         )
+    }
+
+    /// The bug leads-22.
+    #[test]
+    fn a_head_has_room_for_a_jwt_with_the_most_claims() {
+        let origins = origins(&[], "127.0.0.1:7420", "ws://127.0.0.1:7420");
+        let unfinished =
+            |bytes| format!("POST / HTTP/1.1\r\nAuthorization: Bearer {}\r\n", "a".repeat(bytes));
+        assert_eq!(parse(unfinished(24 << 10).as_bytes(), &origins), None);
+        assert!(matches!(parse(unfinished(32 << 10).as_bytes(), &origins), Some(Request::Refused { .. })));
     }
 
     #[test]
