@@ -7,6 +7,8 @@ use super::provided_keys::{ProvidedKey, TENANT};
 use super::subjects::{account_fingerprint, plain_issuer};
 use super::{Args, unauthorized};
 use anyhow::{Result, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
@@ -166,6 +168,11 @@ impl Verifier {
                 return Ok(Verified { claims, key: id, account });
             }
         }
+        if let Some((key_set, kid)) = key_set.zip(kid)
+            && unverified_time_of_issue(token).is_some_and(|issued| key_set.may_be_listed_soon(kid, issued))
+        {
+            return Err(key_set.await_listing());
+        }
         Err(match key_set {
             // A provider may put a new key under an old name. Then only the token stands for that key.
             Some(key_set) => key_set.refuse_unknown(if provided.is_empty() { kid } else { Some(token) }),
@@ -233,6 +240,16 @@ impl Verifier {
 fn names_any(claim: &Value, wanted: &[String]) -> bool {
     let names = claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice);
     names.iter().all(Value::is_string) && names.iter().any(|name| wanted.iter().any(|other| name == other))
+}
+
+/// What a token gives as its `iat`, whoever has signed it.
+fn unverified_time_of_issue(token: &str) -> Option<f64> {
+    #[derive(Deserialize)]
+    struct Issued {
+        iat: f64,
+    }
+    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
+    serde_json::from_slice(&claims).ok().map(|Issued { iat }| iat)
 }
 
 /// Checks the signature. Returns `None` if this key has not signed the token.

@@ -9,7 +9,7 @@ use crate::sockets::{crypto_provider, is_loopback};
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use serde_json::Value;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -23,6 +23,8 @@ const REFRESH_EVERY: Duration = Duration::from_secs(600);
 /// However many tokens name unknown keys, the provider is asked no more often.
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
+/// How long after it has signed with a key a provider may take to list it, as when a cache serves the list.
+const LISTING_DELAY_MAX: Duration = Duration::from_secs(600);
 /// Beyond this many, the unknown keys are forgotten. That only makes their clients try once more.
 const MISSED_MAX: usize = 4096;
 
@@ -40,6 +42,8 @@ struct Fetched {
     /// Which of the attempts to fetch them this was, from 1.
     number: u64,
     keys: Vec<ProvidedKey>,
+    /// The names of these keys, and of all that were listed before.
+    names: HashSet<String>,
 }
 
 impl KeySet {
@@ -53,7 +57,11 @@ impl KeySet {
             for number in 1.. {
                 attempts.store(number, SeqCst);
                 match fetch(&url, &roots, number) {
-                    Ok(keys) => *shared.lock().expect("no holder of this lock panics") = Some(keys),
+                    Ok(mut new) => {
+                        let mut fetched = shared.lock().expect("no holder of this lock panics");
+                        new.names.extend(fetched.take().into_iter().flat_map(|old: Fetched| old.names));
+                        *fetched = Some(new);
+                    }
                     Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
                 }
                 std::thread::sleep(REFRESH_AT_MOST_EVERY);
@@ -78,6 +86,21 @@ impl KeySet {
         keys.filter(|key| key.kid.as_deref().zip(kid).is_none_or(|(one, other)| one == other))
             .cloned()
             .collect()
+    }
+
+    /// Whether a token that was issued at this time may have a key whose name the provider has yet to list.
+    pub fn may_be_listed_soon(&self, kid: &str, issued: f64) -> bool {
+        // This machine's clock will do, since it only chooses between two refusals.
+        let age = jsonwebtoken::get_current_timestamp() as f64 - issued;
+        let fetched = self.fetched.lock().expect("no holder of this lock panics");
+        age.abs() < LISTING_DELAY_MAX.as_secs_f64()
+            && fetched.as_ref().is_some_and(|it| !it.names.contains(kid))
+    }
+
+    /// Tells the client of such a token to try again, and fetches the keys for that.
+    pub fn await_listing(&self) -> Error {
+        let _ = self.refresh.try_send(());
+        Error::new(ErrorCode::Unavailable, "the JWT is signed with a key that its provider does not list yet")
     }
 
     /// An unknown key may be one that the provider has just begun to use. The client is told to try again, unless
@@ -124,7 +147,13 @@ fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     if let Some(url) = document["jwks_uri"].as_str() {
         document = get(url, roots)?;
     }
-    Ok(Fetched { at: Instant::now(), number, keys: provided_keys::read(&document, issuer.as_deref())? })
+    let keys = provided_keys::read(&document, issuer.as_deref())?;
+    Ok(Fetched {
+        at: Instant::now(),
+        number,
+        names: keys.iter().filter_map(|key| key.kid.clone()).collect(),
+        keys,
+    })
 }
 
 fn get(url: &str, roots: &RootCerts) -> Result<Value> {
@@ -164,7 +193,8 @@ mod tests {
         let begin = || set.begun.fetch_add(1, SeqCst);
         let end = || {
             let (at, number) = (Instant::now() + REFRESH_EVERY, set.begun.load(SeqCst));
-            *set.fetched.lock().unwrap() = Some(Fetched { at, number, keys: Vec::new() });
+            *set.fetched.lock().unwrap() =
+                Some(Fetched { at, number, keys: Vec::new(), names: HashSet::new() });
         };
         let refusal = |id: &str| set.refuse_unknown(Some(id)).code;
         begin();

@@ -10,7 +10,7 @@ use rcgen::KeyPair;
 use serde_json::{Value, json};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use zonedb_protocol::ErrorCode;
+use zonedb_protocol::{Error, ErrorCode};
 
 struct Mock {
     key: KeyPair,
@@ -51,15 +51,19 @@ impl Mock {
         }
     }
 
-    /// Tries again when it is told to, as a client does. Returns the refusal, or "welcomed".
-    async fn sign_in(&self, kid: Option<&str>, mut claims: Value) -> String {
+    fn verify(&self, kid: Option<&str>, mut claims: Value) -> Result<(), Error> {
         (claims["sub"], claims["exp"]) = (json!("auth0|7"), json!(u32::MAX));
         let header = Header { kid: kid.map(Into::into), ..Header::new(Algorithm::ES256) };
         let jwt =
             jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ec_der(&self.key.serialize_der()));
         let (jwt, keys) = (jwt.unwrap(), Keys::new(&["secret".into()], &[], &[], &[]).unwrap());
+        self.verifier.verify(&jwt, &keys).map(drop)
+    }
+
+    /// Tries again when it is told to, as a client does. Returns the refusal, or "welcomed".
+    async fn sign_in(&self, kid: Option<&str>, claims: Value) -> String {
         for _ in 0..6000 {
-            match self.verifier.verify(&jwt, &keys) {
+            match self.verify(kid, claims.clone()) {
                 Ok(_) => return "welcomed".into(),
                 Err(error) if error.code != ErrorCode::Unavailable => return error.message,
                 Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
@@ -151,4 +155,17 @@ async fn a_new_key_under_an_old_name_is_fetched() {
     mock.key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     *mock.document.lock().unwrap() = plainly(&mock.key);
     assert_eq!(mock.sign_in(Some("k"), json!({ "iss": "i" })).await, "welcomed");
+}
+
+/// The bug access-1961. The provider withdraws the key `k`, and signs with `next` without listing it.
+#[tokio::test]
+async fn a_fresh_token_is_not_refused_for_good_for_a_key_that_has_never_been_listed() {
+    let mock = Mock::start("a", "--jwt-issuer a", plainly).await;
+    let issued = |ago: u64| json!({ "iss": "a", "iat": jsonwebtoken::get_current_timestamp() - ago });
+    assert_eq!(mock.sign_in(Some("k"), issued(0)).await, "welcomed");
+    *mock.document.lock().unwrap() = json!({ "keys": [] });
+    let refusal = |kid| mock.verify(Some(kid), issued(0)).unwrap_err();
+    assert!(mock.sign_in(Some("next"), issued(700)).await.ends_with("does not list"));
+    assert_eq!(refusal("next").code, ErrorCode::Unavailable);
+    assert!(refusal("k").message.starts_with("the gateway is fetching"), "a withdrawn key is not awaited");
 }
