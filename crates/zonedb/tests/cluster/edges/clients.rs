@@ -115,7 +115,24 @@ async fn a_jwt_expires_through_an_edge_also_after_a_move() {
         jsonwebtoken::EncodingKey::from_secret(JWT_SECRET.as_bytes()),
     );
     let credential = jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap();
-    let (mut wire, _) = Wire::greet(&cluster.edges[0], hello(&credential)).await.unwrap();
+    let mut wire = moved_to_a_gateway_whose_clock_steps(&mut cluster, &credential).await;
+    assert_eq!(wire.goodbye().await, ErrorCode::Expired);
+    assert!(jsonwebtoken::get_current_timestamp() >= end, "the gateway has gone by its own clock");
+}
+
+/// The steady clock would end it only after ten minutes.
+#[tokio::test]
+async fn a_step_of_the_clocks_expires_a_jwt_through_an_edge_also_after_a_move() {
+    let mut cluster = Cluster::start(shape(2, 1)).await;
+    until_edges_use(&cluster, 2).await;
+    let credential = zonedb_client::sign_jwt(JWT_SECRET, "7", Duration::from_secs(600));
+    let mut wire = moved_to_a_gateway_whose_clock_steps(&mut cluster, &credential).await;
+    cluster.nodes.iter_mut().for_each(|node| node.switch("clock_ahead 700000"));
+    assert_eq!(wire.goodbye().await, ErrorCode::Expired);
+}
+
+async fn moved_to_a_gateway_whose_clock_steps(cluster: &mut Cluster, credential: &str) -> Wire {
+    let (wire, _) = Wire::greet(&cluster.edges[0], hello(credential)).await.unwrap();
     let counted =
         async || (super::total(&cluster.gateways, "gateway_connections").await == 1.0).then_some(());
     eventually("its gateway to count it", counted).await;
@@ -124,8 +141,7 @@ async fn a_jwt_expires_through_an_edge_also_after_a_move() {
     let second = &mut cluster.gateways[1 - first];
     eventually("the move", async || (clients_of(second).await == 1).then_some(())).await;
     second.switch_now("clock_ahead 700000").await;
-    assert_eq!(wire.goodbye().await, ErrorCode::Expired);
-    assert!(jsonwebtoken::get_current_timestamp() >= end, "the gateway has gone by its own clock");
+    wire
 }
 
 fn with_mana() -> String {
