@@ -27,6 +27,19 @@ namespace ZoneDb.Tests
             return failures == 0 ? 0 : 1;
         }
 
+        /// <summary>Runs a fixed sample of seeds, unless FUZZ_SECONDS asks for a random search of that length.</summary>
+        public static void Fuzz(string inputs, Action<int> run)
+        {
+            int seconds = int.Parse(Environment.GetEnvironmentVariable("FUZZ_SECONDS") ?? "0");
+            int first = seconds > 0 ? new Random().Next(1 << 30) : 0, seed = first;
+            for (var clock = Stopwatch.StartNew(); seed < first + 1000 || clock.Elapsed.TotalSeconds < seconds; seed++)
+            {
+                try { run(seed); }
+                catch (Exception error) { throw new Exception($"the seed {seed} fails", error); }
+            }
+            if (seconds > 0) Console.WriteLine($"{seed - first} {inputs} have run.");
+        }
+
         public static void Test(string name, Action body)
         {
             var clock = Stopwatch.StartNew();

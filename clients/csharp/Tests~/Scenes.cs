@@ -48,18 +48,8 @@ namespace ZoneDb.Tests
                         if (scene["steps"][index]["do"][0].Text == "receive") Damage(scene, index);
             });
 
-            // It takes a fixed sample, unless FUZZ_SECONDS asks for a random search of that length.
             Program.Test("no damage to a scene's messages causes a crash", () =>
-            {
-                int seconds = int.Parse(Environment.GetEnvironmentVariable("FUZZ_SECONDS") ?? "0");
-                int first = seconds > 0 ? new Random().Next(1 << 30) : 0, seed = first;
-                for (var clock = Stopwatch.StartNew(); seed < first + 1000 || clock.Elapsed.TotalSeconds < seconds; seed++)
-                {
-                    try { new Scenes(scenes[seed % scenes.Length]).ReplayDamaged(new Random(seed)); }
-                    catch (Exception error) { throw new Exception($"the seed {seed} fails", error); }
-                }
-                if (seconds > 0) Console.WriteLine($"{seed - first} damaged scenes have run.");
-            });
+                Program.Fuzz("damaged scenes", seed => new Scenes(scenes[seed % scenes.Length]).ReplayDamaged(new Random(seed))));
 
             Program.Test("a call waits while 1,024 before it to its row may need their answers remembered", () =>
             {

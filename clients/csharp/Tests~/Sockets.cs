@@ -24,6 +24,40 @@ namespace ZoneDb.Tests
             Test("a socket that is disposed of closes, also while it waits for its handshake", test => test.Disposal());
             Test("a server that is not zonedb's is refused", test => test.WrongServer());
             Test("receiving from a real socket allocates nothing", test => test.Allocation());
+            Program.Test("a damaged WebSocket stream only ever causes an IOException", Damage);
+        }
+
+        static void Damage()
+        {
+            byte[] response = Encoding.ASCII.GetBytes("HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: a\r\nSec-WebSocket-Protocol: game\r\n\r\n");
+            byte[] frames = { 0x02, 2, 1, 2, 0x89, 1, 9, 0x80, 126, 0, 1, 3, 0x8a, 0, 0x82, 127, 0, 0, 0, 0, 0, 0, 0, 2, 4, 5, 0x88, 0 };
+            Program.Fuzz("damaged streams", seed =>
+            {
+                var random = new Random(seed);
+                bool isResponse = seed % 4 == 0;
+                var bytes = (isResponse ? response : frames).ToList();
+                for (int edits = random.Next(1, 5); edits > 0; edits--)
+                {
+                    int at = random.Next(bytes.Count), kind = random.Next(4);
+                    if (kind > 0) bytes.RemoveAt(at);
+                    if (kind < 3) bytes.Insert(at, (byte)random.Next(256));
+                }
+                var reader = new WebSocketStream(new Replay(bytes.ToArray()), ping => { });
+                try
+                {
+                    if (isResponse) reader.Handshake(new Uri("ws://edge"), "game");
+                    ArraySegment<byte> message;
+                    while (reader.TryRead(out message)) Check.That(message.Count < bytes.Count, "a message is shorter than its stream");
+                }
+                catch (IOException) { }
+            });
+        }
+
+        /// <summary>A server that says these bytes, whatever it is sent.</summary>
+        sealed class Replay : MemoryStream
+        {
+            public Replay(byte[] bytes) : base(bytes) { }
+            public override void Write(byte[] buffer, int offset, int count) { }
         }
 
         static void Test(string name, Action<Sockets> body) => Program.Test(name, () =>

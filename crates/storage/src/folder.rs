@@ -430,6 +430,11 @@ fn parse_marks(folder: &Path, bytes: Vec<u8>) -> Result<(Marks, String)> {
     Ok((marks, text))
 }
 
+/// Whether this text would be read as a folder's identity, once it has its checksum. Only fuzzers use it.
+pub fn is_identity(text: &str) -> bool {
+    parse_identity("".as_ref(), [text, &checksum_line(text)].concat().into()).is_ok()
+}
+
 fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
     let ((Marks { format, .. }, text), damaged) = (parse_marks(folder, bytes)?, || damaged(folder));
     if format == IdentityOfFormat2::FORMAT {

@@ -47,7 +47,7 @@ pub use repair::{Memory, is_blank};
 pub use salvage::Remains;
 pub use scrub::Scrubber;
 #[doc(hidden)]
-pub use tail::end_of_intact_batches;
+pub use {folder::is_identity, manifest::Manifest, tail::end_of_intact_batches};
 
 use crate::aside::place_aside;
 use anyhow::{Context, Result};

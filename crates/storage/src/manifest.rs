@@ -43,7 +43,7 @@ impl Manifest {
         body
     }
 
-    fn decode(mut body: &[u8]) -> Result<Self, codec::Malformed> {
+    pub fn decode(mut body: &[u8]) -> Result<Self, codec::Malformed> {
         let lengths = codec::take(&mut body)?;
         Ok(Self {
             lengths,

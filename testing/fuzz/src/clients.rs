@@ -7,15 +7,20 @@ use clap::{Args, Command, FromArgMatches};
 use serde_json::{Value, json};
 use std::cell::RefCell;
 use zonedb_client::{Config, Core, Effect};
-use zonedb_model::{Cells, HistoryId, Key, Moment, SessionId, Timestamp, schema};
+use zonedb_model::{
+    Cells, Frontier, Grid, HistoryId, Key, Moment, Position, SessionId, ShardId, Stamp, Timestamp, codec,
+    schema,
+};
 use zonedb_protocol::binary::{ClientCodec, ServerCodec};
 use zonedb_protocol::json::Translator;
 use zonedb_protocol::websocket::{self, Opcode, Sender};
-use zonedb_protocol::{ClientMessage, SubscriptionId};
+use zonedb_protocol::{ClientMessage, Subscription, SubscriptionId};
 use zonedb_server::gateway::{SignIn, SignInArgs};
 use zonedb_server::secrets::parse_toml;
 use zonedb_server::sockets::{proxy, request};
-use zonedb_views::stream::{Sealer, TokenKeys};
+use zonedb_views::Limits;
+use zonedb_views::plan::{Plan, Planner};
+use zonedb_views::stream::{Resumed, Sealer, Stream, TokenKeys};
 
 pub const TARGETS: &[Target] = &[
     Target { name: "proxy-header", parse: proxy_header, seeds: proxy_headers },
@@ -25,6 +30,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "binary-from-client", parse: binary_from_client, seeds: binary_sessions },
     Target { name: "json-from-client", parse: json_from_client, seeds: json_sessions },
     Target { name: "resume-token", parse: resume_token, seeds: resume_tokens },
+    Target { name: "token-state", parse: token_state, seeds: token_states },
     Target { name: "binary-from-server", parse: binary_from_server, seeds: scenes },
 ];
 
@@ -102,6 +108,35 @@ fn credentials() -> Vec<Vec<u8>> {
         r#"{"sub":"ann","exp":9e10,"roles":"gm","more":{"a":[1]}}"#,
         "guest.3377699720527873.AQI",
     ])
+}
+
+fn sealed_query() -> (Subscription, Plan) {
+    let subscription = Subscription { id: SubscriptionId(1), query: "bound".into(), args: Cells::default() };
+    let limits = Limits { keys_a_query: 128, anchors: 256, snapshot_bytes: 1 << 20, changes_a_frame: 4096 };
+    let plan =
+        Planner { schema: &SCHEMA, limits, seal_key: &[1; 16], caller: Key(1) }.plan(&subscription).unwrap();
+    (subscription, plan)
+}
+
+/// The plaintext of a seal, which begins with its frontier.
+fn token_state(input: &[u8]) -> bool {
+    let Ok(frontier) = codec::take::<Frontier>(&mut &*input) else { return false };
+    let keys = TokenKeys::new(&[1; 16], &[1; 16]);
+    let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1) };
+    let (token, grid) =
+        (sealer.open(&frontier, &sealer.forge(input)), Grid { columns: 2, rows: 1, zone_mm: 100_000 });
+    Stream::default().resume(token, &grid, &[SubscriptionId(1)], vec![sealed_query()], |_, _| true)
+        == Resumed::Yes
+}
+
+fn token_states() -> Vec<Vec<u8>> {
+    let (subscription, plan) = sealed_query();
+    let frontier = Frontier::from_iter([(ShardId(0), Position(7))]);
+    let held_by_shard_0 = [0_u8; 2];
+    let anchor = (plan.anchors().next().unwrap(), held_by_shard_0, [1_u8; 8]);
+    let no_keys_and_no_cutoff = codec::encode(&(zonedb_views::plan::Resolved::default(), None::<()>));
+    let query = (subscription.id, [0_u8; 4], plan.fingerprint.to_le_bytes(), no_keys_and_no_cutoff);
+    vec![codec::encode(&(frontier, Stamp(9), vec![anchor], vec![query], vec![true]))]
 }
 
 /// Reads the parts of a message that are only decoded when a gateway uses them.

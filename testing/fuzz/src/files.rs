@@ -2,16 +2,73 @@
 
 use crate::Target;
 use crate::seeds::{FIELDS, SCHEMA, texts};
+use base64::prelude::*;
+use jsonwebtoken::{Algorithm, Validation};
 use zonedb::operate::load::json_lines;
 use zonedb::operate::spreadsheet::Dialect;
+use zonedb_model::schema::Game;
 use zonedb_protocol::json::shared_contents;
+use zonedb_script::Sources;
+use zonedb_server::gateway::provided_keys;
 use zonedb_server::secrets::{Secrets, parse_toml};
 
 pub const TARGETS: &[Target] = &[
     Target { name: "config", parse: config, seeds: configs },
     Target { name: "csv", parse: csv, seeds: sheets },
     Target { name: "json-rows", parse: json_rows, seeds: json_files },
+    Target { name: "key-set", parse: key_set, seeds: key_sets },
+    Target { name: "game-source", parse: game_source, seeds: game_sources },
+    Target { name: "game-bundle", parse: game_bundle, seeds: game_bundles },
 ];
+
+/// A provider's document of keys. A key's own bytes are read only when it checks a signature.
+fn key_set(input: &[u8]) -> bool {
+    let Ok(document) = serde_json::from_slice(input) else { return false };
+    let keys = provided_keys::read(&document, Some(provided_keys::TENANT)).unwrap_or_default();
+    for provided in &keys {
+        for algorithm in [Algorithm::RS256, Algorithm::ES256, Algorithm::ES384, Algorithm::EdDSA] {
+            let header = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"alg":"{algorithm:?}"}}"#));
+            let token = format!("{header}.e30.{}", BASE64_URL_SAFE_NO_PAD.encode([1; 64]));
+            let _ =
+                jsonwebtoken::decode::<serde_json::Value>(&token, &provided.key, &Validation::new(algorithm));
+        }
+    }
+    !keys.is_empty()
+}
+
+fn key_sets() -> Vec<Vec<u8>> {
+    texts([
+        r#"{"keys":[{"kty":"RSA","kid":"a","n":"AMmv+/8=","e":"AQAB","issuer":"b"},{"kty":"RSA","use":"enc"}]}"#,
+        r#"{"keys":[{"kty":"EC","crv":"P-256","x":"AQI","y":"AwQ"},{"kty":"OKP","crv":"Ed25519","x":"AQI"}]}"#,
+        &serde_json::json!({ "a": include_str!("certificate.pem") }).to_string(),
+    ])
+}
+
+fn compile(source: &[u8]) -> Result<Game, String> {
+    zonedb_script::compile(&Sources::single(&String::from_utf8_lossy(source)), None)
+}
+
+fn game_source(input: &[u8]) -> bool {
+    compile(input).is_ok()
+}
+
+fn game_sources() -> Vec<Vec<u8>> {
+    texts([
+        include_str!("game.ts"),
+        "import { call, t, table } from 'zonedb';\nexport const hero = table({ id: t.key() });\n\
+         class Die<T> { sides = 6 as number; roll(by?: T): string { return `${by ?? /[a-f]+/u}`; } }\n\
+         export const roll = call(hero, {}, () => { for (const [a, ...b] of [[1n]]) new Die().roll({ a, b }); });",
+    ])
+}
+
+/// A compiled game, as the directory stores it.
+fn game_bundle(input: &[u8]) -> bool {
+    zonedb_script::load(&Game { schema: SCHEMA.clone(), program: input.to_vec().into() }).is_ok()
+}
+
+fn game_bundles() -> Vec<Vec<u8>> {
+    vec![compile(include_bytes!("game.ts")).unwrap().program.into()]
+}
 
 /// A config file, or a file of secrets.
 fn config(input: &[u8]) -> bool {

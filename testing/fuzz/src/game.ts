@@ -25,3 +25,7 @@ export const kind = shared({ id: t.key(), ...fields });
 
 export const everything = call(hero, fields, () => {});
 export const near = query({ radius: t.float() }, (q) => q.from(hero).keys(q.caller));
+export const bound = query({}, (q) => [
+  q.from(hero).keys(q.row(hero, q.caller).friends),
+  q.from(gem).ownedBy(hero, q.caller).orderBy("count").limit(3),
+]);

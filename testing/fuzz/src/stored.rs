@@ -1,6 +1,6 @@
 //! What a data folder or a backup holds.
 
-use crate::seeds::{golden, in_repository};
+use crate::seeds::{golden, in_repository, texts};
 use crate::{Target, decodes};
 use std::path::{Path, PathBuf};
 use zonedb_format::backup::objects::{self, Lineage, Segment};
@@ -16,6 +16,7 @@ use zonedb_format::{map, trust};
 use zonedb_model::schema::Game;
 use zonedb_model::{Grid, HistoryId, ShardId, codec};
 use zonedb_shard::Shard;
+use zonedb_storage::{Manifest, is_identity};
 
 pub const TARGETS: &[Target] = &[
     Target { name: "log-file", parse: log_file, seeds: log_files },
@@ -31,7 +32,33 @@ pub const TARGETS: &[Target] = &[
         seeds: || in_folder(&["map", "replica", "provenance", "cover", "origin", "trust", "incarnations"]),
     },
     Target { name: "backup-object", parse: backup_object, seeds: backup_objects },
+    Target {
+        name: "identity",
+        parse: |input| is_identity(&String::from_utf8_lossy(input)),
+        seeds: identities,
+    },
+    Target { name: "manifest", parse: manifest, seeds: manifests },
 ];
+
+fn identities() -> Vec<Vec<u8>> {
+    texts([
+        "format = 2\nnode = 1\ncluster = 7\n",
+        "format = 5\nnode = 1\ncluster = 7\ncluster_version = 2\ndisk = 9\naddress = 'a:1'\nprevious_disk = 8\n\
+         held_with = [5, 'b:1']\nleft_secrets = [3, 4]\n",
+    ])
+}
+
+/// The input is what follows the label.
+fn manifest(input: &[u8]) -> bool {
+    let read_again = |it: &Manifest| assert_eq!(Manifest::decode(&it.body()).unwrap().lengths, it.lengths);
+    Manifest::decode(input).inspect(read_again).is_ok()
+}
+
+fn manifests() -> Vec<Vec<u8>> {
+    let lengths = [("0000000000000001.raftlog".into(), 4096), ("0000000000000002.rewrite".into(), 0)].into();
+    let without_seal = Manifest { lengths, ..Manifest::default() };
+    vec![without_seal.body(), Manifest { seal: codec::take(&mut &[1; 32][..]).ok(), ..without_seal }.body()]
+}
 
 fn in_folder(names: &[&str]) -> Vec<Vec<u8>> {
     let version = zonedb_format::versions::FOLDER.current;

@@ -10,6 +10,8 @@ mod links;
 mod metrics;
 mod sign_in;
 
+#[doc(hidden)]
+pub use sign_in::provided_keys;
 pub use sign_in::{
     Args as SignInArgs, OPERATOR_CLAIM, SignIn, account_fingerprint, admit_unsigned, is_oversized_number,
     key_of_subject,

@@ -99,6 +99,14 @@ impl<'a> Sealer<'a> {
         self.keys.cipher.decrypt(&nonce, Payload { msg: ciphertext, aad: &aad }).ok()
     }
 
+    /// Seals any bytes as a token state, as a forger with a leaked secret could. Only fuzzers use it.
+    #[doc(hidden)]
+    pub fn forge(&self, plaintext: &[u8]) -> Vec<u8> {
+        let (nonce, aad) = self.context(UNTAGGED);
+        let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: plaintext, aad: &aad });
+        [vec![UNTAGGED], ciphertext.expect("an input is far below the cipher's limit")].concat()
+    }
+
     pub(super) fn encrypt(&self, state: &impl Serialize, is_dated: bool, out: &mut Vec<u8>) {
         let kind = if is_dated { DATED } else { TAGGED };
         let (nonce, aad) = self.context(kind);

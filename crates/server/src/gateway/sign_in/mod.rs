@@ -8,7 +8,7 @@ mod expiries;
 mod jwt;
 mod key_set;
 mod keys;
-mod provided_keys;
+pub mod provided_keys;
 #[cfg(test)]
 mod provider_tests;
 mod subjects;
