@@ -1,6 +1,6 @@
 # stress-1: A wave of logins with compressed snapshots does not end
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -25,6 +25,14 @@ An independent tester of gateways and edges under stress (a model) found it on r
 - **Elsewhere** (by reading): a gateway's own edge, and JSON frames of over 8 KiB, which use the same queue. A mass reset or a publish that redefines a query should start it too.
 - **Fix:** finish begun frames first, a few at a time, as `crates/node/src/backfill.rs` does. Keep the others wholly unbegun, so that heartbeats and answers can pass them. And hold back the gateways' long frames while the queue is long, as for stress-2.
 
+## Fix
+
+Only two long frames of each class of size are begun at once, and those take turns. The others wait in line, wholly unbegun, so heartbeats can pass them. Each class is four times as large as the last, so a small snapshot does not wait for huge ones, and neither starves.
+
 ## Test
 
-`testing/known-bugs/stress/1_wave_of_logins_never_ends.py` is expected to fail.
+`few_long_frames_are_begun_at_once_and_the_clients_of_the_others_get_heartbeats` in `crates/server/src/sockets/tests.rs`.
+
+## Cost
+
+A client's answers still wait behind its own frame while that is in line.

@@ -1,6 +1,6 @@
 # stress-2: Players who read at full speed are dropped as slow (edges-13 is back)
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -16,6 +16,16 @@ An independent tester of gateways and edges under stress (a model) found it on r
 - **Elsewhere** (by reading): JSON clients, whose frames are transcoded more slowly still.
 - **Fix:** withhold the acknowledgement of chunks, or report the channel as laden, while many bytes wait for the transcoder and not for a socket. Shed only clients whose sockets have blocked.
 
+## Fix
+
+An edge's thread tells its gateways while over 128 MiB wait for its transcoder and not for a socket. They then hold snapshots and long drafts back, as they do for [edges-13](edges-13-a-publish-that-redefines-a-query-closes-most.md).
+
+Withholding acknowledgements would have needed no new record, but it closes the windows of all the thread's other clients too.
+
 ## Test
 
-`testing/known-bugs/stress/2_wave_of_snapshots_drops_fast_readers.py` is expected to fail.
+`frames_that_wait_for_an_edges_transcoder_hold_up_long_frames_at_its_gateways` in `crates/edge/src/edge/tests/recovery.rs`.
+
+## Cost
+
+Edges and gateways have two more records, so the fix takes effect only at `finalize`. While a thread is that far behind, all its clients' new snapshots wait, compressed or not.

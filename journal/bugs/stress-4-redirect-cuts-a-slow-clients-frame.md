@@ -1,6 +1,6 @@
 # stress-4: A redirect cuts a slow client's frame, again and again, until its token expires
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -16,6 +16,14 @@ An independent tester of gateways and edges under stress (a model) found it on r
 - **Elsewhere** (by reading): every `Goodbye` behind a long frame is lost in the same way, and so is the `Redirect` of an edge that rebalances.
 - **Fix:** renew a closing socket's deadline whenever it takes bytes. Or redirect a session only once its outbox is empty.
 
+## Fix
+
+A closing socket keeps getting another 5 s for as long as it has taken part of its backlog within the last 30 s, or waits for the transcoder. That covers every `Redirect` and `Goodbye` behind a long frame.
+
 ## Test
 
-`testing/known-bugs/stress/4_redirect_cuts_a_slow_clients_frame.py` is expected to fail.
+`a_closing_socket_is_kept_while_it_takes_its_last_frame_and_no_longer` in `crates/server/src/sockets/tests.rs`.
+
+## Cost
+
+A closed client that reads slowly keeps its socket and its last frames for longer. Those count against the thread's limit on memory, and such a socket is still the first to go when a new one needs its place.

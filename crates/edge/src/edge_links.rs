@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_format::map::{GatewayEntry, Map};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, pop_and_rewind, rare};
@@ -71,6 +72,8 @@ pub struct EdgeLinks {
     game: (u64, Arc<Schema>),
     is_ready: bool,
     may_delay: bool,
+    /// Every edge can read the records of `ClusterVersion::SECOND`.
+    is_second_version: bool,
     reach: Reach,
     processor_percent: u8,
     /// When that was measured, and the thread's processor time until then.
@@ -97,6 +100,8 @@ struct Link {
     load: Option<(EdgeLoad, u32)>,
     is_congested: bool,
     is_laden: bool,
+    /// The edge has said that many long frames wait there.
+    is_edge_laden: bool,
     /// So much is waiting for it that it counts as congested, whatever its window says.
     is_overladen: bool,
 }
@@ -147,6 +152,7 @@ impl EdgeLinks {
             game: Default::default(),
             is_ready: false,
             may_delay: false,
+            is_second_version: false,
             reach: Reach::default(),
             processor_percent: 0,
             processor_time: Default::default(),
@@ -181,6 +187,11 @@ impl EdgeLinks {
             let list = GatewayList { map_version: map.version, gateways: listed.into_iter().collect() };
             if std::mem::replace(&mut self.list, list).gateways != self.list.gateways {
                 self.broadcast(&Down::Gateways(self.list.clone()));
+            }
+            if map.cluster_version >= ClusterVersion::SECOND
+                && !std::mem::replace(&mut self.is_second_version, true)
+            {
+                self.broadcast(&Down::HeedsLaden);
             }
             if map.game_version != self.game.0 {
                 self.game = (map.game_version, Arc::new(map.game.schema.clone()));
@@ -266,10 +277,14 @@ impl EdgeLinks {
             load: None,
             is_congested: false,
             is_laden: false,
+            is_edge_laden: false,
             is_overladen: false,
         };
         if let Some(history) = self.history {
             link.channel.sender.send_control(&Down::History(history));
+        }
+        if self.is_second_version {
+            link.channel.sender.send_control(&Down::HeedsLaden);
         }
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
@@ -372,6 +387,10 @@ impl EdgeLinks {
                 let window = window.min(self.limits.edge_window).max(self.limits.least_window);
                 (link.channel.sender.window, link.busy_percent) = (window, busy_percent);
                 link.note_congestion(&mut self.inputs);
+            }
+            Up::Laden(is_laden) => {
+                link.is_edge_laden = is_laden;
+                self.weigh_links();
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
@@ -557,7 +576,7 @@ impl EdgeLinks {
         let count = self.links.len();
         for (edge, link) in &mut self.links {
             let weight = all.min(link.channel.sender.queued_bytes() * count);
-            let is_laden = weight > LADEN_BYTES;
+            let is_laden = weight > LADEN_BYTES || link.is_edge_laden;
             if std::mem::replace(&mut link.is_laden, is_laden) != is_laden {
                 self.inputs.push_back(Input::Laden(*edge, is_laden));
             }

@@ -48,6 +48,8 @@ pub struct Gateway {
     pub history: Option<HistoryId>,
     pub game_version: u64,
     pub schema: Arc<Schema>,
+    /// Whether it was last told that the edge is laden, or `None` if this channel has not asked to hear that.
+    pub told_laden: Option<bool>,
     /// It is on the newest list. One that is not is kept for as long as it answers.
     is_listed: bool,
     /// The gateways that it was last told are usable, and those over which clients are to be spread.
@@ -199,6 +201,7 @@ impl Gateways {
             history: None,
             game_version: 0,
             schema: Arc::default(),
+            told_laden: None,
             is_listed: true,
             told_usable: Default::default(),
             is_missed: false,
@@ -227,6 +230,7 @@ impl Gateways {
             |gateway: &Gateway| Bug::EdgePassesOnOldFrames.is_planted() && gateway.is_silent();
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
+            gateway.told_laden = None;
             gateway.unconfirmed.clear();
             gateway.standing.restart();
             gateway.is_ready &= is_alive;
@@ -297,6 +301,13 @@ impl Gateways {
     /// the client is welcomed.
     pub fn history_of_schema(&self) -> Option<HistoryId> {
         self.history_of_schema
+    }
+
+    pub fn announce_laden(&mut self, is_laden: bool) {
+        for gateway in self.all.values_mut().filter(|gateway| gateway.told_laden == Some(!is_laden)) {
+            gateway.told_laden = Some(is_laden);
+            gateway.channel.sender.send_control(&Up::Laden(is_laden));
+        }
     }
 
     /// See [`Channel::holds_acknowledgements`].

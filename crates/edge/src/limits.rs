@@ -134,6 +134,8 @@ pub const BUFFERED_BYTES_MAX: usize = 512 << 20;
 pub const LADEN_BYTES: usize = 32 << 20;
 /// The same for all frames, since some long ones are made in one go. Twice this must fit in `BUFFERED_BYTES_MAX`.
 pub const CONGESTED_BYTES: usize = 192 << 20;
+/// While an edge's thread has more than this to compress or to write as JSON, its gateways hold further long frames back.
+pub const TRANSCODING_BYTES_MAX: usize = 128 << 20;
 /// A gateway ends a channel on which this much has come that it has yet to read. That is four of an edge's windows.
 pub const UNREAD_BYTES_MAX: usize = 4 * GATEWAY_WINDOW as usize * BYTES_A_UNIT;
 

@@ -10,7 +10,7 @@ use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
     DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
     IDLE_CHECKS, Limits, POLLS_A_SCAN_ROUND_MAX, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
-    STRANDED_STAY, UNITS_A_TURN,
+    STRANDED_STAY, TRANSCODING_BYTES_MAX, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
 use crate::memory::{Holding, choose_to_drop};
@@ -292,6 +292,11 @@ impl Edge {
         self.gateways.hold_acknowledgements(frames > self.config.limits.edge_window as usize / 2);
     }
 
+    /// The driver has yet to transcode this many bytes of long frames, which their sockets would take.
+    pub fn set_transcoding_backlog(&mut self, bytes: usize) {
+        self.gateways.announce_laden(bytes > TRANSCODING_BYTES_MAX);
+    }
+
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.now = now;
@@ -408,6 +413,7 @@ impl Edge {
                 self.gateways.announce_game(&mut self.effects);
             }
             Down::EdgeLoads(loads) => self.rebalance(&loads),
+            Down::HeedsLaden => gateway.told_laden = Some(false),
             Down::History(history) => gateway.history = Some(history),
             Down::Ready(is_ready) => {
                 gateway.is_ready = is_ready;

@@ -54,6 +54,8 @@ struct Rig {
     paused: Vec<usize>,
     /// The gateways over which the edge last said that it spreads clients.
     spread: Vec<GatewayId>,
+    /// Whether a gateway was last told to hold long frames back.
+    is_laden: bool,
     /// What the gateways have sent to other edges.
     from_gateways: Vec<EdgeMessage>,
 }
@@ -90,6 +92,7 @@ impl Rig {
             paused: Vec::new(),
             admissions: Vec::new(),
             spread: Vec::new(),
+            is_laden: false,
             from_gateways: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
@@ -178,6 +181,7 @@ impl Rig {
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
                         Input::Admitted(_, admission) => self.admissions.push(admission),
+                        Input::Laden(_, is_laden) => self.is_laden = is_laden,
                         Input::Spread(_, gateways) => self.spread = gateways,
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}

@@ -63,6 +63,8 @@ pub enum Up {
     Release(String, zonedb_format::versions::Release),
     /// What other edges may be told of this one. An edge that is busy is answered with `Down::EdgeLoads`.
     EdgeLoad(EdgeLoad),
+    /// Whether the edge has so many long frames to transcode that further ones must wait. It follows `Down::HeedsLaden`.
+    Laden(bool),
 }
 
 /// The load of an edge thread that takes new clients.
@@ -162,6 +164,8 @@ pub enum Down {
     History(HistoryId),
     /// The edges that have lately reported their loads to this gateway.
     EdgeLoads(Vec<(EdgeId, EdgeLoad)>),
+    /// Invites `Up::Laden`. It is sent from `ClusterVersion::SECOND`.
+    HeedsLaden,
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

@@ -68,6 +68,7 @@ impl Clients {
         }
         self.core.set_storm(self.storm.is_storm(now));
         self.core.set_frame_backlog(self.sockets.frame_backlog());
+        self.core.set_transcoding_backlog(self.sockets.transcoding_backlog());
         self.packets.set_length(now, self.core.unread_packets());
         let due = self.core.poll(now);
         self.packets.set_length(now, self.core.unread_packets());

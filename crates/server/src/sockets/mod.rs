@@ -26,6 +26,7 @@ mod sources;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod transcoding;
 mod transport;
 mod writing;
 
@@ -48,6 +49,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::Duration;
 use tokio::io::unix::AsyncFd;
+use transcoding::Transcoding;
 use transport::Transport;
 use zonedb_edge::{CLIENT_BYTES_MAX, ConnectionTable, Holding, choose_to_drop};
 use zonedb_gateway::ConnectionId;
@@ -61,6 +63,11 @@ use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, SLOWEST_LINK_BYTES
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Each time that this much more of a long `Hello` has come, its socket gets `PATIENCE` again.
 const HELLO_PROGRESS_BYTES: usize = SLOWEST_LINK_BYTES_A_SECOND * PATIENCE.as_secs() as usize / 2;
+/// A closing socket gets `PATIENCE` again if it has taken part of a backlog within this many checks. The slowest link
+/// takes that long to make room in its socket.
+const READING_CHECKS: u16 = 300;
+/// A client whose long frame waits in line gets a heartbeat once in this many checks.
+const HEARTBEAT_CHECKS: u32 = 3;
 const EVENTS_A_TURN: usize = 256;
 const ARRIVALS_A_TURN: usize = 64;
 
@@ -133,7 +140,8 @@ pub struct Sockets {
     to_write: Vec<ConnectionId>,
     /// Those that have been told a short frame. They are written after `to_write`, a few at each flush.
     frames_to_write: VecDeque<ConnectionId>,
-    to_transcode: VecDeque<ConnectionId>,
+    to_transcode: Transcoding,
+    checks: u32,
     /// The deadlines of those that are opening or closing, in order. Some have since been lifted.
     deadlines: VecDeque<(Moment, ConnectionId)>,
     /// Bounded by what one turn reads.
@@ -163,6 +171,10 @@ struct Connection {
     in_to_write: bool,
     in_frames_to_write: bool,
     in_to_transcode: bool,
+    /// Its next write may transcode a slice.
+    has_turn: bool,
+    /// For how many more checks it counts as working through a backlog.
+    reading_checks: u16,
     json: Option<Box<Translator>>,
     binary: ServerCodec,
     /// It has asked for a subprotocol that servers no longer speak.
@@ -204,7 +216,8 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: Vec::new(),
             frames_to_write: VecDeque::new(),
-            to_transcode: VecDeque::new(),
+            to_transcode: Transcoding::default(),
+            checks: 0,
             deadlines: VecDeque::new(),
             inputs: VecDeque::new(),
             pool: Pool::default(),
@@ -284,15 +297,24 @@ impl Sockets {
                         self.deadlines.push_back((now + PATIENCE, id));
                     }
                 }
+                Some(connection) if connection.reading_checks > 0 || connection.in_to_transcode => {
+                    connection.deadline = Some(now + PATIENCE);
+                    self.deadlines.push_back((now + PATIENCE, id));
+                }
                 Some(_) => self.drop_connection(id),
                 None => {}
             }
+        }
+        self.checks = self.checks.wrapping_add(1);
+        if self.checks.is_multiple_of(HEARTBEAT_CHECKS) {
+            self.send_heartbeats_in_line();
         }
         self.counts.held_bytes = 0;
         let mut holdings = Vec::with_capacity(self.connections.count());
         for (id, connection) in self.connections.iter_mut() {
             let (own, other) = (connection.held_bytes(), elsewhere(id));
             self.counts.held_bytes += own;
+            connection.reading_checks = connection.reading_checks.saturating_sub(1);
             let (bytes, is_signed_in) = other.map_or((own, false), |it| (own + it.bytes, it.is_signed_in));
             holdings.push((id, Holding { bytes, is_signed_in, idle: connection.check_idleness(now) }));
             if connection.stage == Stage::Open && connection.pulse.check() {
@@ -400,6 +422,8 @@ impl Connection {
             in_to_write: false,
             in_frames_to_write: false,
             in_to_transcode: false,
+            has_turn: false,
+            reading_checks: 0,
             json: None,
             binary: ServerCodec::default(),
             is_outdated: false,

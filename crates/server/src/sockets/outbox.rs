@@ -3,7 +3,7 @@
 //! An outbox borrows its buffer from a pool until it is written, so an idle connection holds none, and the few
 //! that are in use stay in the processor's cache.
 //!
-//! A long frame that must be compressed, or written as JSON, is kept packed. Each write transcodes one slice of it.
+//! A long frame that must be compressed, or written as JSON, is kept packed. A write transcodes at most one slice of it.
 //! The outbox counts as blocked until the last has gone.
 
 use super::Transport;
@@ -42,6 +42,7 @@ struct Queued {
     before: (Vec<u8>, usize),
     /// `None` once its last slice is in `before`.
     frame: Option<LongFrame>,
+    is_begun: bool,
 }
 
 pub enum LongFrame {
@@ -73,26 +74,25 @@ impl LongFrame {
 }
 
 impl LongFrames {
-    /// Writes one more slice at most. Returns whether all has been written.
+    /// Writes one more slice if it is given the deflater. Returns whether all has been written.
     fn write(
         &mut self,
         transport: &mut Transport,
-        deflater: &mut Deflater,
+        mut deflater: Option<&mut Deflater>,
         count: &mut usize,
     ) -> io::Result<bool> {
-        let mut has_transcoded = false;
         self.needs_turn = false;
-        while let Some(Queued { before: (bytes, written), frame }) = self.queue.front_mut() {
+        while let Some(Queued { before: (bytes, written), frame, is_begun }) = self.queue.front_mut() {
             write_all(transport, bytes, written, count)?;
             let Some(rest) = frame else {
                 self.queue.pop_front();
                 continue;
             };
-            if std::mem::replace(&mut has_transcoded, true) {
+            let Some(deflater) = deflater.take() else {
                 self.needs_turn = true;
                 return Ok(false);
-            }
-            (*bytes, *written) = (Vec::new(), 0);
+            };
+            (*bytes, *written, *is_begun) = (Vec::new(), 0, true);
             let last = rest.write_slice(deflater, bytes);
             frame.take_if(|_| last);
         }
@@ -118,13 +118,27 @@ impl Outbox {
     pub fn push_long_frame(&mut self, frame: LongFrame) {
         let before = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.written));
         self.blocked_at = self.blocked_at.map(|_| 0);
-        let queued = Queued { before, frame: Some(frame) };
+        let queued = Queued { before, frame: Some(frame), is_begun: false };
         self.long_frames.get_or_insert_default().queue.push_back(queued);
     }
 
     /// Whether it must be written again although its socket has not blocked.
     pub fn needs_turn(&self) -> bool {
         self.long_frames.as_ref().is_some_and(|frames| frames.needs_turn)
+    }
+
+    /// If it has a long frame: the memory that those take, and whether the first has been begun.
+    #[inline]
+    pub fn long_frames(&self) -> Option<(usize, bool)> {
+        let queue = &self.long_frames.as_ref()?.queue;
+        let first = queue.iter().find(|it| it.frame.is_some())?;
+        Some((queue.iter().flat_map(|it| &it.frame).map(LongFrame::held_bytes).sum(), first.is_begun))
+    }
+
+    /// Where a message can go ahead of a long frame that has not been begun.
+    pub fn before_long_frame(&mut self) -> Option<&mut Vec<u8>> {
+        let first = self.long_frames.as_mut()?.queue.front_mut()?;
+        (!first.is_begun).then_some(&mut first.before.0)
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -148,10 +162,10 @@ impl Outbox {
         self.bytes.capacity() + queued.map(held).sum::<usize>()
     }
 
-    /// Writes until all is gone, the socket blocks or a slice has been transcoded. Returns how many bytes it took.
-    pub fn write(&mut self, transport: &mut Transport, pool: &mut Pool) -> io::Result<usize> {
+    /// Writes until all is gone, the socket blocks or a slice needs a turn. Returns how many bytes it took.
+    pub fn write(&mut self, transport: &mut Transport, pool: &mut Pool, has_turn: bool) -> io::Result<usize> {
         let mut count = 0;
-        match self.write_some(transport, &mut pool.1, &mut count) {
+        match self.write_some(transport, has_turn.then_some(&mut pool.1), &mut count) {
             Ok(true) => self.release(pool),
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             Ok(false) | Err(_) => _ = self.blocked_at.get_or_insert(self.bytes.len()),
@@ -163,7 +177,7 @@ impl Outbox {
     fn write_some(
         &mut self,
         transport: &mut Transport,
-        deflater: &mut Deflater,
+        deflater: Option<&mut Deflater>,
         count: &mut usize,
     ) -> io::Result<bool> {
         if let Some(frames) = &mut self.long_frames

@@ -7,7 +7,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 use tokio_rustls::rustls::ServerConfig;
 use zonedb_protocol::websocket::{Opcode, put_frame};
-use zonedb_protocol::{Answer, Frame, ServerMessage, Subprotocol};
+use zonedb_protocol::{Answer, Frame, Ops, Section, ServerMessage, Subprotocol, SubscriptionId};
 
 /// Stands in for the listener, and hands WebSockets to one worker.
 struct Door {
@@ -161,4 +161,83 @@ async fn a_client_that_reads_nothing_is_dropped_before_one_for_which_the_thread_
     sockets.check(Moment(2_000_000), |id| (id == reader).then_some(subscriptions));
     assert!(matches!(sockets.next_input(), Some(Input::Gone(id)) if id == idler));
     assert_eq!(sockets.counts().open, 1);
+}
+
+/// Connects clients that ask for compression, and gives each a snapshot that does not shrink.
+fn with_snapshots(door: &Door, sockets: &mut Sockets, sizes: &[usize]) -> Vec<(TcpStream, ConnectionId)> {
+    let (mut hello, mut early_bytes) = (Vec::new(), Vec::new());
+    let (credential, floors, answered) = Default::default();
+    let message = Hello {
+        credential,
+        session: SessionId(1),
+        connection: 1,
+        redirected: false,
+        known: None,
+        floors,
+        answered,
+        token: None,
+        features: zonedb_protocol::Features::DEFLATE,
+    };
+    zonedb_protocol::binary::encode(&ClientMessage::Hello(message.into()), &mut hello);
+    put_frame(Opcode::Binary, Some([0; 4]), &hello, &mut early_bytes);
+    let clients = Vec::from_iter(sizes.iter().map(|_| {
+        let client = door.connect(Subprotocol::BINARY, early_bytes.clone(), &[], None);
+        client.set_nonblocking(true).unwrap();
+        (client, run_until(sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None }))
+    }));
+    for ((_, id), size) in clients.iter().zip(sizes) {
+        let ops = Ops((0..size / 8).flat_map(|_| zonedb_net::random().to_le_bytes()).collect());
+        let sections = [Section { subscription: SubscriptionId(1), fresh: true, ops }].into_iter().collect();
+        sockets.tell(*id, &ServerMessage::Frame(Frame { sections, ..Frame::default() }));
+    }
+    clients
+}
+
+fn take_all(client: &mut TcpStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    _ = std::io::Read::read_to_end(client, &mut bytes);
+    bytes
+}
+
+/// The bug stress-1.
+#[tokio::test]
+async fn few_long_frames_are_begun_at_once_and_the_clients_of_the_others_get_heartbeats() {
+    const HEARTBEAT: [u8; 3] = [0x82, 1, 2];
+    let (door, mut sockets) = Door::new(21);
+    let mut clients = with_snapshots(&door, &mut sockets, &[vec![130_000; 20], vec![20_000]].concat());
+    sockets.flush();
+    assert_eq!(sockets.counts().writes, 3, "two large frames are begun, and the small one does not wait");
+    assert!(sockets.transcoding_backlog() > 18 * 130_000);
+    (0..HEARTBEAT_CHECKS).for_each(|_| sockets.check(Moment(0), |_| None));
+    let mut taken = vec![Vec::new(); clients.len()];
+    while taken[..20].iter().any(|bytes| bytes.len() < 130_000) {
+        sockets.read(Moment(0), Timestamp(0)).unwrap();
+        sockets.flush();
+        clients.iter_mut().zip(&mut taken).for_each(|((client, _), bytes)| bytes.extend(take_all(client)));
+    }
+    assert!(taken[2..20].iter().all(|bytes| bytes.starts_with(&HEARTBEAT)));
+    assert_eq!(sockets.transcoding_backlog(), 0);
+}
+
+/// The bug stress-4.
+#[tokio::test]
+async fn a_closing_socket_is_kept_while_it_takes_its_last_frame_and_no_longer() {
+    let (door, mut sockets) = Door::new(1);
+    let mut client = door.greet(&[], None);
+    let id = run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None });
+    sockets.send_raw(id, |out| out.resize(128 << 20, 0));
+    run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
+    sockets.close(Moment(0), id);
+    client.set_nonblocking(true).unwrap();
+    for checks in 0..1000 {
+        let (now, sent) = (Moment(checks * 100_000), sockets.counts().sent_bytes);
+        assert!(checks > 400 || sockets.counts().open == 1, "it was cut after {checks} checks");
+        while checks <= 400 && checks % 100 == 0 && sockets.counts().sent_bytes == sent {
+            take_all(&mut client);
+            sockets.read(now, Timestamp(0)).unwrap();
+            sockets.flush();
+        }
+        sockets.check(now, |_| None);
+    }
+    assert_eq!(sockets.counts().open, 0);
 }

@@ -1,12 +1,12 @@
 //! From messages to a socket's bytes, and how a connection ends.
 
 use super::outbox::LongFrame;
-use super::{Input, PATIENCE, Reading, Sockets, Stage, preload_batch};
+use super::{Input, PATIENCE, READING_CHECKS, Reading, Sockets, Stage, preload_batch};
 use bytes::Bytes;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Moment, PREFETCH_BATCH};
-use zonedb_protocol::binary;
+use zonedb_protocol::binary::{self, ServerCodec};
 use zonedb_protocol::websocket::{Opcode, put_frame};
 use zonedb_protocol::{Error, ServerMessage};
 
@@ -98,6 +98,28 @@ impl Sockets {
         self.frames_to_write.len().saturating_sub(FRAMES_A_FLUSH)
     }
 
+    /// The size of the long frames that wait to be transcoded, and not for their sockets.
+    pub fn transcoding_backlog(&self) -> usize {
+        self.to_transcode.bytes()
+    }
+
+    /// The core takes these clients' sockets for full, and sends them none.
+    pub(super) fn send_heartbeats_in_line(&mut self) {
+        for id in self.to_transcode.waiting() {
+            let Some(connection) = self.connections.get(id) else { continue };
+            let Some(out) = connection.outbox.before_long_frame() else { continue };
+            if let Some(json) = &mut connection.json {
+                json.encode(&ServerMessage::Heartbeat, &Schema::default(), &mut self.encoded);
+                put_frame(Opcode::Text, None, &self.encoded, out);
+                self.encoded.clear();
+            } else {
+                // The connection's own codec may hold answers that belong behind the frame.
+                ServerCodec::default().put(&ServerMessage::Heartbeat, &mut self.encoded, out);
+            }
+            connection.list(id, &mut self.to_write);
+        }
+    }
+
     /// Says why, and closes.
     pub fn dismiss(&mut self, now: Moment, id: ConnectionId, error: Error) {
         self.counts.dismissed += 1;
@@ -106,21 +128,21 @@ impl Sockets {
         self.close_with(now, id, &[&POLICY_VIOLATION.to_be_bytes(), reason.as_bytes()].concat());
     }
 
-    /// What it was told still goes out, if it takes it soon.
+    /// What it was told still goes out, for as long as it keeps taking that.
     pub fn close(&mut self, now: Moment, id: ConnectionId) {
         self.close_with(now, id, &NORMAL_CLOSURE.to_be_bytes());
     }
 
     /// One write for each connection that has an answer or has room again, and then for some of those that have only
     /// frames: at least as many, so that a flood of answers cannot starve them. Those that are being sent a long frame
-    /// in JSON take turns, and one of them gets a further slice.
+    /// take turns for its slices.
     pub fn flush(&mut self) {
-        if let Some(id) = self.to_transcode.pop_front()
-            && let Some(connection) = self.connections.get(id)
-        {
-            connection.in_to_transcode = false;
-            connection.list(id, &mut self.to_write);
-        }
+        self.to_transcode.take_turn(|id| {
+            if let Some(connection) = self.connections.get(id) {
+                (connection.in_to_transcode, connection.has_turn) = (false, true);
+                connection.list(id, &mut self.to_write);
+            }
+        });
         let frames = self.frames_to_write.len().min(FRAMES_A_FLUSH.max(self.to_write.len()));
         for id in self.frames_to_write.drain(..frames) {
             if let Some(connection) = self.connections.get(id) {
@@ -164,7 +186,7 @@ impl Sockets {
         if std::mem::replace(&mut connection.stage, Stage::Closing) == Stage::Open {
             self.inputs.push_back(Input::Gone(id));
         }
-        (connection.deadline, connection.json) = (Some(now + PATIENCE), None);
+        connection.deadline = Some(now + PATIENCE);
         self.deadlines.push_back((now + PATIENCE, id));
         self.send_control(id, Opcode::Close, payload);
     }
@@ -176,7 +198,11 @@ impl Sockets {
             connection.binary.flush(connection.outbox.buffer(&mut self.pool));
         }
         let was_blocked = connection.outbox.is_blocked();
-        let Ok(count) = connection.outbox.write(&mut connection.transport, &mut self.pool) else {
+        // A frame whose socket has room again goes on at once.
+        let may_go = |(bytes, is_begun)| is_begun || self.to_transcode.has_room(bytes);
+        let has_turn = std::mem::take(&mut connection.has_turn)
+            || !connection.in_to_transcode && connection.outbox.long_frames().is_some_and(may_go);
+        let Ok(count) = connection.outbox.write(&mut connection.transport, &mut self.pool, has_turn) else {
             return self.drop_connection(id);
         };
         connection.idle_since.take_if(|_| count > 0);
@@ -184,7 +210,11 @@ impl Sockets {
         self.counts.sent_bytes += count as u64;
         let blocked = connection.outbox.is_blocked();
         if connection.outbox.needs_turn() && !std::mem::replace(&mut connection.in_to_transcode, true) {
-            self.to_transcode.push_back(id);
+            let (bytes, is_begun) = connection.outbox.long_frames().expect("only a long frame needs a turn");
+            self.to_transcode.add(id, bytes, is_begun);
+        }
+        if was_blocked && count > 0 {
+            connection.reading_checks = READING_CHECKS;
         }
         match connection.stage {
             Stage::Open if blocked && !was_blocked => {
