@@ -1,6 +1,6 @@
 # door-2: A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -17,6 +17,14 @@ An independent tester of access (a model) found it on real processes. This is th
   In one run with the provider up and the restarted gateway's clock two hours ahead, 9 of 16 players were closed with `Expired`. `docs/operating/deploy.md` warns of such a clock, but L4 has no exception for it.
 - **Fix:** hand the client back to its edge when the error is `Unavailable`, as `Gateway::turn_away` does. Report a gateway that has never fetched its key set as not ready, and give it no region.
 
+## Fix
+
+A sign-in that fails as `Unavailable` is handed back to its edge, which tries the other gateways. A gateway that takes no guests also fails `/ready` until it has fetched the keys once, so a rolling restart stops there. One that takes guests stays ready, since it can serve those.
+
 ## Test
 
-`testing/known-bugs/door/2_gateway_without_the_providers_key_throws_players_out.py` is expected to fail.
+`a_gateway_that_lacks_the_providers_keys_is_not_ready_and_leaves_its_players_to_others` in `crates/zonedb/tests/cluster/front_door/sign_in.rs`.
+
+## Cost
+
+Such a gateway still has a region, so that region's players are offered to it now and then, and come back. A token with an unknown key is offered to every gateway before its client is told to try again.

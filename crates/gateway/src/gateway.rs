@@ -301,6 +301,11 @@ impl Gateway {
         self.close(id, unavailable(UNREADY));
     }
 
+    /// The driver has not accepted a client's credential. If that is this gateway's failing, its edge tries another.
+    pub fn on_refused_hello(&mut self, id: ConnectionId, error: Error) {
+        self.close(id, farewell(error));
+    }
+
     /// Goes on with the callers for which the registry has answered.
     fn take_settled_keys(&mut self) {
         while let Some((id, guest, verdict)) = self.signing_record.next_decided() {

@@ -214,7 +214,7 @@ impl Driver {
             Err(error) => {
                 tracing::debug!(%address, "refused a sign-in: {error}");
                 self.figures.refused_sign_ins += 1;
-                self.dismiss(id, error);
+                self.core.on_refused_hello(id, error);
             }
         }
     }
@@ -243,6 +243,7 @@ impl Driver {
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
             false if self.own_edge.core.is_stranded() => Some("cut off from most of the cluster"),
+            false if self.sign_in.awaits_provider() => Some("waiting for the sign-in provider's keys"),
             false if self.core.is_ready() && self.own_edge.core.is_ready() => None,
             false => Some("out of touch with the cluster"),
         };

@@ -298,6 +298,12 @@ impl SignIn {
         Authenticator(self.shared.clone())
     }
 
+    /// Whether it takes no guests, and has never fetched its provider's keys.
+    pub fn awaits_provider(&self) -> bool {
+        let Shared { args, verifier, .. } = &*self.shared;
+        args.guests == "off" && args.jwt_key_set.is_some() && verifier.provided_keys().0 == 0
+    }
+
     /// Makes the first worker's.
     pub fn new(args: Args, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Self> {
         let (verifier, keys) = (Verifier::new(&args)?, RwLock::new(args.keys(file, cluster_secrets)?.into()));

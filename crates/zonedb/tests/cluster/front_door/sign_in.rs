@@ -298,3 +298,33 @@ async fn a_providers_key_signs_in_only_players_of_the_issuer_that_it_names_or_th
         }
     }
 }
+
+/// The bug door-2. The edge gives about half of the players to the gateway without keys first.
+#[tokio::test]
+async fn a_gateway_that_lacks_the_providers_keys_is_not_ready_and_leaves_its_players_to_others() {
+    let key = new_key();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (provider, keys) = (format!("http://{}", listener.local_addr().unwrap()), jwk(&key, "one"));
+    let routes = axum::Router::new().route("/keys", axum::routing::get(async move || keys.to_string()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let mut cluster = Cluster::start(Shape { gateways: 2, edges: 1, ..Shape::default() }).await;
+    for (gateway, path) in cluster.gateways.iter_mut().zip(["keys", "absent"]) {
+        gateway.kill();
+        gateway.set("--jwt-key-set", format!("{provider}/{path}"));
+        gateway.set("--jwt-audience", "driftmere");
+        gateway.set("--guests", "off");
+        gateway.start();
+    }
+    cluster.gateways[0].wait_ready().await;
+    cluster.edges[0].kill();
+    cluster.edges[0].start();
+    cluster.edges[0].wait_ready().await;
+    crate::edges::until_edges_use(&cluster, 2).await;
+    for id in 1..=16 {
+        let claims = json!({ "sub": id.to_string(), "aud": "driftmere", "exp": in_seconds(3600) });
+        let hello = Hello { session: zonedb_model::SessionId(id), ..hello(by_key(&key, "one", &claims)) };
+        assert_eq!(Wire::greet(&cluster.edges[0], hello).await.map(|(_, it)| it.caller), Ok(Key(id)));
+    }
+    assert!(!cluster.gateways[1].is_ready().await);
+}
