@@ -3,8 +3,8 @@
 use crate::ConnectionTable;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
-    Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN,
-    UNREAD_BYTES_MAX,
+    Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN,
+    UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
@@ -19,7 +19,7 @@ use zonedb_format::map::{GatewayEntry, Map};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, pop_and_rewind, rare};
+use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, Timestamp, pop_and_rewind, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -78,6 +78,9 @@ pub struct EdgeLinks {
     processor_percent: u8,
     /// When that was measured, and the thread's processor time until then.
     processor_time: (Moment, Duration),
+    /// The nodes' time as the driver last gave it, and when to tell the edges next.
+    time: Option<Timestamp>,
+    next_time: Moment,
     links: FastMap<EdgeId, Link>,
     turns: Turns<EdgeId>,
     clients: ConnectionTable<Client>,
@@ -156,6 +159,8 @@ impl EdgeLinks {
             reach: Reach::default(),
             processor_percent: 0,
             processor_time: Default::default(),
+            time: None,
+            next_time: Moment(0),
             links: FastMap::default(),
             turns: Turns::default(),
             clients: ConnectionTable::default(),
@@ -231,6 +236,15 @@ impl EdgeLinks {
         }
     }
 
+    /// Takes the nodes' time, by which edges date the JSON calls that come without a birth. Call it several times a second.
+    pub fn set_time(&mut self, now: Moment, time: Option<Timestamp>) {
+        self.time = time.filter(|_| self.is_second_version);
+        if let Some(time) = self.time.filter(|_| now >= self.next_time) {
+            self.next_time = now + TELL_TIME_EVERY;
+            self.broadcast(&Down::Time(time));
+        }
+    }
+
     fn broadcast(&mut self, record: &Down) {
         self.links.values_mut().for_each(|link| link.channel.sender.send_control(record));
     }
@@ -283,6 +297,7 @@ impl EdgeLinks {
         if let Some(history) = self.history {
             link.channel.sender.send_control(&Down::History(history));
         }
+        self.time.into_iter().for_each(|time| link.channel.sender.send_control(&Down::Time(time)));
         if self.is_second_version {
             link.channel.sender.send_control(&Down::HeedsLaden);
         }

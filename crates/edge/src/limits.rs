@@ -158,6 +158,8 @@ pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 1024;
 /// A client dates its calls by the clock of its first gateway. If a later gateway's clock differs by more than
 /// this, the client must reconnect to learn the time.
 pub const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(20);
+/// How often a gateway tells its edges the nodes' time.
+pub const TELL_TIME_EVERY: Duration = Duration::from_secs(1);
 /// A guest that needs a new credential is asked to connect again once its connection is this old. While gateways
 /// disagree on which secret signs, each connection may find the credential of the last one stale.
 pub const RENEW_CREDENTIAL_AFTER: Duration = Duration::from_secs(5);

@@ -27,7 +27,7 @@ use zonedb_format::edge::EdgeMessage;
 use zonedb_format::map::GatewayEntry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, rare};
+use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, Timestamp, rare};
 use zonedb_protocol::{
     ClientMessage, ConnectionId, Error, ErrorCode, HEARTBEAT_EVERY, Hello, PING_EVERY, ServerMessage,
 };
@@ -131,6 +131,8 @@ pub struct Edge {
     checks_without_gateway: u32,
     /// When a packet last came on a current channel of any gateway.
     heard_gateway: Moment,
+    /// When a gateway last told the nodes' time, and that time.
+    time: Option<(Moment, Timestamp)>,
     /// When to look at the next clients, and the slot to begin with.
     next_scan: (Moment, Slot),
     stopping_since: Option<Moment>,
@@ -168,6 +170,7 @@ impl Edge {
             checks: 0,
             checks_without_gateway: 0,
             heard_gateway: now,
+            time: None,
             next_scan: (now, 0),
             stopping_since: None,
             stranded_since: None,
@@ -413,6 +416,7 @@ impl Edge {
                 self.gateways.announce_game(&mut self.effects);
             }
             Down::EdgeLoads(loads) => self.rebalance(&loads),
+            Down::Time(time) => self.time = Some((self.now, time)),
             Down::HeedsLaden => gateway.told_laden = Some(false),
             Down::History(history) => gateway.history = Some(history),
             Down::Ready(is_ready) => {
@@ -708,6 +712,11 @@ impl Edge {
     /// Whether it is stopping and has no clients left.
     pub fn is_finished(&self) -> bool {
         self.stopping_since.is_some() && self.sessions.len() == 0
+    }
+
+    /// The nodes' time, once a gateway has told it. This machine's clock may be wrong.
+    pub fn time(&self, now: Moment) -> Option<Timestamp> {
+        self.time.map(|(told, time)| time + (now - told))
     }
 
     /// Whether it holds any client.

@@ -166,6 +166,8 @@ pub enum Down {
     EdgeLoads(Vec<(EdgeId, EdgeLoad)>),
     /// Invites `Up::Laden`. It is sent from `ClusterVersion::SECOND`.
     HeedsLaden,
+    /// The nodes' time. It is sent every second, from `ClusterVersion::SECOND`.
+    Time(Timestamp),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

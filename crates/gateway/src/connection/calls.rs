@@ -93,6 +93,12 @@ impl Connection {
             Ok(row) => Ok((row, None)),
             // No call of a session's first connection has been sent before.
             Err(error) if zonedb_edge::is_first(self.number) => Err(error),
+            // A client sends a call again unchanged, so only another game can have taken one that does not fit.
+            Err(error @ Error { code: ErrorCode::UnknownName | ErrorCode::BadArguments, .. })
+                if cx.map().game_version <= 1 =>
+            {
+                Err(error)
+            }
             Err(error) => inquire(cx, self.caller, &mut call, error),
         };
         let (row, objection) = match admitted {
@@ -304,19 +310,18 @@ pub fn check_call(
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
 }
 
-/// Turns a call that is not taken into an inquiry, if it may have run under an earlier game, with another credential or
-/// by another clock (C5). Returns its row, and the refusal to give if it has not.
+/// Turns a call that is not taken into an inquiry, if it may have run under an earlier game, with another credential
+/// or other arguments, or by another clock (C5). Returns its row, and the refusal to give if it has not.
 pub fn inquire(
     cx: &Context,
     caller: Key,
     call: &mut Call,
     error: Error,
 ) -> Result<(RowId, Option<Box<Error>>), Error> {
-    let may_have_run = match error.code {
-        ErrorCode::UnknownName | ErrorCode::BadArguments => cx.map().game_version > 1,
-        ErrorCode::Unauthorized | ErrorCode::Clock => true,
-        _ => false,
-    };
+    let may_have_run = matches!(
+        error.code,
+        ErrorCode::UnknownName | ErrorCode::BadArguments | ErrorCode::Unauthorized | ErrorCode::Clock
+    );
     if !may_have_run {
         return Err(error);
     }

@@ -85,7 +85,10 @@ impl Translator {
                 };
                 // The order of calls needs births that do not go back, even if the clock does.
                 self.latest_time = self.latest_time.max(time);
-                let (settled_below, born) = (settled_below.unwrap_or(1), born.unwrap_or(self.latest_time));
+                self.unanswered.insert(number);
+                let lowest = *self.unanswered.first().expect("it has this call");
+                let (settled_below, born) =
+                    (settled_below.unwrap_or(lowest), born.unwrap_or(self.latest_time));
                 ClientMessage::Call(Call { number, name: name.into(), args, settled_below, born })
             }
             Incoming::Subscribe { id, .. } if self.subscriptions.contains_key(&id) => {

@@ -48,6 +48,8 @@ pub struct Translator {
     seal: Vec<u8>,
     /// The latest time at which a call has come.
     latest_time: Timestamp,
+    /// The numbers of the calls that have been passed on, and not yet answered.
+    unanswered: BTreeSet<u64>,
     /// The client has named its session, and has not said that this is its first connection.
     may_resend: bool,
     /// Why each unanswered call that has become an inquiry does not fit the game.
@@ -67,6 +69,7 @@ impl Translator {
             seen: Frontier::default(),
             seal: Vec::new(),
             latest_time: Timestamp(0),
+            unanswered: BTreeSet::new(),
             may_resend: false,
             objections: BTreeMap::new(),
         }

@@ -27,6 +27,7 @@ impl Translator {
                 return write("frame", json, out);
             }
             ServerMessage::Answer { number, answer } => {
+                self.unanswered.remove(number);
                 let mut json = match self.objections.remove(number) {
                     None => answer_to_json(answer, schema),
                     objection => answer_to_json(&super::answer_to_inquiry(answer.clone(), objection), schema),

@@ -54,7 +54,7 @@ impl Clients {
             self.sockets.check(now, |id| self.core.holding(id));
             self.calls.forget_unanswered(now);
         }
-        self.sockets.read(now, wall)
+        self.sockets.read(now, self.core.time(now).unwrap_or(wall))
     }
 
     /// Lets the core do a slice of work, and says when it has more. What it tells clients is written by `write`.

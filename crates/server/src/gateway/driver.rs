@@ -226,6 +226,7 @@ impl Driver {
     fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
         self.edges.note_processor_time(now, thread_time());
+        self.edges.set_time(now, self.core.time(now));
         if let Some(shard) = self.core.diverged_shard() {
             self.hub.send(Up::Diverged(shard));
         }
