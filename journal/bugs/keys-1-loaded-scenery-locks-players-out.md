@@ -14,11 +14,11 @@ A load of any exported file made every claim in `claims.ndjson`. It took the oth
 
 A load considers accounts only for the keys that its rows have or name. If this world does not know one of them, the load is refused until `--accounts keep` or `--accounts drop` says what is meant. `--accounts release` undoes a mistaken `keep` ([the design](../subject-keys.md#exports)).
 
-`keep` never claims a key that already has rows in this world, and says how many such keys it has left. Subjects' claims keep no issuer out, and are all made if the rows have or name a hashed key, which may be a second key.
+Subjects' claims keep no issuer out, and are all made if the rows have or name a hashed key, which may be a second key.
 
 ## Test
 
-`a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_rows_here` and `a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_that` in `crates/zonedb/tests/cluster/identities.rs`.
+`a_load_keeps_the_accounts_of_just_the_keys_that_it_names_whatever_rows_those_have` and `a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_that` in `crates/zonedb/tests/cluster/identities.rs`.
 
 ## Cost
 

@@ -102,8 +102,6 @@ pub enum RegistryAction {
     ///
     /// [`ClusterVersion::SECOND`]: crate::versions::ClusterVersion::SECOND
     Reserve(Fingerprint),
-    /// The same for `ClaimUnused`, and from the same version.
-    ReserveUnused(Fingerprint),
     /// Removes this claim if it is only reserved. From the same version.
     Release(Fingerprint),
 }

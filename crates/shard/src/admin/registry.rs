@@ -3,9 +3,7 @@
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
-use zonedb_format::registry::RegistryAction::{
-    Claim, ClaimUnused, Read, Release, Reserve, ReserveUnused, Set,
-};
+use zonedb_format::registry::RegistryAction::{Claim, ClaimUnused, Read, Release, Reserve, Set};
 use zonedb_format::registry::{Fingerprint, RegistryRequest, reservation_of};
 use zonedb_format::request::{Answer, Outcome};
 use zonedb_format::shard::system_change::SystemChange;
@@ -16,14 +14,12 @@ pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRe
     let (key, registry) = (request.key, &tx.state.system_state.registry);
     let [old, old_reservation] = [key, reservation_of(key)].map(|entry| registry.get(&entry).copied());
     let (new, reservation) = match request.action {
-        ClaimUnused(_) | ReserveUnused(_) if old.is_none() && has_rows(&tx, schema, key) => (None, None),
+        ClaimUnused(_) if old.is_none() && has_rows(&tx, schema, key) => (None, None),
         Claim(owner) | ClaimUnused(owner) if old.is_none_or(|old| old == owner) => (Some(owner), None),
-        Reserve(owner) | ReserveUnused(owner) if old.is_none() => (Some(owner), Some(owner)),
+        Reserve(owner) if old.is_none() => (Some(owner), Some(owner)),
         Release(owner) if old_reservation == Some(owner) => (None, None),
         Set(fingerprint) => (Some(fingerprint), None),
-        Read | Claim(_) | ClaimUnused(_) | Reserve(_) | ReserveUnused(_) | Release(_) => {
-            (old, old_reservation)
-        }
+        Read | Claim(_) | ClaimUnused(_) | Reserve(_) | Release(_) => (old, old_reservation),
     };
     // For the others, only a commit shows that no later writer has changed the entry.
     let is_final = !matches!(request.action, Read | Release(_)) && reservation.is_none();

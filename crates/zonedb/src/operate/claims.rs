@@ -81,8 +81,6 @@ pub struct Claims {
     by_key: BTreeMap<Key, Claim>,
     /// The subjects' keys that the exported rows of a load name in their columns.
     named: BTreeSet<Key>,
-    /// Whether the operator says that the rows which this world has under these keys are those accounts'.
-    own_existing_rows: bool,
 }
 
 impl Claims {
@@ -109,7 +107,7 @@ impl Claims {
 
     /// The claims of the subjects in a text, which has one on each line, to their first keys.
     pub fn of_subjects(text: impl BufRead, issuer: Option<&str>) -> Result<Self> {
-        let mut claims = Self { own_existing_rows: true, ..Self::default() };
+        let mut claims = Self::default();
         for (number, subject) in (1..).zip(text.lines()) {
             let subject = subject.with_context(|| format!("line {number}"))?;
             let (key, claimant) = key_of_subject(&subject);
@@ -219,23 +217,14 @@ impl Claims {
         Ok((sum(each.iter().copied().map(release)).await?, each.len()))
     }
 
-    /// Makes them, after `check`, and may be repeated. A key that has rows and no account here is left to its player.
+    /// Makes them, after `check`, and may be repeated.
     pub async fn make(&self, operator: &Operator) -> Result<()> {
         let can_reserve = operator.map().await?.cluster_version >= ClusterVersion::SECOND;
-        let claim = |kind, owner| match (kind, can_reserve, self.own_existing_rows) {
-            (ClaimKind::Subject, ..) | (ClaimKind::Account, false, true) => RegistryAction::Claim(owner),
-            (ClaimKind::Account, false, false) => RegistryAction::ClaimUnused(owner),
-            (ClaimKind::Account, true, true) => RegistryAction::Reserve(owner),
-            (ClaimKind::Account, true, false) => RegistryAction::ReserveUnused(owner),
+        let claim = |kind, owner| match kind {
+            ClaimKind::Account if can_reserve => RegistryAction::Reserve(owner),
+            _ => RegistryAction::Claim(owner),
         };
-        let left = self.ask_all(operator, claim).await.context(ONLY_CLAIMED)?;
-        if left > 0 {
-            eprintln!(
-                "{left} of the keys already have rows in this world, and no account. Each goes to the first issuer \
-                 whose user signs in under it."
-            );
-        }
-        Ok(())
+        self.ask_all(operator, claim).await.map(drop).context(ONLY_CLAIMED)
     }
 
     /// Asks each claim's home, and fails if the key is another's. Returns how many of the accounts' keys are nobody's.

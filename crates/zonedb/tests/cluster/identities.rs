@@ -193,9 +193,9 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
     assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
 }
 
-/// The bug keys-1. The rows name 7 and 8. Only 8 has a row in the live world, and nothing names 9 or ada.
+/// The bugs keys-1 and kits-4. The rows name 7 and 8. Only 8 has a row in the live world, and nothing names 9 or ada.
 #[tokio::test]
-async fn a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_rows_here() {
+async fn a_load_keeps_the_accounts_of_just_the_keys_that_it_names_whatever_rows_those_have() {
     let _turn = crate::harness::take_turn().await;
     let (staging, live) = tokio::join!(with_two_issuers(), with_two_issuers());
     for subject in ["7", "8", "9", "ada"] {
@@ -206,8 +206,10 @@ async fn a_load_claims_no_account_for_a_key_that_it_does_not_name_or_that_has_ro
     assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
     let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
     assert!(live.cli(&["load", &file, "--accounts", "keep"]).await.status.success());
-    assert_eq!(sign_in(&live.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
-    for subject in ["8", "9", "ada"] {
+    for subject in ["7", "8"] {
+        assert_eq!(sign_in(&live.gateways[0], &jwt_of("b", subject)).await, Err(ErrorCode::Forbidden));
+    }
+    for subject in ["9", "ada"] {
         assert!(sign_in(&live.gateways[0], &jwt_of("b", subject)).await.is_ok(), "{subject}");
     }
 }
