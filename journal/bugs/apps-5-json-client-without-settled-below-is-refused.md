@@ -1,6 +1,6 @@
 # apps-5: A JSON client that leaves out `settled_below` ends up refused
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,6 +14,14 @@ An independent tester of clients and connectors (a model) found it on real proce
 - **Siblings:** by reading, such a player's row also carries or archives up to 1,024 outcomes at each border.
 - **Fix:** fill in the connection's lowest unanswered number.
 
+## Fix
+
+The edge fills in the connection's lowest unanswered number.
+
 ## Test
 
-`testing/known-bugs/apps/5_json_client_without_settled_below_is_refused.py` is expected to fail.
+`json_calls_need_no_birth_at_an_edge_whose_clock_is_ahead_and_need_not_be_settled` in `crates/zonedb/tests/cluster/edges/clients.rs`.
+
+## Cost
+
+A client that leaves the member out and does send a call again, which the protocol never allowed, can now be told *unknown* in place of the first answer.

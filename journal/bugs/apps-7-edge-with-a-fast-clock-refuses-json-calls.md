@@ -1,6 +1,6 @@
 # apps-7: An edge whose clock is ahead gets all JSON calls without `born` refused
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,6 +14,14 @@ An independent tester of clients and connectors (a model) found it on real proce
 - **Siblings:** a gateway's own clock does the same, which was seen once. By reading, a clock that is far behind gives *unknown* on busy rows.
 - **Fix:** date such calls from `Welcome.time`.
 
+## Fix
+
+Gateways tell their edges the nodes' time when a channel opens and every second, and an edge dates such calls by that. The time of the connection's own `Welcome` would come too late for a call that follows the `hello` at once.
+
 ## Test
 
-`testing/known-bugs/apps/7_edge_with_a_fast_clock_refuses_json_calls.py` is expected to fail.
+`json_calls_need_no_birth_at_an_edge_whose_clock_is_ahead_and_need_not_be_settled` in `crates/zonedb/tests/cluster/edges/clients.rs`.
+
+## Cost
+
+It is a new record, so an edge goes by its own clock until `finalize`.

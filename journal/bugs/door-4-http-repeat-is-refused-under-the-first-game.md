@@ -1,6 +1,6 @@
 # door-4, libraries-6: Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester of access (a model) found it on real processes. This is th
 - **Cause:** `inquire` in `crates/gateway/src/connection/calls.rs` takes a misfit for a call that cannot have run while `game_version` is 1. That is true only of a client that never changes its arguments.
 - **Fix:** always look for the first answer of a service's call.
 
+## Fix
+
+A service's call that does not fit is always looked up first. Only a connection's call, which is sent again unchanged, is refused at once under the first game.
+
 ## Test
 
-`testing/known-bugs/door/4_http_repeat_is_refused_under_the_first_game.py` is expected to fail.
+`a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it` in `crates/zonedb/tests/cluster/http_calls.rs`.
+
+## Cost
+
+Under a world's first game, the refusal of such a request takes a commit, as it did under all later ones.

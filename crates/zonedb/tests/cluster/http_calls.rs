@@ -52,8 +52,10 @@ async fn a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it() {
         post(gateway, name, &headers, args.clone()).await.unwrap()
     };
 
-    let (status, first) = ask("grant", service("a"), &gift).await;
+    let repeated = service("a");
+    let (status, first) = ask("grant", repeated.clone(), &gift).await;
     assert_eq!((status, &first["outcome"], &first["value"]), (200, &json!("committed"), &json!(5)));
+    assert_eq!(ask("grant", repeated, &json!({ "who": 7 })).await, (200, first), "the bug door-4");
     let uuid = format!("{:08x}-{:04x}-7000-8000-000000000001", millis() >> 16, millis() & 0xffff);
     for _ in 0..2 {
         assert_eq!(ask("grant", service(&uuid)[..2].to_vec(), &gift).await.1["value"], 10);

@@ -4,6 +4,7 @@ use super::{Events, clients_of, heart_of, shape, until_edges_use};
 use crate::front_door::{Wire, hello};
 use crate::harness::{Cluster, JWT_SECRET, Process, Shape, eventually};
 use serde_json::{Value as Json, json};
+use std::time::Duration;
 use zonedb_client::Event;
 use zonedb_model::{Key, Point};
 use zonedb_protocol::{ErrorCode, json};
@@ -179,4 +180,24 @@ async fn a_client_hears_of_a_game_that_was_published_while_it_was_between_gatewa
         )),
         []
     );
+}
+
+/// The bugs apps-5 and apps-7. The edge's first call comes before any welcome, and the results add up to 6 MB.
+#[tokio::test]
+async fn json_calls_need_no_birth_at_an_edge_whose_clock_is_ahead_and_need_not_be_settled() {
+    let game = Some(crate::harness::driftmere_with(
+        "export const long = call(player, {}, () => 'a'.repeat(15000));",
+    ));
+    let mut cluster = Cluster::start(Shape { game, ..shape(1, 1) }).await;
+    cluster.edges[0].kill();
+    cluster.edges[0].start();
+    cluster.edges[0].wait_ready().await;
+    cluster.edges[0].switch_now("clock_ahead 120000").await;
+    let mut wire = Wire::open(&cluster.edges[0], json::SUBPROTOCOL).await;
+    wire.send_json(json!({ "type": "hello" })).await;
+    for number in 1..=400 {
+        wire.send_json(json!({ "type": "call", "number": number, "name": "long" })).await;
+        let answer = wire.find_json(|it| it["type"] == "answer").await;
+        assert_eq!(answer["outcome"], "committed", "call {number}: {answer}");
+    }
 }

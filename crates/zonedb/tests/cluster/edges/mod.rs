@@ -23,7 +23,7 @@ fn shape(gateways: usize, edges: usize) -> Shape {
 }
 
 /// Waits until every running edge can use this many gateway threads.
-async fn until_edges_use(cluster: &Cluster, threads: usize) {
+pub async fn until_edges_use(cluster: &Cluster, threads: usize) {
     for edge in cluster.edges.iter().filter(|edge| edge.is_running()) {
         let usable = async || edge.metric("edge_usable_gateways").await.filter(|it| *it >= threads as f64);
         eventually("an edge to reach the gateways", usable).await;

@@ -326,5 +326,7 @@ async fn a_gateway_that_lacks_the_providers_keys_is_not_ready_and_leaves_its_pla
         let hello = Hello { session: zonedb_model::SessionId(id), ..hello(by_key(&key, "one", &claims)) };
         assert_eq!(Wire::greet(&cluster.edges[0], hello).await.map(|(_, it)| it.caller), Ok(Key(id)));
     }
-    assert!(!cluster.gateways[1].is_ready().await);
+    assert!(
+        cluster.gateways[1].get("/ready").await.is_some_and(|it| it.0 == 503 && it.1.contains("provider"))
+    );
 }
