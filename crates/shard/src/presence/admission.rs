@@ -8,7 +8,7 @@
 //! every second until every gateway has acknowledged it. It goes to all gateways, and not only to those that hold
 //! a lease, because a gateway may serve a player whose arrival has yet to be recorded.
 
-use crate::txn::completing::Failure;
+use crate::txn::completing::{Failure, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::transaction::Transaction;
@@ -48,6 +48,8 @@ pub fn admit(tx: &mut Transaction, context: &mut Context, news: &Presence) -> Re
     {
         return match failure {
             Failure::Rejected(error) => Ok(Outcome::Rejected(error.reason)),
+            // This may last until the next publish, so the gateway is to ask less often.
+            Failure::NotNow(it) if it.obstacle == Obstacle::RowNotReady => Err(Decline::Overloaded),
             Failure::NotNow(_) => Err(Decline::Early),
         };
     }

@@ -55,7 +55,7 @@ impl Obstacle {
         match self {
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
-            Self::RowNotReady => is_completing || scene.sender.is_some(),
+            Self::RowNotReady => is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit),
             Self::Unserved => true,
         }
     }

@@ -258,3 +258,23 @@ async fn a_kick_that_no_gateway_has_heard_of_outlives_its_writer_and_a_move_of_i
         async || cluster.gateways[0].metric("gateway_kicks_total").await.filter(|kicks| *kicks == 1.0);
     eventually("the kick to be counted", kicks).await;
 }
+
+/// The bug kits-5. The hook cannot read the player's row under the first new game, and bans it under the second.
+#[tokio::test]
+async fn a_row_whose_migration_fails_puts_off_the_hooks_verdict_and_is_no_ban() {
+    let cluster = Cluster::start(shape()).await;
+    let player = Watched::connect(cluster.client_builder(Key(7))).await;
+    player.client.call("whoami", json!({})).await.unwrap();
+    let with_migration =
+        |name| format!("{} export const shout = migrate(player, (old) => ({{ name: {name} }}));", source());
+    let with_migration = |name| with_migration(name).replace("claims, onAdmit", "claims, migrate, onAdmit");
+    let faulty = compile(&with_migration("old.name.split(' ')[1].toUpperCase()"), Some(cluster.game()));
+    let corrected = with_migration("old.name").replace("if (reason)", "ctx.reject('not you'); if (reason)");
+    let corrected = compile(&corrected, Some(&faulty));
+    cluster.operator.publish(faulty, 1).await.unwrap();
+    let newcomer = async || Wire::greet(&cluster.edges[0], hello(jwt(7, json!({})))).await.err();
+    assert_eq!(eventually("a refusal", newcomer).await, ErrorCode::Unavailable);
+    player.client.call("whoami", json!({})).await.unwrap();
+    cluster.operator.publish(corrected, 2).await.unwrap();
+    player.assert_forbidden("not you").await;
+}
