@@ -1,6 +1,6 @@
 # libraries-3: After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -21,6 +21,14 @@ An independent tester of the client libraries (a model) found it on real process
 
 **A fix.** Charge nothing for what `check_ids` refuses. Give back, or note as `interrupted` for the session's next connection, what a connection with foreign ids paid for and got no snapshot of.
 
+## Fix
+
+The queries of a connection that names another history count against a second set of its player's rates. Charging nothing for what is refused would not have been enough, since queries without arguments get their snapshots on both connections.
+
 ## Test
 
-`testing/known-bugs/libraries/3_restore_charges_subscriptions_twice.py` is expected to fail.
+`the_subscriptions_of_a_client_that_meets_a_restored_world_count_against_its_rates_once` in `crates/gateway/tests/gateway/isolation.rs`.
+
+## Cost
+
+A client that names another history on purpose can subscribe at twice the rate.

@@ -51,13 +51,18 @@ pub struct IdentityRates(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    rates: FastMap<Key, Rates>,
+    rates: FastMap<(Key, bool), Rates>,
     next_pruning: Moment,
 }
 
 impl IdentityRates {
-    /// Works on one identity's rates, while no other thread can.
-    pub(crate) fn with<T>(&self, identity: Key, limits: &Limits, work: impl FnOnce(&mut Rates) -> T) -> T {
+    /// Works on one identity's rates, while no other thread can. The flag chooses its second set.
+    pub(crate) fn with<T>(
+        &self,
+        identity: (Key, bool),
+        limits: &Limits,
+        work: impl FnOnce(&mut Rates) -> T,
+    ) -> T {
         work(self.table().rates.entry(identity).or_insert_with(|| Rates::new(limits)))
     }
 

@@ -53,7 +53,7 @@ impl Connection {
         let is_paid_for = self.take_interrupted(cx, subscription);
         if self.stream.subscriptions().count() >= limits.subscriptions
             || self.stream.ended() >= ENDED_LIMIT
-            || !(is_paid_for || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now)))
+            || !(is_paid_for || self.with_query_rates(cx, |rates| rates.subscriptions.take(cx.now)))
         {
             return Err(Error::new(ErrorCode::Limit, TOO_MANY));
         }
@@ -68,7 +68,7 @@ impl Connection {
     /// Whether an edge is repeating a subscription that was charged for, and got no snapshot.
     fn take_interrupted(&self, cx: &Context, subscription: &Subscription) -> bool {
         zonedb_edge::is_move(self.number)
-            && self.with_rates(cx, |rates| {
+            && self.with_query_rates(cx, |rates| {
                 rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
             })
     }
@@ -83,20 +83,30 @@ impl Connection {
     pub fn note_interrupted(&self, cx: &Context) {
         if self.stream.is_starting() {
             let limits = cx.config.limits_of(self.is_guest);
-            self.with_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
+            self.with_query_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
         }
     }
 
     pub(super) fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
-        cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), work)
+        cx.config.rates.with((self.caller, false), cx.config.limits_of(self.is_guest), work)
+    }
+
+    /// A client that comes from another history asks for everything again on its next connection, with this one's ids.
+    /// So the first connection's queries count against a second set of rates.
+    fn with_query_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
+        cx.config.rates.with(
+            (self.caller, self.foreign_ids.is_some()),
+            cx.config.limits_of(self.is_guest),
+            work,
+        )
     }
 
     /// Counts the rows that a new snapshot must find, and the zones that it must mirror, against its identity's rates.
     fn take_rates(&self, cx: &Context, plan: &Plan) -> Result<(), Error> {
         let (anchors, zones) = (plan.anchors().count(), plan.most_zones(&cx.map().world.grid));
-        let what = if !self.with_rates(cx, |rates| rates.anchors.take_many(cx.now, anchors)) {
+        let what = if !self.with_query_rates(cx, |rates| rates.anchors.take_many(cx.now, anchors)) {
             "rows that it follows"
-        } else if !self.with_rates(cx, |rates| rates.zones.take_many(cx.now, zones)) {
+        } else if !self.with_query_rates(cx, |rates| rates.zones.take_many(cx.now, zones)) {
             "zones that it watches"
         } else {
             return Ok(());
@@ -132,7 +142,7 @@ impl Connection {
         let is_beyond_rate = |it: &mut Subscription| {
             opened.is_none()
                 && !paid_for.contains(&it.id)
-                && !self.with_rates(cx, |rates| rates.subscriptions.take(cx.now))
+                && !self.with_query_rates(cx, |rates| rates.subscriptions.take(cx.now))
         };
         let refused = subscriptions.extract_if(.., is_beyond_rate);
         let mut failed = Vec::from_iter(refused.map(|it| (it.id, Error::new(ErrorCode::Limit, TOO_MANY))));

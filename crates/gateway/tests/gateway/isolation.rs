@@ -575,6 +575,25 @@ fn the_zones_of_a_bad_token_that_is_repeated_after_a_move_count_against_the_rate
     assert!(failures(|moves| 100 * moves) > 0, "new subscriptions are still counted");
 }
 
+/// The bug libraries-3. Each of two clients comes from another history, and then again with this one's ids.
+#[test]
+fn the_subscriptions_of_a_client_that_meets_a_restored_world_count_against_its_rates_once() {
+    let mut world = World::new(2, |_| {});
+    for (connection, history) in [(1, HistoryId(9)), (2, world.rig.known_history)] {
+        (world.rig.connection, world.rig.known_history) = (connection << 20 | 1, history);
+        for session in [10, 11] {
+            let subscriptions = (1..=48).map(|id| city(id, 1)).collect();
+            world.rig.token =
+                Some(Token { subscriptions, frontier: Frontier::default(), seal: Default::default() });
+            let client = world.rig.connect_session(10, session, Some(1));
+            world.rig.gateway.on_disconnect(world.rig.now, client);
+        }
+    }
+    world.play(1);
+    let is_limit = |it: &_| matches!(it, ServerMessage::SubscriptionFailed { error, .. } if error.code == ErrorCode::Limit);
+    assert!(!world.told.iter().any(is_limit));
+}
+
 #[test]
 fn each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move() {
     let mut world = World::new(2, |_| {});
