@@ -1,6 +1,6 @@
 # libraries-5: The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -19,6 +19,14 @@ An independent tester of the client libraries (a model) found it on real process
 
 **A fix.** Let `restore` go online again if the client was online, or add `goOnline()` to the recipe. The script holds with either.
 
+## Fix
+
+It was a plain slip of the README, so only that has changed: its recipe now ends with `goOnline()`. All three libraries say at `restore` that it goes offline, and their tests go online after it.
+
 ## Test
 
-`testing/known-bugs/libraries/5_restore_as_documented_stays_offline.py` is expected to fail.
+`clients/typescript/test/application.test.ts` follows that recipe.
+
+## Cost
+
+None.

@@ -211,7 +211,6 @@ namespace ZoneDb
             if (isDisposed) return;
             isDisposed = true;
             core.Stop(DisposedError());
-            core.Calls.GiveUpAll(DisposedError());
             driver.Perform();
             if (!isUpdating) Update();
         }

@@ -186,10 +186,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   /** Goes offline, and ends the unanswered calls and the subscriptions that are not ready, so that nothing waits. */
   close(): void {
     this.closed = true;
-    this.driver.act(() => {
-      this.core.stop(closedError());
-      this.core.calls.giveUp(() => true, closedError());
-    });
+    this.driver.act(() => this.core.stop(closedError()));
     this.noteState();
   }
 

@@ -62,10 +62,11 @@ export class Core {
     this.link.isOnline = false;
   }
 
-  /** Goes offline, and fails each subscription that has never been ready. New ones fail too, until `goOnline`. */
+  /** Goes offline, and ends the calls and each subscription that has never been ready. New ones fail too, until `goOnline`. */
   stop(error: Refusal, why: Disconnect = "asked"): void {
     this.goOffline(why);
     this.stopped = error;
+    this.calls.giveUp(() => true, error);
     for (const id of this.stream.awaited) this.failSubscription(id, error);
   }
 
@@ -77,6 +78,7 @@ export class Core {
   /** Returns the call's number, which exactly one answer will bear. */
   call(now: number, name: string, args: Uint8Array): number {
     const number = this.calls.add(now, name, args);
+    if (this.stopped) this.calls.giveUp(() => true, this.stopped);
     this.sendCalls(now);
     return number;
   }

@@ -63,11 +63,12 @@ namespace ZoneDb
             Link.IsOnline = false;
         }
 
-        /// <summary>Goes offline, and fails each subscription that has never been ready. New ones fail too, until it goes online.</summary>
+        /// <summary>Goes offline, and ends the calls and each subscription that has never been ready. New ones fail too, until it goes online.</summary>
         public void Stop(Refusal error, Disconnect why = Disconnect.Asked)
         {
             GoOffline(why);
             stopped = error;
+            Calls.GiveUpAll(error);
             foreach (int id in Stream.Awaited()) FailSubscription(id, error);
         }
 
@@ -81,6 +82,7 @@ namespace ZoneDb
         public long Call(double now, string name, byte[] arguments)
         {
             long number = Calls.Add(now, name, arguments);
+            if (stopped != null) Calls.GiveUpAll(stopped);
             SendCalls(now);
             return number;
         }

@@ -197,12 +197,11 @@ impl Calls {
         }
     }
 
-    /// Ends every call, because each was made for a player whom the credential no longer names.
-    pub fn abandon(&mut self, events: &mut VecDeque<Event>) {
+    /// Ends every call. Those that were never sent are refused with `error`.
+    pub fn abandon(&mut self, error: &Error, events: &mut VecDeque<Event>) {
         for call in std::mem::take(&mut self.unanswered) {
-            let why = "the credential came to name another player before the call was sent";
             let answer = match call.attempts {
-                0 => Answer::Refused(Error::new(ErrorCode::Unauthorized, why)),
+                0 => Answer::Refused(error.clone()),
                 _ => Answer::Unknown,
             };
             events.push_back(self.end(call, answer));

@@ -201,7 +201,8 @@ impl Core {
         self.stream.enter(history);
         self.stream.set_caller(caller, observer);
         if is_other_caller {
-            self.calls.abandon(&mut self.events);
+            let why = "the credential came to name another player before the call was sent";
+            self.calls.abandon(&Error::new(ErrorCode::Unauthorized, why), &mut self.events);
             self.events.push_back(Event::CallerChanged);
         }
         if let Some(credential) = credential {

@@ -99,9 +99,10 @@ impl Core {
         self.link.is_online = false;
     }
 
-    /// Goes offline for a reason that trying again would not mend, and reports `Event::Stopped`.
+    /// Goes offline for a reason that trying again would not mend, ends the calls, and reports `Event::Stopped`.
     pub fn stop(&mut self, error: Error) {
         self.go_offline();
+        self.calls.abandon(&error, &mut self.events);
         self.stream.awaited().into_iter().for_each(|id| self.fail_subscription(id, error.clone()));
         self.stopped = Some(error.clone());
         self.events.push_back(Event::Stopped(error));
@@ -110,6 +111,7 @@ impl Core {
     /// Returns the call's number, which exactly one `Event::Answer` will bear.
     pub fn call(&mut self, now: Moment, name: impl Into<String>, args: Cells) -> Result<u64, TooManyCalls> {
         let number = self.calls.add(now, name.into(), args, &self.config)?;
+        self.stopped.iter().for_each(|error| self.calls.abandon(error, &mut self.events));
         self.send_calls(now);
         Ok(number)
     }

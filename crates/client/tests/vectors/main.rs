@@ -343,7 +343,7 @@ fn publishes() -> [Scene; 6] {
     [revealed, dropped, partial, missed, renamed, put_off]
 }
 
-fn stops() -> [Scene; 3] {
+fn stops() -> [Scene; 4] {
     let mut stopped = watching("a stop fails the subscriptions that have never been ready, and new ones");
     stopped.subscribe("mine", json!({})).receive(ServerMessage::Goodbye(error(ErrorCode::Unauthorized)));
     stopped.subscribe("mine", json!({})).step("online").subscribe("mine", json!({})).step("open");
@@ -355,7 +355,11 @@ fn stops() -> [Scene; 3] {
 
     let mut kicked = watching("a client that the game has kicked does not come back");
     kicked.receive(ServerMessage::Goodbye(error(ErrorCode::Forbidden))).wait(5000);
-    [stopped, evicted, kicked]
+
+    let mut calling = watching("a stop ends the unanswered calls, and new ones are refused at once");
+    calling.call("ping", json!({})).receive(ServerMessage::Goodbye(error(ErrorCode::Forbidden)));
+    calling.call("ping", json!({}));
+    [stopped, evicted, kicked, calling]
 }
 
 fn slow_starts() -> [Scene; 2] {

@@ -431,7 +431,7 @@ impl Connection {
             Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {
                 let limits = cx.config.limits_of(self.is_guest);
-                cx.config.rates.with(self.caller, limits, |rates| {
+                cx.config.rates.with((self.caller, self.foreign_ids.is_some()), limits, |rates| {
                     self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);

@@ -12,7 +12,7 @@ use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_gateway::{Config, ConnectionId};
 use zonedb_model::usage::Account;
 use zonedb_model::*;
-use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{Call, ClientMessage, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
 
 const PLAYER: TableId = TableId(0);
 const HONEST: SubscriptionId = SubscriptionId(1000);
