@@ -15,20 +15,17 @@ A guest may ask for 64 zones a second, and a player with a JWT for 256. A gatewa
 
 Each upkeep drops a sixteenth of the idle mirrors, and at least one. The pace thus rises with the backlog, and is the same as before while there are at most 16.
 
-A client can still keep as many mirrors as it may open while one lingers. That time is 1 s for a zone far from the gateway's region, and 15 s for any zone on a gateway without a region.
+A mirror may linger for 15 s after its last reader, so one guest could still keep about 1,000 on a gateway without a region. While a thread has over 64 mirrors, each now lingers only as long as it has been read, and for 2 s more.
+Idle time uses that up, so brief returns do not renew it. The guest then keeps at most five times the zones that it may watch at once.
 
 ## Test
 
-`a_guest_that_watches_one_part_of_the_world_after_another_does_not_leave_ever_more_mirrors_behind` in `crates/gateway/tests/gateway/isolation.rs`.
+`a_guest_that_watches_one_part_of_the_world_after_another_does_not_leave_ever_more_mirrors_behind` and `a_guest_keeps_a_bounded_number_of_mirrors_on_a_gateway_without_a_region_and_holds_up_nobody` in `crates/gateway/tests/gateway/isolation.rs`.
 
 ## Cost
 
-When hundreds of large mirrors fall idle together, one upkeep frees tens of them, at a millisecond or more each.
+When hundreds of large mirrors fall idle together, one upkeep frees tens of them, at a millisecond or more each. In a large world, a player who returns to a zone that was only glimpsed waits for a new mirror.
 
 ## Review
 
 An independent tester resumed views of 200 zones after absences of up to 16 s, with no reset or gap. By its reading, one guest can still keep about 960 mirrors open on a gateway that has no region.
-
-`a_guest_keeps_a_bounded_number_of_mirrors_on_a_gateway_without_a_region_and_holds_up_nobody` confirms that, and shows no broken promise. The number stops rising at about 1,000, another client's changes are not held up, and the mirrors are gone 20 s after the guest stops.
-The 15 s apply only to zones that the gateway is meant to mirror anyway: those in or beside its region, those that no region claims, and all of them with `--steer off` or in a world of at most 16 zones.
-The zones of that test are empty, so it does not measure what their rows and transactions would cost.

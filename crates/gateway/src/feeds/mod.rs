@@ -36,6 +36,9 @@ use zonedb_views::{Mirrors, Want};
 const LINGER: Duration = Duration::from_secs(15);
 /// One far from the gateway's region was most likely for a teleport, whose player has been handed on.
 const LINGER_FAR: Duration = Duration::from_secs(1);
+/// While a thread has more mirrors than this, each lingers only for about as long as it has been read. So a client that
+/// watches one part of the world after another keeps a small multiple of the zones that it may watch at once.
+const MANY_MIRRORS: usize = 64;
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
 /// Closings are asked for under this name. No connection has its slot.
@@ -309,7 +312,7 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
-        self.last_upkeep = now;
+        let passed = now - std::mem::replace(&mut self.last_upkeep, now);
         let mut idle = Vec::new();
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
@@ -319,7 +322,14 @@ impl Feeds {
                 } else {
                     LINGER_FAR
                 };
-            idle.extend((now - supply.wanted > linger).then_some(shard));
+            let is_read = now - supply.wanted <= 2 * round + LINGER_FAR;
+            supply.earned = if is_read {
+                LINGER.min(supply.earned + passed)
+            } else {
+                supply.earned.saturating_sub(passed)
+            };
+            let is_spent = !is_read && supply.earned.is_zero() && self.supplied.len() > MANY_MIRRORS;
+            idle.extend((is_spent || now - supply.wanted > linger).then_some(shard));
             supply.tend(cx);
             supply.trim(now, &self.world, &mut cx.litter);
             supply.narrow(cx, linger);

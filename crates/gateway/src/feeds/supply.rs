@@ -37,6 +37,8 @@ pub struct Supply {
     goal: Option<Position>,
     shard: ShardId,
     pub wanted: Moment,
+    /// The time for which it has been wanted, less the time for which it has not, up to a limit.
+    pub earned: Duration,
     /// All that streams have wanted since some time.
     used: (FeedFilter, Moment),
     past: Past,
@@ -69,6 +71,7 @@ impl Supply {
             goal: None,
             shard,
             wanted,
+            earned: Duration::ZERO,
             used,
             past,
             pin: None,

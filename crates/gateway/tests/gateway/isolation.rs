@@ -625,10 +625,10 @@ fn a_guest_that_watches_one_part_of_the_world_after_another_does_not_leave_ever_
         world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Unsubscribe(subscription.id));
         mirrors.push(world.rig.gateway.metrics().mirrors);
     }
-    assert!(mirrors[20] > 700 && mirrors[39] < mirrors[20] + 48, "{mirrors:?}");
+    assert!(mirrors[20] > 48 && mirrors[39] < mirrors[20] + 48, "{mirrors:?}");
 }
 
-/// edges-1120. Such a gateway may mirror every zone, and keeps each mirror for 15 s after its last reader.
+/// edges-1120. Such a gateway may mirror every zone, and kept each mirror for 15 s after its last reader.
 #[test]
 fn a_guest_keeps_a_bounded_number_of_mirrors_on_a_gateway_without_a_region_and_holds_up_nobody() {
     let mut world = World::new(2000, |config| config.steers = false);
@@ -643,7 +643,7 @@ fn a_guest_keeps_a_bounded_number_of_mirrors_on_a_gateway_without_a_region_and_h
         world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Unsubscribe(subscription.id));
         most = most.max(world.rig.gateway.metrics().mirrors);
     }
-    assert!((15 * 63..=18 * 64).contains(&most), "it kept {most} mirrors");
+    assert!((64..=5 * 64).contains(&most), "it kept {most} mirrors");
     world.play(20_000);
     assert_eq!(world.rig.gateway.metrics().mirrors, 1);
     let (unseen, _) = world.worst;
