@@ -43,7 +43,7 @@ fn a_conversation_is_encoded_as_published() {
     let texts = [
         json!({ "type": "hello" }),
         json!({ "type": "subscribe", "id": 1, "query": "near", "args": { "radius": 25 } }),
-        json!({ "type": "call", "number": 2, "name": "everything", "args": args }),
+        json!({ "type": "call", "number": 2, "name": "everything", "args": args, "settled_below": 1 }),
         json!({ "type": "unsubscribe", "id": 2 }),
         json!({ "type": "ping" }),
     ];

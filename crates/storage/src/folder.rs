@@ -430,9 +430,11 @@ fn parse_marks(folder: &Path, bytes: Vec<u8>) -> Result<(Marks, String)> {
     Ok((marks, text))
 }
 
-/// Whether this text would be read as a folder's identity, once it has its checksum. Only fuzzers use it.
+/// Whether this text would be read as a folder's identity, as it is or with its checksum. Only fuzzers use it.
 pub fn is_identity(text: &str) -> bool {
-    parse_identity("".as_ref(), [text, &checksum_line(text)].concat().into()).is_ok()
+    ["", &checksum_line(text)]
+        .iter()
+        .any(|end| parse_identity("".as_ref(), [text, end].concat().into()).is_ok())
 }
 
 fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {

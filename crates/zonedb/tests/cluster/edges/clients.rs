@@ -129,6 +129,8 @@ async fn a_step_of_the_clocks_expires_a_jwt_through_an_edge_also_after_a_move() 
     let credential = zonedb_client::sign_jwt(JWT_SECRET, "7", Duration::from_secs(600));
     let mut wire = moved_to_a_gateway_whose_clock_steps(&mut cluster, &credential).await;
     cluster.nodes.iter_mut().for_each(|node| node.switch("clock_ahead 700000"));
+    crate::lost_files::wait_for_complaint(&cluster, "run `zonedb accept-time`").await;
+    assert!(cluster.cli(&["accept-time"]).await.status.success());
     assert_eq!(wire.goodbye().await, ErrorCode::Expired);
 }
 
