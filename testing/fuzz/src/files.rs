@@ -57,7 +57,7 @@ fn game_sources() -> Vec<Vec<u8>> {
         include_str!("game.ts"),
         "import { call, t, table } from 'zonedb';\nexport const hero = table({ id: t.key() });\n\
          class Die<T> { sides = 6 as number; roll(by?: T): string { return `${by ?? /[a-f]+/u}`; } }\n\
-         export const roll = call(hero, {}, () => { for (const [a, ...b] of [[1n]]) new Die().roll({ a, b }); });",
+         export const roll = call(hero, {}, () => { for (const [a, ...b] of [[1]]) new Die().roll({ a, b }); });",
     ])
 }
 
