@@ -100,6 +100,10 @@ impl Driver {
             events.by_ref().take(PREFETCH_BATCH).for_each(|event| self.on_event(start, wall, event));
         }
         self.sign_in.take_record(self.core.recorded_signing_secret())?;
+        // After a step of the nodes' time, the core would only ask these clients to connect again.
+        while let Some(id) = self.sign_in.next_expired(start, self.core.time(start).unwrap_or_default()) {
+            self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
+        }
         let reading = self.clock.now();
         self.own_edge.read(start, wall)?;
         self.run_own_edge(reading);
@@ -229,9 +233,6 @@ impl Driver {
         self.edges.set_time(now, self.core.time(now));
         if let Some(shard) = self.core.diverged_shard() {
             self.hub.send(Up::Diverged(shard));
-        }
-        while let Some(id) = self.sign_in.next_expired(now, self.core.time(now).unwrap_or_default()) {
-            self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
