@@ -159,7 +159,7 @@ impl Cluster {
         time: Option<Timestamp>,
         effects: &mut Effects,
     ) {
-        time.into_iter().for_each(|time| self.time.hear(now, time));
+        time.into_iter().for_each(|time| self.time.hear(now, node, time));
         self.silence = Silence::default();
         if let Some(link) = self.links.get_mut(&node) {
             (link.has_answered, link.silence) = (true, Silence::default());
@@ -209,7 +209,8 @@ impl Cluster {
         }
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
-        let was_told_the_time = self.time.end_round();
+        let was_told_the_time =
+            self.time.end_round(self.map.as_ref().map_or(usize::MAX, |map| map.nodes.len()));
         let is_served = was_told_the_time && !answering.is_empty() && !self.checkups.was_last_stranded();
         if !is_getting_map && (!is_served || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);

@@ -126,6 +126,16 @@ fn a_client_is_asked_to_connect_again_once_the_confirmed_time_has_moved_either_w
     assert_eq!(welcomed_ahead(&mut rig, 3), 0);
 }
 
+/// The bug calls-3000. Nodes run nothing for a gateway whose time is far ahead.
+#[test]
+fn a_gateway_follows_clocks_that_have_all_been_set_back_before_a_new_player_has_to_give_up() {
+    let mut rig = with_join();
+    pass_with_clock(&mut rig, Some(HOUR));
+    rig.clock_error = Some(Duration::ZERO);
+    rig.pass(Duration::from_millis(1200), |_| Ok(request::Answer::Unknown));
+    assert_eq!(welcomed_ahead(&mut rig, 1), 0);
+}
+
 #[test]
 fn a_gateway_carries_the_time_forward_while_no_node_is_confirmed() {
     let mut rig = with_join();
