@@ -21,9 +21,11 @@ An independent tester of access (a model) found it on real processes. This is th
 
 A sign-in that fails as `Unavailable` is handed back to its edge, which tries the other gateways. A gateway that takes no guests also fails `/ready` until it has fetched the keys once, so a rolling restart stops there. One that takes guests stays ready, since it can serve those.
 
+The simulator's seed 905300144 (`--focus moves`, at ff2859ff) had another cause. An edge took its clients off a slow gateway, and the other lacked the newest game. The slow one counted as unusable until its new channel had answered, so the clients were closed. It now stays usable.
+
 ## Test
 
-`a_gateway_that_lacks_the_providers_keys_is_not_ready_and_leaves_its_players_to_others` in `crates/zonedb/tests/cluster/front_door/sign_in.rs`.
+`a_gateway_that_lacks_the_providers_keys_is_not_ready_and_leaves_its_players_to_others` in `crates/zonedb/tests/cluster/front_door/sign_in.rs`, and `a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_turns_it_away` in `crates/edge/src/edge/tests/grey.rs`.
 
 ## Cost
 

@@ -17,11 +17,12 @@ So a gateway that had kept the player waiting for over a second counted as untri
 
 The edge does not go back to the gateway that has just kept the player waiting, or to another thread of that process. The exception is a gateway that had announced that it may delay a `Welcome`, and has since taken that back.
 
-**The limit that remains.** An edge tries one gateway at a time. With three or more, it still moves on to an untried one after 200 ms, and cannot tell whether that one is better.
+With three or more gateways, it still moves on to an untried one after 200 ms, and cannot tell whether that one is better. So it leaves the route to the second open. If that gateway's `Welcome` comes first, it holds the player as after any welcome, and the edge resumes there with its whole time ahead.
 
 ## Test
 
 `a_player_s_last_chance_is_not_cut_short_for_the_gateway_that_has_kept_it_waiting` (edge), which failed before the fix. `a_player_goes_back_to_a_gateway_that_has_kept_it_waiting_if_that_one_has_since_become_known_to_the_nodes` guards the exception.
+`of_two_last_chances_the_gateway_that_answers_first_gets_the_player` has three gateways.
 
 ## Cost
 

@@ -4,7 +4,7 @@ mod standing;
 
 use crate::edge::Effect;
 use crate::limits::{CHECK_EVERY, Limits, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS};
-use crate::link::{Channel, Up};
+use crate::link::{Channel, Route, Up};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use zonedb_format::Peer;
@@ -79,6 +79,12 @@ impl Gateway {
     /// packet's age is measured from its sending, so the time that the confirmation waited for this edge counts too.
     pub fn may_serve_until(&self) -> Option<Moment> {
         self.schema.presence.map(|_| self.confirmed_at + EDGE_HOLD)
+    }
+
+    /// Ends a route. `has_left` says that its client's own connection is closing.
+    pub fn close(&mut self, route: Route, has_left: bool) {
+        self.channel.forget(route);
+        self.channel.sender.send_control(&Up::Close { route, has_left });
     }
 
     /// Call it after its channel has taken a packet.
@@ -229,11 +235,12 @@ impl Gateways {
         let keeps_channel =
             |gateway: &Gateway| Bug::EdgePassesOnOldFrames.is_planted() && gateway.is_silent();
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
+            // One that is only slow stays usable, for the clients that the others turn away at once.
+            gateway.is_ready &= is_alive || gateway.standing.must_be_left && !gateway.is_silent();
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.told_laden = None;
             gateway.unconfirmed.clear();
             gateway.standing.restart();
-            gateway.is_ready &= is_alive;
             gateway.is_flapping =
                 std::mem::replace(&mut gateway.checks_until_steady, STEADY_AFTER_CHECKS) > 0;
         }

@@ -435,6 +435,9 @@ impl Edge {
     fn pass_on(&mut self, from: GatewayId, route: Route, message: ServerMessage) {
         let is_spared = Bug::EdgePassesOnOldFrames.is_planted() && matches!(message, ServerMessage::Frame(_));
         if !self.sessions.is_attached(from, route) && !is_spared {
+            if matches!(message, ServerMessage::Welcome(_)) {
+                self.on_late_welcome(from, route);
+            }
             return;
         }
         let is_short_frame =
@@ -442,6 +445,7 @@ impl Edge {
         let is_welcome = matches!(message, ServerMessage::Welcome(_));
         if is_welcome && let Some(session) = self.sessions.get(route.slot) {
             session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
+            self.end_runner_up(route.slot, false);
         }
         let schema = self.gateways.get(from).filter(|_| is_welcome).map(|gateway| gateway.schema.clone());
         self.with(route.slot, |session, out| match (message, schema) {

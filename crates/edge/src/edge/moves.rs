@@ -6,7 +6,7 @@
 use super::Edge;
 use super::table::Slot;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
-use crate::link::Up;
+use crate::link::Route;
 use crate::session::{another_world, key_unconfirmed};
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
@@ -118,7 +118,7 @@ impl Edge {
                 Some(other) => {
                     rare!("edge: a client is moved off a gateway that has not welcomed it");
                     self.metrics.failovers += 1;
-                    self.detach(slot, u64::MAX);
+                    self.leave_unwelcomed(slot);
                     let may_delay = self.gateways.get(id).is_some_and(|gateway| gateway.may_delay);
                     let session = self.sessions.get(slot).expect("it was attached");
                     session.note_declined(id);
@@ -127,6 +127,40 @@ impl Edge {
                 }
                 None => self.awaiting_welcome.push((slot, id, route)),
             }
+        }
+    }
+
+    /// Takes a client off a gateway that has not welcomed it. One that has itself had only a last chance may be about to do
+    /// so, and the next may be no better. So its route stays open, and the first of the two to answer gets the client.
+    fn leave_unwelcomed(&mut self, slot: Slot) {
+        self.end_runner_up(slot, false);
+        let session = self.sessions.get(slot).expect("it is attached");
+        if session.waited_at.is_none() {
+            self.detach(slot, u64::MAX);
+            return;
+        }
+        let left = session.detach(u64::MAX).expect("it is attached");
+        session.runner_up = Some((left.gateway, left.route));
+        self.gateways.get(left.gateway).expect("a gateway with clients is kept").clients -= 1;
+    }
+
+    /// Takes a `Welcome` on a route that its client has left. If the route is still open, that gateway now holds the player
+    /// like any that has welcomed it, which leaves the time to resume there.
+    pub(super) fn on_late_welcome(&mut self, from: GatewayId, route: Route) {
+        let session = self.sessions.get(route.slot).filter(|it| it.runner_up == Some((from, route)));
+        if let Some((session, gateway)) = session.zip(self.gateways.get(from).filter(|it| it.is_usable()))
+            && session.may_be_served_until.is_some_and(|until| self.now <= until)
+        {
+            session.may_be_served_until = session.may_be_served_until.max(gateway.may_serve_until());
+            session.waited_at = None;
+            self.detach(route.slot, u64::MAX);
+            self.attach(route.slot, from, false);
+        }
+    }
+
+    pub(super) fn end_runner_up(&mut self, slot: Slot, has_left: bool) {
+        if let Some((id, route)) = self.sessions.get(slot).and_then(|session| session.runner_up.take()) {
+            self.gateways.get(id).into_iter().for_each(|gateway| gateway.close(route, has_left));
         }
     }
 
@@ -184,6 +218,7 @@ impl Edge {
 
     /// The same as `detach`. `has_left` says that the client's own connection is closing.
     pub(super) fn end_route(&mut self, slot: Slot, last_call: u64, has_left: bool) -> Option<GatewayId> {
+        self.end_runner_up(slot, has_left);
         let session = self.sessions.get(slot)?;
         let attachment = session.detach(last_call)?;
         let gateway = self.gateways.get(attachment.gateway).expect("a gateway with clients is kept");
@@ -191,8 +226,7 @@ impl Edge {
             session.may_be_served_until = gateway.may_serve_until();
         }
         gateway.clients -= 1;
-        gateway.channel.forget(attachment.route);
-        gateway.channel.sender.send_control(&Up::Close { route: attachment.route, has_left });
+        gateway.close(attachment.route, has_left);
         Some(attachment.gateway)
     }
 
@@ -268,7 +302,7 @@ impl Edge {
         self.gateways.announce_usable();
         self.metrics.failovers += moved.len() as u64;
         for (slot, id) in moved {
-            if self.gateways.get(id).is_some_and(|gateway| gateway.is_usable()) {
+            if is_alive && self.gateways.get(id).is_some_and(|gateway| gateway.is_usable()) {
                 rare!("edge: a client is resumed after a packet was lost");
                 self.attach(slot, id, true);
             } else {

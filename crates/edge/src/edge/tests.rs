@@ -685,6 +685,30 @@ fn a_player_s_last_chance_is_not_cut_short_for_the_gateway_that_has_kept_it_wait
     }
 }
 
+/// The bug edges-1320. The gateway of the first last chance needs 300 ms, and the edge has gone on to a third by then.
+#[test]
+fn of_two_last_chances_the_gateway_that_answers_first_gets_the_player() {
+    for is_runner_up_first in [true, false] {
+        let mut rig = Rig::with_hooks(3);
+        rig.hand_over(Ok((rig.hellos[0].0 + 1) % 3));
+        while rig.hellos.len() < 4 {
+            rig.run(Duration::from_millis(1));
+            assert_eq!(rig.closed, None);
+        }
+        let (runner_up, its_connection, _) = rig.hellos[2];
+        if is_runner_up_first {
+            rig.hellos.pop();
+            rig.welcome();
+            assert_eq!(rig.hellos.get(3).map(|it| it.0), Some(runner_up));
+            rig.run(Duration::from_millis(300));
+        }
+        rig.welcome();
+        rig.run(Duration::from_secs(5));
+        assert!(rig.closed.is_none() && rig.released.contains(&(its_connection, false)));
+        assert_eq!(rig.released.len(), 3 + usize::from(is_runner_up_first));
+    }
+}
+
 #[test]
 fn a_player_goes_back_to_a_gateway_that_has_kept_it_waiting_if_that_one_has_since_become_known_to_the_nodes()
 {

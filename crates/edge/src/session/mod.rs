@@ -100,6 +100,8 @@ pub struct Session {
     pub returns: u32,
     /// The gateway that it was last taken from for want of a `Welcome`, and whether that one had announced a delay.
     pub waited_at: Option<(GatewayId, bool)>,
+    /// The gateway that it left after only a brief wait for a `Welcome`, with the route that is still open there.
+    pub runner_up: Option<(GatewayId, Route)>,
     /// When it was last attached to a gateway.
     pub attached_at: Moment,
     /// When it was asked to leave, because the edge is stopping or its credential is stale.
@@ -195,6 +197,7 @@ impl Session {
             asked: Vec::new(),
             returns: 0,
             waited_at: None,
+            runner_up: None,
             attached_at: Moment(0),
             heard: Moment(0),
             is_blocked: false,

@@ -72,6 +72,22 @@ fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
     }
 }
 
+/// Seed 905300144 showed this at ff2859ff. The slow gateway has not yet answered on its new channel.
+#[test]
+fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_turns_it_away() {
+    let mut rig = Rig::new(2);
+    let slow = rig.gateway_in_use();
+    rig.welcome();
+    rig.paused.push(slow);
+    let id = GatewayId(slow as u64);
+    rig.edge.gateways.get(id).unwrap().standing.must_be_left = true;
+    rig.edge.gateways.get(id).unwrap().standing.is_avoided = true;
+    rig.edge.restart_channels(&rig.edge.gateways.given_up(), false);
+    rig.run(Duration::from_millis(5));
+    assert_eq!(rig.gateway_in_use(), 1 - slow);
+    assert_eq!((rig.hand_over(Err(unavailable("it lacks the newest game"))).0, rig.closed), (slow, None));
+}
+
 #[test]
 fn an_edge_is_stranded_only_if_it_misses_a_gateway_that_may_do_better() {
     let mut rig = Rig::new(2);
