@@ -27,6 +27,7 @@ mod kicks;
 mod metrics;
 mod presences;
 mod rates;
+mod readmissions;
 mod router;
 mod scheduler;
 mod service_calls;

@@ -315,6 +315,11 @@ impl Router {
         self.closed.insert(client, now);
     }
 
+    /// Where a row was last seen, or else its home.
+    pub fn likely_shard(&self, row: RowId) -> ShardId {
+        self.routes.get(&row).map_or(self.grid.home(row.key()), |route| route.shard)
+    }
+
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
         let new = Route::new(shard, now);
         let Route { answered, led_on, led_before_answer, crossed, .. } =

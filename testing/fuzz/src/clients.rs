@@ -135,7 +135,8 @@ fn token_states() -> Vec<Vec<u8>> {
     let held_by_shard_0 = [0_u8; 2];
     let anchor = (plan.anchors().next().unwrap(), held_by_shard_0, [1_u8; 8]);
     let no_keys_and_no_cutoff = codec::encode(&(zonedb_views::plan::Resolved::default(), None::<()>));
-    let query = (subscription.id, [0_u8; 4], plan.fingerprint.to_le_bytes(), no_keys_and_no_cutoff);
+    let query =
+        (subscription.id, [0_u8; 4], plan.definition.fingerprint.to_le_bytes(), no_keys_and_no_cutoff);
     vec![codec::encode(&(frontier, Stamp(9), vec![anchor], vec![query], vec![true]))]
 }
 

@@ -415,6 +415,25 @@ fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_a
     assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
 }
 
+/// The bug kits-9.
+#[test]
+fn a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all() {
+    let mut rig = with_admitted_player();
+    (100..139).for_each(|player| _ = rig.connect(player, None));
+    rig.pass(Duration::from_secs(1), |_| Ok(done()));
+    rig.latency = Duration::from_millis(50);
+    rig.publish(guarded(0));
+    let asked = [40, 600].map(|millis| {
+        let mut count = 0;
+        rig.pass(Duration::from_millis(millis), |ask| {
+            count += usize::from(matches!(ask, Ask::Presence(news) if news.needs_admission));
+            Ok(done())
+        });
+        count
+    });
+    assert_eq!(asked, [4, 36]);
+}
+
 #[test]
 fn a_kick_on_the_table_to_which_the_hooks_have_moved_is_not_compared_with_an_admission_on_the_old_one() {
     let mut rig = with_admitted_player();
