@@ -34,7 +34,15 @@ The TypeScript and C# clients replay the scenes of `clients/vectors.json` with r
 
 Each needs damage with a valid checksum, or a faulty server. The count of delayed messages' bytes is still trusted, since no decoder subtracts from a stored one.
 
-These are not fuzzed: the plaintext inside a seal, a folder's `identity.toml` and manifest, a provider's key set, a game's sources and bundle, and the C# client's WebSocket framing. The CSV target is slow, so its inputs stayed under 200 bytes.
+Six later targets got 600 s each, on a busy machine, and found nothing. Neither did 600 s of random damage to the C# client's WebSocket framing.
+
+| Target | Millions of inputs | Target | Millions of inputs |
+|---|--:|---|--:|
+| `token-state`, the plaintext of a seal | 3.0 | `key-set` | 4.4 |
+| `identity` | 3.6 | `game-source` | 0.08 |
+| `manifest` | 5.2 | `game-bundle` | 0.12 |
+
+The two targets for games start an engine for each input, so their search was shallow. The CSV target is slow, so its inputs stayed under 200 bytes.
 
 ## Old folders and backups
 

@@ -1,6 +1,6 @@
 # x-unfuzzed: Some parsers are not fuzzed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,10 +8,18 @@ A reviewer of the repository and its history (a model) listed it. The last fuzzi
 
 The promises concerned: None shown.
 
-## What is left to try
+## Cause
 
-Add those targets.
+Those parsers had no targets.
+
+## Fix
+
+Each has one now, and has been fuzzed for ten minutes without a failure ([the runs](../proof.md#fuzzing)). The count of delayed bytes is still trusted, as only damage with a valid checksum could falsify it.
 
 ## Test
 
-None shows it.
+`each_target_accepts_most_of_its_seeds_and_survives_their_damage` in `testing/fuzz/tests/seeds.rs`, and "a damaged WebSocket stream only ever causes an IOException" in `clients/csharp/Tests~/Sockets.cs`.
+
+## Cost
+
+Four more private items are public, and hidden from the documentation.

@@ -85,7 +85,10 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     rig.edge.restart_channels(&rig.edge.gateways.given_up(), false);
     rig.run(Duration::from_millis(5));
     assert_eq!(rig.gateway_in_use(), 1 - slow);
-    assert_eq!((rig.hand_over(Err(unavailable("it lacks the newest game"))).0, rig.closed), (slow, None));
+    rig.hand_over(Err(unavailable("it lacks the newest game")));
+    rig.paused.clear();
+    rig.run(Duration::from_millis(5));
+    assert_eq!((rig.gateway_in_use(), rig.closed), (slow, None));
 }
 
 #[test]
