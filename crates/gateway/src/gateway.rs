@@ -789,6 +789,11 @@ impl Gateway {
             && self.key_claims.is_idle()
     }
 
+    /// The size of the frames that are being written.
+    pub fn draft_bytes(&self) -> usize {
+        self.draft_bytes
+    }
+
     pub fn metrics(&self) -> Metrics {
         Metrics {
             connections: self.clients.len() as u64,

@@ -39,7 +39,7 @@ const WHOLE_TABLES_WEIGHT: usize = 16;
 /// A mirror that has not come by then is waiting for its node, and no longer holds up others.
 const OPENING_TAKES: Duration = Duration::from_millis(200);
 /// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
-const LONG_FRAME_BYTES: usize = 128 << 10;
+pub const LONG_FRAME_BYTES: usize = 128 << 10;
 /// A turn makes no further frame after this much, since the socket may not take it.
 const BYTES_A_TURN: u64 = 16 << 10;
 
@@ -162,7 +162,7 @@ impl Connection {
         if (self.standing.is_heavy || self.stream.is_starting()) && !self.is_blocked {
             self.wants_turn |= !self.stream.is_current(&services.feeds);
         }
-        if self.wants_turn && self.stream.draft_bytes() < Some(LONG_FRAME_BYTES) {
+        if self.wants_turn && !self.awaits_draft_room && self.stream.draft_bytes() < Some(LONG_FRAME_BYTES) {
             self.wants_turn = !cx.scheduler.is_starved_in_queue(cx.now, &self.standing, &cx.config);
         }
         if !self.wants_turn {

@@ -9,6 +9,7 @@ mod subscriptions;
 
 pub use admission::is_attested;
 pub use calls::{answer_to, check_call, inquire};
+pub use frames::LONG_FRAME_BYTES;
 pub use greeting::EarlyBytes;
 
 use crate::client_id::ClientId;
@@ -62,6 +63,8 @@ pub struct Connection {
     pub wants_turn: bool,
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
     pub is_postponed: bool,
+    /// Its next frame is a long one, for which other drafts have left no memory.
+    pub awaits_draft_room: bool,
     is_guest: bool,
     /// Its `Hello` named another history.
     foreign_ids: Option<ForeignIds>,
@@ -112,6 +115,7 @@ impl Connection {
             client: ids.1,
             edge: admitted.edge,
             is_postponed: false,
+            awaits_draft_room: false,
             caller: admitted.caller,
             session: hello.session,
             number: hello.connection,

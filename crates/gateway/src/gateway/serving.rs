@@ -2,7 +2,7 @@
 
 use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
-use crate::connection::{Connection, Farewell};
+use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES};
 use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, Task, place_in_sweep};
 use std::time::Duration;
@@ -105,8 +105,10 @@ impl Gateway {
 
     /// While drafts hold too much memory, a turn that would lengthen one goes to the largest, which soon frees its own.
     fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
-        self.clients.get(client)?.stream().draft_bytes()?;
-        if self.draft_bytes <= self.cx.config.draft_bytes {
+        let (connection, is_full) =
+            (self.clients.get(client)?, self.draft_bytes > self.cx.config.draft_bytes);
+        connection.awaits_draft_room &= is_full;
+        if !is_full || connection.stream().draft_bytes().is_none() && !connection.awaits_draft_room {
             return None;
         }
         rare!("gateway: the largest draft is finished first");
@@ -141,16 +143,24 @@ impl Gateway {
         else {
             return Duration::ZERO;
         };
-        let had_draft = connection.stream().draft_bytes().is_some();
+        let earlier = connection.stream().draft_bytes();
         let outcome = work(connection, cx, services);
         let cost = services.feeds.work.take();
         cx.metrics.work_nanos += cost.time.as_nanos() as u64;
         cx.scheduler.charge(cx.now, &mut connection.standing, cost);
+        // Only its first slice shows that a frame is long, and with large rows that slice alone takes megabytes.
+        let has_become_long =
+            earlier < Some(LONG_FRAME_BYTES) && connection.stream().draft_bytes() >= Some(LONG_FRAME_BYTES);
+        let has_long_rival = || self.drafts.values().any(|bytes| *bytes >= LONG_FRAME_BYTES);
+        if has_become_long && self.draft_bytes > cx.config.draft_bytes && has_long_rival() {
+            connection.discard_draft();
+            connection.awaits_draft_room = true;
+        }
         if connection.wants_turn {
             cx.scheduler.enqueue(cx.now, client, &mut connection.standing);
         }
         let (id, draft) = (connection.id, connection.stream().draft_bytes());
-        if had_draft || draft.is_some() {
+        if earlier.is_some() || draft.is_some() {
             self.note_draft(client, draft);
         }
         if let Err(farewell) = outcome {

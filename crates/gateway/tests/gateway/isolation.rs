@@ -308,6 +308,22 @@ fn drafts_are_finished_one_by_one_when_they_hold_too_much_memory() {
     assert!(bounded * 4 < unbounded, "{bounded} and {unbounded} polls");
 }
 
+/// The bug access-3000. With so long a slice, each first one is as large as it is with large rows.
+#[test]
+fn the_first_slices_of_many_snapshots_stay_within_the_memory_for_drafts() {
+    let mut world =
+        World::with_crowded_zone(|it| (it.draft_bytes, it.slice) = (500_000, Duration::from_millis(2)));
+    for abuser in 10..50 {
+        let client = world.rig.connect(abuser, None);
+        world.subscribe(client, city(1, 1));
+    }
+    for _ in 0..1000 {
+        world.play(1);
+        assert!(world.rig.gateway.draft_bytes() < 1_500_000, "{} bytes", world.rig.gateway.draft_bytes());
+    }
+    assert_eq!(sections(&world.told).filter(|it| it.fresh && it.subscription.0 == 1).count(), 40);
+}
+
 #[test]
 fn a_client_whose_draft_is_discarded_while_its_edges_link_is_full_still_gets_its_snapshot() {
     let mut world = World::with_crowded_zone(|config| (config.draft_bytes, config.lane_connections) = (0, 1));
