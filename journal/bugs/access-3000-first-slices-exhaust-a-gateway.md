@@ -21,3 +21,17 @@ A draft that turns out to be long while there is no room is given up at once. It
 ## Cost
 
 Such a client's first slice is written twice.
+
+## The runs after the fix
+
+One edge thread and one gateway thread each had a cap of 2 GiB, on a busy machine. 1,000 guests of one address read nothing, while a signed-in player made a call every 0.1 s and waited to see it. That player kept its connection in each run.
+The peaks are of resident memory, which is more than what the limits count.
+
+| Each guest | Gateway's peak, MiB | Edge's peak, MiB | Player's longest wait, s |
+|---|--:|--:|--:|
+| Subscribes to that result, in JSON | 338 | 659 | 0.11 |
+| The same in binary | 310 | 651 | 0.17 |
+| The same with compression | 319 | 795 | 0.11 |
+| Sends 7 MiB of a hello, in JSON | 33 | 599 | 0.11 |
+| The same in binary | 34 | 608 | 0.09 |
+| Makes 32 subscriptions with 60 kB of arguments, in JSON | 550 | 693 | 0.27 |
