@@ -350,9 +350,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [disks-5](bugs/disks-5-full-disk-never-drops-its-expired-log.md) | Nearly full disks never drop a log that has expired, so the world stops for good | fixed |
 | [disks-15](bugs/disks-15-corrections-add-up.md) | Small corrections of a clock add up to a step, and stop a world on one machine | fixed |
 | [leads-28](bugs/leads-28-restore-waits-for-a-game-that-cannot-load.md) | `restore` waits in silence for a game that cannot load | fixed |
-| [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | open |
-| [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | open |
-| [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | open |
+| [stress-1](bugs/stress-1-wave-of-logins-never-ends.md) | A wave of logins with compressed snapshots does not end | fixed |
+| [stress-4](bugs/stress-4-redirect-cuts-a-slow-clients-frame.md) | A redirect cuts a slow client's frame, again and again, until its token expires | fixed |
+| [leads-24](bugs/leads-24-stopped-client-keeps-calls-waiting.md) | A stopped client keeps a call for 60 s, and then blames the gateways | fixed |
 | [console-3](bugs/console-3-a-double-click-on-kill-its-writer.md) | A double click on "Kill its writer" kills two nodes of three | fixed |
 | [core-5](bugs/core-5-detained-row-stops-searches.md) | One detained player stops a whole zone's indexed searches after a migration | fixed |
 | [core-6](bugs/core-6-detained-player-cannot-connect.md) | With `onAdmit`, a detained player cannot connect | fixed |
@@ -443,9 +443,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stress-8](bugs/stress-8-readers-dropped-for-idlers.md) | Guests that read nothing get a reading player dropped, every time | fixed |
 | [stress-5](bugs/stress-5-pins-without-a-size.md) | One guest that does not read makes a gateway keep six times the history | fixed |
 | [stress-6](bugs/stress-6-overload-leaves-clients-far-behind.md) | A small script for edges-21 | open |
-| [stress-2](bugs/stress-2-wave-of-snapshots-drops-fast-readers.md) | Players who read at full speed are dropped as slow (edges-13 is back) | open |
-| [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | open |
-| [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | open |
+| [stress-2](bugs/stress-2-wave-of-snapshots-drops-fast-readers.md) | Players who read at full speed are dropped as slow (edges-13 is back) | fixed |
+| [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | fixed |
+| [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | fixed |
 | [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
 | [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | fixed |
 | [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | fixed |
@@ -453,7 +453,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trades-7](bugs/trades-7-driftmere-refund-overflows.md) | In Driftmere, another player's coin makes a refund overflow | fixed |
 | [console-5](bugs/console-5-smaller-faults-of-the-pages.md) | Smaller faults of the pages | fixed |
 | [apps-4](bugs/apps-4-claims-read-as-absent.md) | A game may list the claims `aud`, `exp` and `nbf`, and then reads them as absent | fixed |
-| [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | open |
+| [apps-5](bugs/apps-5-json-client-without-settled-below-is-refused.md) | A JSON client that leaves out `settled_below` ends up refused | fixed |
 | [core-2](bugs/core-2-new-default-cuts-an-unchanged-query.md) | A new default cuts a query that has not changed, and its client loses events | fixed |
 | [core-3](bugs/core-3-calls-behind-a-crossing-are-refused.md) | Calls that queue behind a crossing run at 23 a second, and the rest are refused | fixed |
 | [core-4](bugs/core-4-subscription-fails-within-its-limits.md) | A subscription is ended for a limit that its connection never exceeds | fixed |
@@ -470,10 +470,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-16](bugs/leads-16-drain-counts-a-dead-machine.md) | A drain counts a dead machine as live | fixed |
 | [backups-5](bugs/backups-5-corrected-clock-forks-the-backup.md) | Setting the agent's clock back forks the backup at an earlier restart | fixed |
 | [record-5](bugs/record-5-short-hole-in-a-backup-is-no-gap.md) | Holes of up to 10 s in a backup are not reported | fixed |
-| [door-2](bugs/door-2-gateway-without-the-providers-key-throws-players-out.md) | A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections | open |
+| [door-2](bugs/door-2-gateway-without-the-providers-key-throws-players-out.md) | A gateway that lacks the provider's keys is ready, is given a region, and ends its players' connections | fixed |
 | [studio-2](bugs/studio-2-damage-found-at-a-start-is-not-reported.md) | Damage that a node finds at its start reaches no metric, alert or status | fixed |
 | [studio-3](bugs/studio-3-hung-disk-raises-no-alert.md) | A hung disk raises no alert, and its node stays ready | fixed |
-| [apps-7](bugs/apps-7-edge-with-a-fast-clock-refuses-json-calls.md) | An edge whose clock is ahead gets all JSON calls without `born` refused | open |
+| [apps-7](bugs/apps-7-edge-with-a-fast-clock-refuses-json-calls.md) | An edge whose clock is ahead gets all JSON calls without `born` refused | fixed |
 | [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | After a partition, a query by owner misses a gift's insert, with no reset (seed 440102321) | fixed |
 | [disks-4](bugs/disks-4-writer-without-majority-takes-calls.md) | A writer whose only live follower is waiting takes calls that it must refuse | fixed |
 | [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | open |
@@ -485,7 +485,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-secrets](bugs/x-secrets.md) | A leaked secret cannot be contained | open |
 | [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | fixed |
 | [x-history-lost](bugs/x-history-lost.md) | A zone that has lost transactions stops until the world is restored | open |
-| [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | open |
+| [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | fixed |
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | open |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
@@ -668,7 +668,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
 | [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
-| [calls-3000](bugs/calls-3000-admission-waits-for-a-slow-move.md) | A player's admission waits for a move that takes seconds | open |
+| [calls-3000](bugs/calls-3000-admission-waits-for-a-slow-move.md) | A player's admission waits for a move that takes seconds | fixed |
 | [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | fixed |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
