@@ -12,7 +12,7 @@ Three places shed memory, and each chose by size alone.
 
 ## Fix
 
-All use `choose_to_drop` in `crates/edge/src/memory.rs`. It takes first those whose sockets have taken nothing for longest, and counts a guest as 5 s longer. A strict order of guests before players would let a few idle accounts keep every guest out.
+All use `choose_to_drop` in `crates/edge/src/memory.rs`. It takes first those whose sockets have taken nothing for longest, and counts a guest as 5 s longer, within the bounds of [kits-10](kits-10-one-player-gets-guests-dropped.md). A strict order of guests before players would let a few idle accounts keep every guest out.
 
 ## Test
 

@@ -19,7 +19,7 @@ use zonedb_format::map::{GatewayEntry, Map};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, Timestamp, pop_and_rewind, rare};
+use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Key, Moment, Timestamp, pop_and_rewind, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -117,6 +117,8 @@ struct Client {
     credit: u64,
     is_blocked: bool,
     is_signed_in: bool,
+    /// Whom its `Welcome` has named.
+    player: Option<Key>,
 }
 
 impl Client {
@@ -440,6 +442,7 @@ impl EdgeLinks {
             credit,
             is_blocked: false,
             is_signed_in,
+            player: None,
         });
         self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
@@ -502,6 +505,7 @@ impl EdgeLinks {
                 }
             }
             ServerMessage::Welcome(ref mut welcome) => {
+                client.player = Some(welcome.caller);
                 welcome.schema.take().inspect(|schema| link.send_schema(welcome.game_version, schema));
                 link.channel.sender.send(route, &Down::Message(route, message));
             }
@@ -632,8 +636,9 @@ impl EdgeLinks {
         for (&edge, link) in &self.links {
             holdings.extend(link.channel.holders().map(|(route, bytes)| {
                 let client = link.routes.get(&route).and_then(|id| self.clients.get(*id));
-                let is_signed_in = client.is_some_and(|client| client.is_signed_in);
-                ((edge, route), Holding { bytes, is_signed_in, idle: Duration::ZERO })
+                let (player, is_signed_in) =
+                    client.map(|it| (it.player, it.is_signed_in)).unwrap_or_default();
+                ((edge, route), Holding { bytes, player, is_signed_in, idle: Duration::ZERO })
             }));
         }
         for ((edge, route), _) in choose_to_drop(holdings, BUFFERED_BYTES_MAX) {

@@ -598,7 +598,12 @@ impl Edge {
             .as_ref()
             .and_then(|it| Some(self.gateways.get(it.gateway)?.channel.bytes_of(it.route)));
         let bytes = session.held_bytes() + buffered.unwrap_or(0);
-        Some(Holding { bytes, is_signed_in: session.is_signed_in(), idle: Duration::ZERO })
+        Some(Holding {
+            bytes,
+            player: session.player,
+            is_signed_in: session.is_signed_in(),
+            idle: Duration::ZERO,
+        })
     }
 
     fn shed_memory(&mut self) {
@@ -609,7 +614,8 @@ impl Edge {
         for (id, gateway) in self.gateways.iter() {
             holdings.extend(gateway.channel.holders().map(|(route, bytes)| {
                 let is_signed_in = self.sessions.get(route.slot).is_some_and(|it| it.is_signed_in());
-                ((id, route), Holding { bytes, is_signed_in, idle: Duration::ZERO })
+                let player = self.sessions.get(route.slot).and_then(|it| it.player);
+                ((id, route), Holding { bytes, player, is_signed_in, idle: Duration::ZERO })
             }));
         }
         for ((id, route), _) in choose_to_drop(holdings, BUFFERED_BYTES_MAX) {

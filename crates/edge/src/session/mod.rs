@@ -21,7 +21,7 @@ use std::time::Duration;
 use stream::Stream;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, HistoryId, Moment, SessionId, ShardId, Timestamp, rare};
+use zonedb_model::{GatewayId, HistoryId, Key, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Features,
     ForeignIds, Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
@@ -108,6 +108,8 @@ pub struct Session {
     pub asked_to_leave: Option<Moment>,
     /// It is a guest, and its gateway signs credentials with another secret than that of the one which it holds.
     pub is_credential_stale: bool,
+    /// Whom its `Welcome` has named.
+    pub player: Option<Key>,
     /// A gateway has turned it away with [`key_unconfirmed`].
     pub lacks_key: bool,
     /// What the last gateway that welcomed it has said of its admission.
@@ -208,6 +210,7 @@ impl Session {
             is_credential_stale: false,
             may_be_served_until: None,
             last_try: None,
+            player: None,
             lacks_key: false,
             admission: None,
             client,
@@ -681,6 +684,7 @@ impl Session {
         let is_trusted = |shard: ShardId| is_same_history && shard <= welcome.grid.shared_shard();
         self.stream.keep_floors(is_trusted);
         self.calls.keep_positions(is_trusted);
+        self.player = Some(welcome.caller);
         (self.welcomed, self.last_try) = (Some((out.now, welcome.time)), None);
         welcome.credential.iter().for_each(|credential| self.credential.clone_from(credential));
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);

@@ -179,7 +179,12 @@ impl Connection {
         let queries = queries.map(|it| it.subscription.args.view().bytes().len() + it.plan.held_bytes());
         let early = self.greeting.as_ref().map_or(0, |greeting| greeting.held_bytes());
         let bytes = queries.sum::<usize>() + self.handles.held_bytes() + early;
-        zonedb_edge::Holding { bytes, is_signed_in: !self.is_guest, idle: std::time::Duration::ZERO }
+        zonedb_edge::Holding {
+            bytes,
+            player: Some(self.caller),
+            is_signed_in: !self.is_guest,
+            idle: std::time::Duration::ZERO,
+        }
     }
 
     /// Tells the player's shard that the player is here, if the game cares.

@@ -316,7 +316,9 @@ impl Sockets {
             self.counts.held_bytes += own;
             connection.reading_checks = connection.reading_checks.saturating_sub(1);
             let (bytes, is_signed_in) = other.map_or((own, false), |it| (own + it.bytes, it.is_signed_in));
-            holdings.push((id, Holding { bytes, is_signed_in, idle: connection.check_idleness(now) }));
+            let player = other.and_then(|it| it.player);
+            holdings
+                .push((id, Holding { bytes, player, is_signed_in, idle: connection.check_idleness(now) }));
             if connection.stage == Stage::Open && connection.pulse.check() {
                 self.inputs.push_back(Input::Blocked(id));
             }

@@ -157,7 +157,7 @@ async fn a_client_that_reads_nothing_is_dropped_before_one_for_which_the_thread_
     run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
     sockets.check(Moment(0), |_| None);
     assert_eq!(sockets.counts().open, 2);
-    let subscriptions = Holding { bytes: 80 << 20, is_signed_in: false, idle: Duration::ZERO };
+    let subscriptions = Holding { bytes: 80 << 20, player: None, is_signed_in: false, idle: Duration::ZERO };
     sockets.check(Moment(2_000_000), |id| (id == reader).then_some(subscriptions));
     assert!(matches!(sockets.next_input(), Some(Input::Gone(id)) if id == idler));
     assert_eq!(sockets.counts().open, 1);
