@@ -39,6 +39,7 @@ mod soundness;
 mod sources;
 mod stateless;
 mod strip;
+mod succession;
 mod typescript;
 mod watchdog;
 
@@ -50,6 +51,7 @@ pub use runtime::Observer;
 pub use signatures::Signatures;
 pub use sources::{Sources, read_text};
 pub use strip::to_javascript;
+pub use succession::{Waivers, World, check_succession};
 pub use watchdog::clock_of_this_thread;
 
 use declare::Purpose;
@@ -58,7 +60,6 @@ use program::{Lineage, Program};
 use zonedb_model::TableId;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Game;
-use zonedb_model::ticks::Schedule;
 
 /// The example game's source.
 pub const DRIFTMERE: &str = include_str!("../../../games/driftmere/index.ts");
@@ -163,43 +164,6 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
         Some((old.name, why))
     };
     old.handlers.into_iter().filter_map(check).collect()
-}
-
-/// Refuses a game that breaks a handler which `allowed` does not name.
-pub fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
-    let broken = broken_handlers(old, new);
-    let Some((name, why)) = broken.iter().find(|(name, _)| !allowed.contains(name)) else { return Ok(()) };
-    Err(format!(
-        "messages and timers that are under way may become dead letters at the handler `{name}`: {why}. Keep it as it was, and \
-         add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
-    ))
-}
-
-/// Refuses what may be a renamed tick. A zone knows a tick by its name, and would run it twice in one period.
-pub fn check_ticks(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
-    fn only_in<'a>(game: &'a Game, other: &'a Game) -> impl Iterator<Item = &'a String> {
-        let names = |game: &'a Game| {
-            game.schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart).map(|it| &it.name)
-        };
-        names(game).filter(move |name| names(other).all(|other| other != *name))
-    }
-    match only_in(old, new).next().zip(only_in(new, old).find(|name| !allowed.contains(name))) {
-        Some((removed, added)) => Err(format!(
-            "the tick `{removed}` is gone and `{added}` is new. If that is a rename, its work would be done twice in the \
-             current period: keep the name, or add `{added}` once that period is over. If it may run at once, publish \
-             with --new-ticks {added}"
-        )),
-        None => Ok(()),
-    }
-}
-
-/// A request of `game` that lacks a `.replied()` or `.returned()` which it has had. Release 0.3 cannot take such a request.
-pub fn request_with_removed_follow_up(game: &Game) -> Option<String> {
-    let declare::Declared { handlers, signatures, .. } = examine(game).ok()?;
-    handlers
-        .into_iter()
-        .find(|it| it.is_request && !follow_ups::Removed::of(it, &signatures).is_empty())
-        .map(|it| it.name)
 }
 
 /// The migrations that `old` exports and `new` lacks, each with its table. A row that still needs one could not be read.

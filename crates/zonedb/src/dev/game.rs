@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use zonedb_operator::Operator;
 use zonedb_protocol::json::SharedRows;
-use zonedb_script::{DRIFTMERE, Sources};
+use zonedb_script::{DRIFTMERE, Sources, Waivers};
 
 /// A game is a few small files. Reading them is simpler than watching them, and works on every file system.
 const READ_EVERY: Duration = Duration::from_millis(250);
@@ -157,11 +157,10 @@ impl Source {
         if game == *map.game {
             return Ok(None);
         }
-        crate::operate::publish::check_removed_migrations(operator, &map.game, &game).await?;
-        for (name, why) in zonedb_script::broken_handlers(&map.game, &game) {
-            eprintln!(
-                "Messages and timers under way may become dead letters at `{name}`: {why}. `zonedb publish` would refuse this."
-            );
+        let world = crate::operate::publish::survey(operator).await?;
+        let verdict = zonedb_script::check_succession(&map.game, &game, &world, &Waivers::All);
+        for warning in verdict.map_err(Error::msg)? {
+            eprintln!("{warning}. `zonedb publish` would refuse this.");
         }
         Ok(Some(operator.publish(game, map.game_version).await?))
     }

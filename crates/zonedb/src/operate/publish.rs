@@ -5,10 +5,8 @@ use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::Position;
-use zonedb_model::schema::Game;
-use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_operator::Operator;
-use zonedb_script::{Consent, Sources};
+use zonedb_script::{Consent, Sources, Waivers, World};
 use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
@@ -45,6 +43,7 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
     let consent = Consent { drops: args.drop, spent: args.spent };
+    let waivers = Waivers::Named { handlers: args.break_handlers, ticks: args.new_ticks };
     if args.for_load {
         let whole = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?;
         sources = sources.at_rest(&whole.schema);
@@ -55,17 +54,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
-        let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent)
-            .and_then(|game| {
-                zonedb_script::check_handlers(&map.game, &game, &args.break_handlers).map(|()| game)
-            })
+        let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent).map_err(refusal)?;
+        zonedb_script::check_succession(&map.game, &game, &survey(&operator).await?, &waivers)
             .map_err(refusal)?;
-        zonedb_script::check_ticks(&map.game, &game, &args.new_ticks).map_err(refusal)?;
-        check_start_hooks(&operator, &map.game, &game).await.map_err(|why| refusal(format!("{why:#}")))?;
-        check_follow_ups(&game, map.cluster_version).map_err(refusal)?;
-        check_removed_migrations(&operator, &map.game, &game)
-            .await
-            .map_err(|why| refusal(format!("{why:#}")))?;
         let version = map.game_version;
         if game == *map.game {
             if !args.check {
@@ -93,48 +84,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// A start hook runs once, and waits only for the first version of all shared tables. Nothing says beforehand which it reads.
-async fn check_start_hooks(operator: &Operator, old: &Game, new: &Game) -> Result<()> {
-    let is_new =
-        |it: &&TickDef| it.schedule == Schedule::ZoneStart && old.schema.ticks().all(|had| had != *it);
-    let table =
-        new.schema.declared_tables().find(|it| new.schema.is_shared(it.id) && !old.schema.is_shared(it.id));
-    let Some((hook, table)) = new.schema.ticks().find(is_new).zip(table) else { return Ok(()) };
+/// What decides whether a game may follow the running one. A row that lacks a migration may be missed, by moving between
+/// two shards as they answer. If that migration is removed, the row counts as failed until it is exported again.
+pub async fn survey(operator: &Operator) -> Result<World> {
     let status = operator.status().await?;
-    ensure!(
-        status.reports.values().all(|it| it.shared_version <= Some(Position(0))),
-        "the start hook `{}` would run before the new shared table `{}` can be filled, and never again: publish the \
-         table without the hook, fill it, and then publish the hook",
-        hook.name,
-        table.name
-    );
-    Ok(())
-}
-
-/// Refuses to remove a migration while a row may still need it. A row that slips past this check, by moving between two
-/// shards as they answer, counts as failed until the migration is exported again.
-pub async fn check_removed_migrations(operator: &Operator, old: &Game, new: &Game) -> Result<()> {
-    let removed = zonedb_script::removed_migrations(old, new);
-    if removed.is_empty() {
-        return Ok(());
-    }
-    let status = operator.status().await?;
-    for (table, name) in removed {
-        ensure!(
-            status.migrations().iter().all(|it| it.table != table)
-                && status.uncounted_in_migrations().is_empty(),
-            "some rows may still need the migration `{name}`: keep exporting it until `zonedb status` shows every \
-             shard's writer and no rows to migrate"
-        );
-    }
-    Ok(())
-}
-
-fn check_follow_ups(game: &Game, version: ClusterVersion) -> Result<(), String> {
-    match (version < ClusterVersion::SECOND).then(|| zonedb_script::request_with_removed_follow_up(game)) {
-        Some(Some(name)) => Err(format!(
-            "`{name}` can lose its .replied() or .returned() only after `zonedb finalize`: keep it until then"
-        )),
-        _ => Ok(()),
-    }
+    let tables_behind = match status.uncounted_in_migrations().is_empty() {
+        true => status.migrations().iter().map(|it| it.table).collect(),
+        false => status.map.game.schema.tables.iter().map(|it| it.id).collect(),
+    };
+    Ok(World {
+        tables_behind,
+        has_shared_rows: status.reports.values().any(|it| it.shared_version > Some(Position(0))),
+        admits_release_0_3: status.map.cluster_version < ClusterVersion::SECOND,
+    })
 }

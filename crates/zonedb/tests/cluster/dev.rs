@@ -214,6 +214,29 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
     dev.interrupt().await;
 }
 
+/// Bug logic-23.
+#[tokio::test]
+async fn a_save_is_judged_as_a_publish_is() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
+    let save = |more: &str| {
+        let head = r#"import { everyZone, onZoneStart, shared, t } from "zonedb";
+            export const price = shared({ id: t.key() });"#;
+        fs::write(folder.path().join("draft"), format!("{head} export const {more};")).unwrap();
+        fs::rename(folder.path().join("draft"), folder.path().join("index.ts")).unwrap();
+    };
+    save("wage = everyZone(60000, () => {})");
+    let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    fs::write(folder.path().join("prices.json"), r#"{ "price": [{ "id": 1 }] }"#).unwrap();
+    dev.run(&["share", "prices.json"]);
+
+    save("pay = everyZone(60000, () => {})");
+    dev.wait_for("Published version 2").await;
+    assert!(dev.output().contains("`pay` may repeat what `wage` has done"), "{}", dev.output());
+    save("camp = shared({ id: t.key() }), settle = onZoneStart(() => {})");
+    dev.wait_for("was not published: the start hook `settle` would run before").await;
+    dev.interrupt().await;
+}
+
 #[tokio::test]
 async fn saving_the_same_text_tries_a_failed_publish_again() {
     let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());

@@ -123,3 +123,20 @@ fn a_test_cannot_publish_what_a_cluster_would_refuse() {
         });"#;
     assert_passes([&previous, &index, tests]);
 }
+
+/// Bug logic-23.
+#[test]
+fn a_test_cannot_publish_a_start_hook_beside_an_unfilled_table() {
+    let previous = r#"import { onZoneStart, shared, t } from "zonedb";
+        export const price = shared({ id: t.key() });"#;
+    let index = format!(
+        "{previous} export const camp = shared({{ id: t.key() }}), settle = onZoneStart(() => {{}});"
+    );
+    let tests = r#"import { assert, test } from "zonedb/test";
+        test("before the first share", { game: "previous.ts" }, (world) => world.publish());
+        test("after it", { game: "previous.ts" }, async (world) => {
+          world.share({ price: [{ id: 1 }] });
+          await assert.rejects(async () => world.publish(), "the start hook `settle` would run before");
+        });"#;
+    assert_passes([previous, &index, tests]);
+}
