@@ -36,7 +36,7 @@ const LIMITS: [(&str, &str); 17] = [
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
+pub enum Kind {
     Replied,
     ReturnedRequest,
     ReturnedMessage,
@@ -46,8 +46,13 @@ enum Kind {
     Disconnect,
 }
 
+pub const KINDS: [Kind; 7] = {
+    use Kind::*;
+    [Replied, ReturnedRequest, ReturnedMessage, Timer, RepeatingTimer, Connect, Disconnect]
+};
+
 /// A game in which a step of this kind runs `excess` for as long as its zone has an item.
-fn game(kind: Kind, excess: &str) -> String {
+pub fn game(kind: Kind, excess: &str) -> String {
     let spells = Vec::from_iter((0..65).map(|n| format!("spell{n}")));
     let declared: String =
         spells.iter().map(|it| format!("export const {it} = handler({{}}, () => {{}});")).collect();
@@ -78,6 +83,12 @@ fn pass(world: &mut World, seconds: u64) {
 
 /// Has a step of this kind tried on the player `key`.
 fn try_step(world: &mut World, kind: Kind, key: u64, other: u64) {
+    begin_step(world, kind, key, other);
+    pass(world, 3600);
+}
+
+/// Commits what leads to such a step. The repeating timer is due after an hour.
+pub fn begin_step(world: &mut World, kind: Kind, key: u64, other: u64) {
     let mut call = |name, args: &[_]| _ = begin(world, A, key, name, args).unwrap();
     match kind {
         Kind::Replied => call("buy", &[number(other)]),
@@ -88,7 +99,6 @@ fn try_step(world: &mut World, kind: Kind, key: u64, other: u64) {
         Kind::Connect => _ = tell(world, key, 1, 1, true),
         Kind::Disconnect => [true, false].into_iter().for_each(|it| assert!(tell(world, key, 1, 1, it))),
     }
-    pass(world, 3600);
 }
 
 /// A clock that has gone on by a second whenever it is read.
@@ -100,14 +110,12 @@ fn racing_clock() -> Duration {
 /// Bugs trades-1, trades-6 and runs-1. The 50,000 writes are not among the limits, since the steps end long before.
 #[test]
 fn every_kind_of_step_waits_at_every_limit_and_completes_once_the_cause_is_gone() {
-    use Kind::*;
-    let kinds = [Replied, ReturnedRequest, ReturnedMessage, Timer, RepeatingTimer, Connect, Disconnect];
     std::thread::scope(|scope| {
-        for kind in kinds {
+        for kind in KINDS {
             // No other kind has a result.
             let limits = LIMITS
                 .into_iter()
-                .filter(move |(_, excess)| kind == Replied || !excess.starts_with("return"));
+                .filter(move |(_, excess)| kind == Kind::Replied || !excess.starts_with("return"));
             scope.spawn(move || limits.for_each(|(words, excess)| wait_and_complete(kind, words, excess)));
         }
     });

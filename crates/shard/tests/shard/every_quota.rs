@@ -1,0 +1,135 @@
+//! Every kind of completing step against the quotas of docs/limits.md that a shard applies to a run.
+
+use crate::completing::{begin, count, dead_letters, limits, number, quota_violation, troubles};
+use crate::every_limit::{KINDS, Kind, begin_step, game};
+use crate::leases::tell;
+use crate::world::{SHARDS, World, key_at, middle};
+use std::time::Duration;
+use zonedb_format::request::Ask;
+use zonedb_model::{GatewayId, Position, ShardId};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+/// The zone to which nothing is carried while a quota is to stay used up.
+const FAR: ShardId = SHARDS[3];
+
+const CAUSES: &str = "export const attempt = call(player, {}, complete);
+    export const bomb = handler({}, () => { throw new Error('oops'); });
+    export const fuse = handler({}, (ctx) => ctx.send(player, ctx.key, bomb));
+    export const litter = call(player, {}, (ctx) => { ctx.send(player, ctx.key, bomb); ctx.setTimer(player, ctx.key, fuse, 0); });
+    export const verse = handler({}, () => {}).ordered();
+    export const recite = call(player, {}, (ctx) => { for (let n = 0; n < 4096; n++) ctx.send(player, FAR, verse); });
+    export const pour = handler({ left: t.u8() }, (ctx, { left }) => {
+      for (let n = 0; n < 125; n++) ctx.send(player, FAR, nothing, { text: LONG });
+      if (left) ctx.setTimer(player, ctx.key, pour, 0, { left: left - 1 });
+    });
+    export const flood = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, pour, 0, { left: 8 }));
+    export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
+    export const write = call(player, {}, (ctx) => {
+      for (let n = 0; n < 110; n++) ctx.insert(book, { at: { owner: ctx.key }, text: LONG });
+    });";
+
+/// Words of a quota's error, code that needs some of it, and what uses it up for a player.
+type Quota = (&'static str, &'static str, fn(&mut World, u64));
+
+const QUOTAS: [Quota; 5] = [
+    ("full of dead letters", "ctx.send(player, ctx.key, bomb);", litter),
+    ("full of dead letters", "ctx.setTimer(player, ctx.key, bomb, 1e9);", litter),
+    ("ordered", "ctx.send(player, FAR, verse);", |world, key| {
+        _ = begin(world, A, key, "recite", &[]).unwrap()
+    }),
+    ("waiting already", "ctx.send(player, FAR, nothing);", |world, key| {
+        begin(world, A, key, "flood", &[]).unwrap();
+        wait_cut_off(world, 10);
+    }),
+    ("left this zone too often", "ctx.update(player, ctx.key, { at: { x: 1.5, y: 0.5 } });", |world, key| {
+        (0..2).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
+        [B, A, B, A].into_iter().for_each(|zone| _ = world.call(key, "move", &[middle(zone)]).unwrap());
+    }),
+];
+
+/// Makes one dead letter with a caller, and one without.
+fn litter(world: &mut World, key: u64) {
+    world.call(key, "litter", &[]).unwrap();
+    world.wait(1);
+}
+
+fn wait_cut_off(world: &mut World, seconds: u64) {
+    for _ in 0..seconds * 4 {
+        world.wall = world.wall + Duration::from_millis(250);
+        for (from, to) in [(A, B), (B, A), (A, A)] {
+            world.tick(from);
+            world.commit(from);
+            world.carry(from, to);
+            world.commit(to);
+            world.carry_ack(to, from);
+        }
+    }
+}
+
+/// With a player in `A` who has an item, and one in `B`.
+fn world(limits: Limits, kind: Kind, code: &str) -> (World, u64, u64) {
+    let far = key_at(FAR, 90);
+    let mut world =
+        World::running_within(limits, &format!("{} const FAR = {far}; {CAUSES}", game(kind, code)));
+    world.gateways = vec![GatewayId(1)];
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    world.call(far, "join", &[middle(FAR)]).unwrap();
+    world.call(other, "give", &[number(key), number(1)]).unwrap();
+    (world, key, other)
+}
+
+#[test]
+fn every_kind_of_step_is_exempt_from_the_quotas_on_owned_rows_and_on_a_transactions_size() {
+    let quotas = [
+        ("may own at most", "ctx.insert(item, { at: { owner: ctx.key } });"),
+        ("to the log", "ctx.insert(note, { one: LONG });"),
+    ];
+    for (kind, (words, code)) in KINDS.into_iter().flat_map(|kind| quotas.map(|quota| (kind, quota))) {
+        let (mut world, key, other) = world(Limits { transaction_bytes: 50_000, ..limits() }, kind, code);
+        quota_violation(&mut world, other, key);
+        let rejection = world.call(key, "attempt", &[]).unwrap_err();
+        assert!(rejection.contains(words), "{rejection}");
+        begin_step(&mut world, kind, key, other);
+        world.wall = world.wall + Duration::from_secs(3600);
+        world.wait(3);
+        assert_eq!((count(&world, key), dead_letters(&world)), (1, 0), "{kind:?} at {code}");
+    }
+}
+
+#[test]
+fn every_kind_of_step_waits_at_every_other_quota_and_completes_once_there_is_room() {
+    std::thread::scope(|scope| {
+        for quota in QUOTAS {
+            scope.spawn(move || KINDS.into_iter().for_each(|kind| wait_and_complete(kind, quota)));
+        }
+    });
+}
+
+fn wait_and_complete(kind: Kind, (words, code, use_up): Quota) {
+    let case = format!("{kind:?} at {code}");
+    let limits = Limits { dead_letter_bytes: 1, queue_bytes: 1 << 20, ..Limits::default() };
+    let (mut world, key, other) = world(limits, kind, code);
+    // A rate would recover in the hour until this timer is due.
+    if kind == Kind::RepeatingTimer {
+        begin_step(&mut world, kind, key, other);
+        world.wall = world.wall + Duration::from_secs(3596);
+        use_up(&mut world, key);
+    } else {
+        use_up(&mut world, key);
+        begin_step(&mut world, kind, key, other);
+    }
+    let letters = dead_letters(&world);
+    wait_cut_off(&mut world, 5);
+    let said = troubles(&mut world);
+    assert!(kind == Kind::Connect || said.contains(words), "{case}: {said}");
+    world.fail_over(A);
+    assert_eq!((count(&world, key), dead_letters(&world)), (0, letters), "{case}");
+
+    world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
+    world.wait(30);
+    assert!(kind != Kind::Connect || tell(&mut world, key, 2, 1, true), "{case}");
+    world.wait(30);
+    assert_eq!(count(&world, key), 1, "{case}");
+}
