@@ -9,6 +9,7 @@ mod lost_site;
 mod migrations;
 mod mishaps;
 mod operating;
+mod undoing;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};
 use serde_json::Value as Json;

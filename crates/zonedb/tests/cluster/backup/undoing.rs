@@ -1,0 +1,109 @@
+//! "Undo a bad publish" of `docs/operating/restore.md`, step by step, for a version whose migration was the mistake.
+
+use super::games::rows;
+use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
+use crate::harness::{Cluster, Shape, eventually, take_turn};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use std::process::Output;
+use zonedb_model::Key;
+use zonedb_script::Sources;
+
+const GOOD: &str = r#"import { call, migrate, t, table } from "zonedb";
+export const player = table({ id: t.key(), gold: t.u32(), title: t.string().default("") });
+export const earn = call(player, {}, (ctx) => ctx.update(player, ctx.key, { gold: ctx.get(player, ctx.key).gold + 1 }));
+"#;
+
+/// It goes with a rename of `gold`, and spoils titles in a way that no migration can take back.
+const BAD_MIGRATION: &str = "export const inCopper = migrate(player, (old) => ({ copper: old.gold * 100, title: old.title.slice(0, 4) }));";
+const BAD_CALL: &str = "export const rest = call(player, {}, (ctx) => ctx.delete(player, ctx.key));";
+
+const REPAIRS: &str = r#"export const inGold = migrate(player, (old) => ({ copper: old.copper / 100 }));
+export const retitle = call(player, { id: t.key(), title: t.string() }, (ctx, { title }) => ctx.update(player, ctx.key, { title }))
+  .addressedTo("id").requires("gm");"#;
+
+async fn give(cluster: &Cluster, command: &[&str], text: &str) -> Output {
+    std::fs::write(cluster.folder().join(command[1]), text).unwrap();
+    cluster.cli(command).await
+}
+
+async fn publish(cluster: &Cluster, source: &str) -> Output {
+    give(cluster, &["publish", "index.ts"], source).await
+}
+
+/// The players' lines, by key.
+async fn export(cluster: &Cluster, name: &str, flags: &[&str]) -> BTreeMap<u64, Json> {
+    stdout(cluster.cli(&[&["export", name], flags].concat()).await);
+    let text = std::fs::read_to_string(cluster.folder().join(name).join("player.jsonl")).unwrap();
+    let lines = text.lines().map(|line| serde_json::from_str::<Json>(line).unwrap());
+    lines.map(|line| (line["row"]["id"].as_u64().unwrap(), line)).collect()
+}
+
+async fn play(cluster: &Cluster, key: u64, call: &str) {
+    let client = cluster.client(Key(key)).await;
+    eventually(call, async || client.call(call, json!({})).await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undoing_a_bad_migration_loses_no_row_no_value_and_no_play() {
+    let renamed = GOOD.replace("gold", "copper").replace("t.u32()", "t.u32().was('gold')");
+    let bad = renamed.replace("+ 1 ", "+ 100 ") + BAD_MIGRATION + BAD_CALL;
+    let corrected = renamed.clone() + BAD_MIGRATION + REPAIRS;
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&Sources::single(GOOD), None).unwrap());
+    let (live, store) =
+        (Cluster::start_out_of_turn(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    let titles = [(1, "Duke"), (2, "Baroness"), (3, "Margrave")];
+    let line = |(id, title)| {
+        json!({ "table": "player", "row": { "id": id, "gold": 7, "title": title } }).to_string()
+    };
+    stdout(give(&live, &["load", "players.jsonl"], &titles.map(line).join("\n")).await);
+    let mut agent = store.agent(&live);
+    agent.start();
+    play(&live, 3, "earn").await;
+    backed_up_past(&live, now()).await;
+    stdout(publish(&live, &bad).await);
+    play(&live, 1, "earn").await;
+    play(&live, 3, "rest").await;
+
+    // Step 1.
+    let refusal = stderr_of_failure(publish(&live, GOOD).await);
+    assert!(refusal.contains("`player.copper` is gone"), "{refusal}");
+    stdout(publish(&live, &corrected).await);
+    play(&live, 2, "earn").await;
+    backed_up_past(&live, now()).await;
+
+    // Step 2.
+    let commands = stdout(live.cli(&["commands"]).await);
+    let versions = commands.lines().filter_map(|line| Some(line.split_once("  publish  version ")?.1));
+    let before_publish = format!("--before-publish={}", versions.rev().nth(1).unwrap());
+
+    // Step 3.
+    let before = export(&live, "before", &["--from", &store.location, &before_publish]).await;
+    let after = export(&live, "after", &[]).await;
+    let deleted = Vec::from_iter(before.keys().filter(|key| !after.contains_key(key)));
+
+    // Step 4.
+    let lines = |export: &BTreeMap<u64, Json>| {
+        Vec::from_iter(deleted.iter().map(|key| export[key].to_string())).join("\n")
+    };
+    let refusal = stderr_of_failure(give(&live, &["load", "deleted.jsonl"], &lines(&before)).await);
+    assert!(refusal.contains("without the migration"), "{refusal}");
+    let (staging, _) = store.restore(Shape::default(), &["--copy", &before_publish]).await;
+    let refusal = stderr_of_failure(publish(&staging, &corrected).await);
+    assert!(refusal.contains("publish them one after the other"), "{refusal}");
+    stdout(publish(&staging, &(renamed + BAD_MIGRATION)).await);
+    stdout(publish(&staging, &corrected).await);
+    stdout(give(&live, &["load", "deleted.jsonl"], &lines(&export(&staging, "out", &[]).await)).await);
+    let loaded = export(&live, "loaded", &[]).await;
+    for key in before.keys().filter(|key| before[key]["row"]["title"] != loaded[key]["row"]["title"]) {
+        let args = json!({ "id": key, "title": before[key]["row"]["title"] }).to_string();
+        let repair = async || live.cli(&["call", "retitle", &args, "--as=ops", "--role=gm"]).await;
+        eventually("the repair", async || repair().await.status.success().then_some(())).await;
+    }
+
+    assert_eq!(
+        rows(&live, "player").await,
+        titles.map(|(id, title)| json!({ "id": id, "copper": 8, "title": title }))
+    );
+}
