@@ -312,7 +312,7 @@ fn drafts_are_finished_one_by_one_when_they_hold_too_much_memory() {
 #[test]
 fn the_first_slices_of_many_snapshots_stay_within_the_memory_for_drafts() {
     let mut world =
-        World::with_crowded_zone(|it| (it.draft_bytes, it.slice) = (500_000, Duration::from_millis(2)));
+        World::with_crowded_zone(|it| (it.draft_bytes, it.slice) = (500_000, Duration::from_millis(1)));
     for abuser in 10..50 {
         let client = world.rig.connect(abuser, None);
         world.subscribe(client, city(1, 1));
