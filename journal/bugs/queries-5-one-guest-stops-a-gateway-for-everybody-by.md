@@ -19,6 +19,9 @@ What is left: one query's pass over one owner's moving rows is still done in one
 A later reading found no small way to slice it. Dividing the rows among turns would repeat the passes over the changes, each of which takes about as long as a turn may.
 So five passes and the section's list of changes would each need a cursor, and findings that name changes by number. That has not been built.
 
+A third reading found that a walk's step could go through its transaction by the numbers of the changes. But a mirror with another feed filter numbers them differently, and one can replace the old between two turns.
+`Owner::read`, `Owner::whereabouts` and `Mirror::lost_at` would also still pass over all the moving rows in one turn, since their indexes cannot be resumed at a row.
+
 ## Test
 
 `the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time` and `a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others` in `crates/gateway/tests/gateway/long_work.rs`.
