@@ -54,9 +54,11 @@ export class Dev {
     return execFileSync(ZONEDB, args, { cwd: this.folder, encoding: "utf8", stdio: "pipe" });
   }
 
-  async start(): Promise<this> {
+  async start(...flags: string[]): Promise<this> {
     const port = await freePort();
-    const dev = (this.process = spawn(ZONEDB, ["dev", "--port", String(port)], { cwd: this.folder }));
+    const dev = (this.process = spawn(ZONEDB, ["dev", "--port", String(port), ...flags], {
+      cwd: this.folder,
+    }));
     for (const stream of [dev.stdout, dev.stderr]) stream.on("data", (text) => (this.output += text));
     await this.prints("Ctrl-C");
     const [open, console] = this.output.match(/http:\S+/g)!;
