@@ -199,7 +199,7 @@ impl Connection {
                 self.searches_under_way -= 1;
                 self.wants_turn |=
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
-                self.stream.end_search(row, found);
+                self.stream.starting.end_search(row, found);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
                 self.wants_turn |= self.stream.end_doubt(shard, position);

@@ -218,7 +218,7 @@ impl Connection {
             return Ok(());
         }
         let may_be_long =
-            self.stream.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
+            self.stream.starting.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
         if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long, may_pass) {
             rare!("gateway: a turn waits for room on an edge's link");
             waiting.extend((!std::mem::replace(&mut self.is_postponed, true)).then_some(self.client));
@@ -346,7 +346,7 @@ impl Connection {
 
     /// Asks where the next few of the rows are that the stream is about to follow.
     fn search(&mut self, cx: &mut Context, services: &mut Services) {
-        let rows = self.stream.take_searches(SEARCHES_AT_ONCE - self.searches_under_way);
+        let rows = self.stream.starting.take_searches(SEARCHES_AT_ONCE - self.searches_under_way);
         self.searches_under_way += rows.len();
         services.feeds.work.add(Step::Search, rows.len());
         services.feeds.work.add(Step::Change, self.stream.anchor_count());
@@ -378,7 +378,7 @@ impl Connection {
             rare!("gateway: a frame is held back by a lagging shard");
             cx.metrics.holds += 1;
         } else if self.pace.waiting.is_some() {
-            self.pace.waiting = self.pace.waiting.filter(|_| self.stream.has_snapshots_ready());
+            self.pace.waiting = self.pace.waiting.filter(|_| self.stream.starting.has_snapshots_ready());
         }
         let Some(mut frame) = frame else { return };
         self.handles.abbreviate(&mut frame, &mut cx.section_buffers);
@@ -432,7 +432,7 @@ impl Connection {
             Wait::Rows(rows) => {
                 let limits = cx.config.limits_of(self.is_guest);
                 cx.config.rates.with((self.caller, self.foreign_ids.is_some()), limits, |rates| {
-                    self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
+                    self.stream.starting.want_rows(&rows, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);
                 return None;
@@ -533,14 +533,17 @@ impl Connection {
         }
 
         self.clear_obstacles(cx, feeds);
-        let searched =
-            self.stream.open_searches().filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
-        let needed = self.stream.frontier().shards().chain(self.stream.awaited_zones());
+        let searched = self
+            .stream
+            .starting
+            .open_searches()
+            .filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
+        let needed = self.stream.frontier().shards().chain(self.stream.starting.awaited_zones());
         let troubled =
             needed.filter(|it| feeds.is_stalled(now, *it, STALLED_AFTER) || feeds.is_lagging(now, *it));
         let late = self.pace.unclosed.iter().copied().filter(|zone| feeds.is_overdue(*zone));
         let mut stalled: Vec<_> = troubled.chain(searched).chain(late).collect();
-        self.stream.release_snapshots(|_| true);
+        self.stream.starting.release_snapshots(|_| true);
         if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.awaited_rows_in)
         {
             stalled.extend((now - since > STALLED_AFTER).then_some(via));
@@ -567,7 +570,7 @@ impl Connection {
         }
         stalled.sort_unstable();
         stalled.dedup();
-        self.stream.is_stalled = !stalled.is_empty();
+        self.stream.starting.is_stalled = !stalled.is_empty();
         if !stalled.is_empty() {
             self.leave_stopped_zones(cx, services, &stalled);
         }

@@ -247,8 +247,11 @@ impl Connection {
 
     /// The zone that this client's own row is in, or else one that it watches.
     pub fn zone(&self) -> Option<ShardId> {
-        let own =
-            self.stream.anchors().chain(self.stream.sightings()).find(|(row, _)| row.key() == self.caller);
+        let own = self
+            .stream
+            .anchors()
+            .chain(self.stream.starting.sightings())
+            .find(|(row, _)| row.key() == self.caller);
         let watched = || {
             let mut anchored: SmallVec<[_; 4]> = self.stream.anchors().map(|(_, shard)| shard).collect();
             anchored.sort_unstable();

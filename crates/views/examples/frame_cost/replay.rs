@@ -137,8 +137,10 @@ impl Gateway {
             let plan = planner.plan(&subscription).unwrap();
             stream.subscribe(subscription, plan);
         }
-        for row in stream.take_searches(usize::MAX) {
-            stream.end_search(row, Some((zone, self.zones.mirrors[usize::from(zone.0)].head(), true)));
+        for row in stream.starting.take_searches(usize::MAX) {
+            stream
+                .starting
+                .end_search(row, Some((zone, self.zones.mirrors[usize::from(zone.0)].head(), true)));
         }
         let mut client = Client { caller, stream, handles: Handles::new(Features::SHORT_FORMS) };
         self.serve(&mut client);

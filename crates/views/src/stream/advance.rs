@@ -59,17 +59,17 @@ impl Stream {
         let at_head =
             |(shard, position)| mirrors.mirror(shard).is_some_and(|mirror| mirror.head() == position);
         !self.owes_frame
-            && self.starting.is_empty()
+            && self.starting.queries.is_empty()
             && self.underway.is_none()
             && self.frontier.iter().all(at_head)
     }
 
     /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
-        self.release_snapshots(|zone| !request.mirrors.is_late(zone));
+        self.starting.release_snapshots(|zone| !request.mirrors.is_late(zone));
         let mut outcome = self.try_frame(request, workbench);
         if let Outcome::Wait(waits) | Outcome::Frame(Progress { waits, .. }) = &mut outcome {
-            waits.extend(self.waits_of_held(request.mirrors));
+            waits.extend(self.starting.waits_of_held(request.mirrors));
         }
         outcome
     }
@@ -88,7 +88,9 @@ impl Stream {
         }
         let mut underway = match self.underway.take() {
             Some(underway) => *underway,
-            None if self.awaits_snapshots() && !self.choose_snapshots() => return Outcome::Wait(waits),
+            None if self.awaits_snapshots() && !self.starting.choose_snapshots(&self.cut, &self.answered) => {
+                return Outcome::Wait(waits);
+            }
             None => Underway { terms: self.first_terms(request), draft: None },
         };
         loop {
@@ -107,7 +109,7 @@ impl Stream {
             };
             let mut terms = std::mem::take(&mut underway).terms;
             if more.iter().any(|wait| matches!(wait, Wait::Migration { .. } | Wait::RowTransfer(_))) {
-                self.choose_snapshots_again();
+                self.starting.choose_snapshots_again();
             }
             if let Some(&Wait::Migration { live: live @ Some(_), .. }) = more.last() {
                 (self.awaited, self.spans_migration) = (None, live);
@@ -152,7 +154,11 @@ impl Stream {
             .filter(|_| !self.awaits_snapshots());
         // A shorter frame may not reach the same shards.
         let awaited = if cap.is_some() && cap < awaited.cap { Terms::default() } else { awaited };
-        Terms { with_snapshots: cap.is_none() && self.choose_snapshots(), cap, ..awaited }
+        Terms {
+            with_snapshots: cap.is_none() && self.starting.choose_snapshots(&self.cut, &self.answered),
+            cap,
+            ..awaited
+        }
     }
 
     /// The timestamp of the first change beyond the stride in any shard, if there is one.
@@ -188,10 +194,10 @@ impl Stream {
                     let start = self.readable_frontier(mirrors);
                     *draft = None;
                     self.verify_token(&start, request)?;
-                    if self.awaits_snapshots() && !self.choose_snapshots() {
+                    if self.awaits_snapshots() && !self.starting.choose_snapshots(&self.cut, &self.answered) {
                         return Err(Stop::Wait(Vec::new()));
                     }
-                    terms.sought.retain(|row| self.named_sighting(*row).is_none());
+                    terms.sought.retain(|row| self.starting.named_sighting(*row).is_none());
                     if !terms.sought.is_empty() {
                         mirrors.work().add(Step::Change, terms.sought.len());
                         let mut waits = vec![Wait::Rows(terms.sought.clone())];
@@ -200,14 +206,15 @@ impl Stream {
                         );
                         return Err(Stop::Wait(waits));
                     }
-                    terms.with_snapshots = terms.with_snapshots && self.choose_snapshots();
+                    terms.with_snapshots =
+                        terms.with_snapshots && self.starting.choose_snapshots(&self.cut, &self.answered);
                     if terms.with_snapshots {
-                        self.note_heads(&terms.joining, mirrors);
+                        self.starting.note_heads(&self.frontier, &terms.joining, mirrors);
                         self.thin_sources(mirrors, request.limits.anchors)?;
                     }
                     match Draft::begin(self, start, terms, request, workbench, draft) {
                         Err(Stop::HoldBack(id, zone)) => {
-                            *terms = self.terms_without(id, zone);
+                            *terms = self.hold_back(id, zone);
                             continue;
                         }
                         begun => begun?,
@@ -231,7 +238,7 @@ impl Stream {
                     merge(&mut terms.joining);
                     terms.sought = rows;
                 }
-                Stop::HoldBack(id, zone) => *terms = self.terms_without(id, zone),
+                Stop::HoldBack(id, zone) => *terms = self.hold_back(id, zone),
                 Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
                 Stop::TooLarge => {
                     self.stride /= STRIDE_TIMES_LIMIT;
@@ -253,12 +260,6 @@ impl Stream {
             *draft = None;
             request.check_budget()?;
         }
-    }
-
-    /// Holds a snapshot back, and returns the terms on which the others begin again.
-    fn terms_without(&mut self, id: SubscriptionId, zone: ShardId) -> Terms {
-        self.hold_back(id, zone);
-        Terms { with_snapshots: true, ..Terms::default() }
     }
 
     /// Moves the stream to the end of a finished draft.
@@ -338,14 +339,16 @@ impl Stream {
         }
         (self.frontier, self.awaited, self.spans_migration) = (frontier, None, None);
         if underway.terms.with_snapshots {
-            self.choose_snapshots_again();
+            self.starting.choose_snapshots_again();
         }
         self.remove_all(&draft.too_large);
         if has_snapshots || draft.has_lost_part {
             self.drop_unused_anchors();
         }
-        if !self.named.is_empty() && (self.starting.is_empty() || self.named.len() > request.limits.anchors) {
-            self.named.clear();
+        if !self.starting.named.is_empty()
+            && (self.starting.queries.is_empty() || self.starting.named.len() > request.limits.anchors)
+        {
+            self.starting.named.clear();
         }
 
         let frame = (is_news || self.owes_frame || request.even_if_empty).then(|| {
@@ -361,7 +364,7 @@ impl Stream {
                 self.subscribe(query.subscription, query.plan);
             }
         }
-        let is_cut_short = is_cut_short || has_snapshots && self.has_snapshots_ready();
+        let is_cut_short = is_cut_short || has_snapshots && self.starting.has_snapshots_ready();
         Progress {
             frame,
             is_cut_short,
@@ -383,8 +386,9 @@ impl Stream {
         for part in &mut draft.parts {
             let place = self.live.partition_point(|query| query.subscription.id < part.id);
             if part.is_snapshot {
-                let index = self.starting.iter().position(|query| query.subscription.id == part.id);
-                let mut query = self.starting.remove(index.expect("a draft has no ended subscription"));
+                let index = self.starting.queries.iter().position(|query| query.subscription.id == part.id);
+                let mut query =
+                    self.starting.queries.remove(index.expect("a draft has no ended subscription"));
                 workbench.share_projections(&mut query.plan);
                 self.live.insert(place, Query { answered: None, ..query });
             }

@@ -89,7 +89,8 @@ impl Draft {
         let (mirrors, shared) = (request.mirrors, request.mirrors.grid().shared_shard());
         let is_held = start.len() < stream.frontier.len();
         let live = stream.live.iter().filter(|query| !(is_held && query.plan.is_shared()));
-        let starting = stream.due().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
+        let starting =
+            stream.starting.due().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
         let (mut lowest, mut reads_shared) = (start.clone(), false);
         stream.check_mirrors(&start, mirrors)?;
         let selections =
@@ -97,7 +98,7 @@ impl Draft {
         for (id, selection) in selections {
             let mut found = Vec::new();
             for row in selection.anchors() {
-                let Sighting { shard, position, .. } = stream.goal.sightings[row];
+                let Sighting { shard, position, .. } = stream.starting.goal.sightings[row];
                 if stream.must_hold_back(id, shard, request) {
                     return Err(Stop::HoldBack(id, shard));
                 }
@@ -121,13 +122,13 @@ impl Draft {
         for want in terms.joining.iter().filter(|want| !start.contains(want.shard)) {
             lowest.raise(want.shard, stream.floors.get(want.shard).unwrap_or_default());
         }
-        for (zone, head) in stream.goal.heads.iter().filter(|_| terms.with_snapshots) {
+        for (zone, head) in stream.starting.goal.heads.iter().filter(|_| terms.with_snapshots) {
             if lowest.contains(zone) {
                 lowest.raise(zone, head);
             }
         }
         // Only a snapshot of a shared table can show a write to one.
-        for (shard, position) in stream.goal.answered.iter().filter(|_| terms.with_snapshots) {
+        for (shard, position) in stream.starting.goal.answered.iter().filter(|_| terms.with_snapshots) {
             if lowest.contains(shard) && (reads_shared || shard != shared) {
                 lowest.raise(shard, position);
             }

@@ -19,10 +19,10 @@ impl<'a> Reader<'_, 'a> {
     pub fn locate(&mut self, row: RowId, time: Time, cut: &Cut<'a>) -> Result<Option<Anchor>, Wait> {
         cut.work.add(Step::Lookup, 2);
         let (stream, grid) = (self.stream, self.request.mirrors.grid());
-        let sighting = stream.goal.sightings.get(&row).copied().filter(|_| time == Time::END);
+        let sighting = stream.starting.goal.sightings.get(&row).copied().filter(|_| time == Time::END);
         let located = if let Some(anchor) = stream.anchor(row) {
             self.trace_forward(anchor, Trace::from(self.start, row, anchor.whereabouts, grid), cut)?
-        } else if let Some(sighting) = sighting.or_else(|| stream.named_sighting(row)) {
+        } else if let Some(sighting) = sighting.or_else(|| stream.starting.named_sighting(row)) {
             self.trace_from_search(row, sighting, time, cut)?
         } else {
             rare!("gateway: a frame waits for a row that a column names");

@@ -51,6 +51,7 @@ pub use advance::{Outcome, Progress};
 pub use closing::Closing;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};
+pub use starting::Starting;
 pub use token::Resumed;
 pub use workbench::Workbench;
 
@@ -60,9 +61,9 @@ use band::Band;
 use binding::Binding;
 use draft::{Draft, Terms};
 use follow::Anchor;
-use searches::{Search, Sighting};
+use searches::Sighting;
 use smallvec::SmallVec;
-use starting::{Goal, Turn};
+use starting::Turn;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -90,20 +91,9 @@ pub struct Stream {
     live: Vec<Query>,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
     anchors: SmallVec<[Anchor; 1]>,
-    /// Waiting for their snapshots.
-    starting: Vec<Query>,
+    pub starting: Starting,
     /// Those that would hold up a reset. They start again after its frame.
     behind_reset: Vec<Query>,
-    /// The search for each anchor of those that are starting.
-    searches: BTreeMap<RowId, Search>,
-    /// How often its searches have been taken. The subscriptions of one round have come together.
-    round: u64,
-    /// The client has been told that it waits for a shard.
-    pub is_stalled: bool,
-    /// What the snapshots that are due must reach.
-    goal: Goal,
-    /// The search for each row that a column has come to name, until a frame makes it an anchor.
-    named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
     /// The subscriptions that go on, and whose results the next frame drops unless it replaces them.
     dropped: Vec<SubscriptionId>,
@@ -214,7 +204,7 @@ impl Stream {
     }
 
     pub fn subscriptions(&self) -> impl Iterator<Item = &Query> {
-        self.live.iter().chain(&self.starting).chain(&self.behind_reset)
+        self.live.iter().chain(&self.starting.queries).chain(&self.behind_reset)
     }
 
     /// For a subscription that is live or starting.
@@ -222,7 +212,7 @@ impl Stream {
     fn query(&self, id: SubscriptionId) -> &Query {
         let live =
             self.live.binary_search_by_key(&id, |query| query.subscription.id).map(|index| &self.live[index]);
-        let starting = || self.starting.iter().find(|query| query.subscription.id == id);
+        let starting = || self.starting.queries.iter().find(|query| query.subscription.id == id);
         live.ok().or_else(starting).expect("a draft has no ended subscription")
     }
 
@@ -238,7 +228,7 @@ impl Stream {
 
     /// The subscriptions that have had no snapshot yet.
     pub fn starting(&self) -> impl Iterator<Item = &Subscription> {
-        self.starting.iter().chain(&self.behind_reset).map(|query| &query.subscription)
+        self.starting.queries.iter().chain(&self.behind_reset).map(|query| &query.subscription)
     }
 
     #[inline]
@@ -280,7 +270,7 @@ impl Stream {
     /// Whether nothing that it follows is in transit, and it has every snapshot.
     pub fn is_settled(&self) -> bool {
         let is_moving = |anchor: &Anchor| matches!(anchor.whereabouts, follow::Whereabouts::Moving { .. });
-        !self.may_shrink && self.starting.is_empty() && !self.anchors.iter().any(is_moving)
+        !self.may_shrink && self.starting.queries.is_empty() && !self.anchors.iter().any(is_moving)
     }
 
     /// Where its first anchor with a position is.
@@ -324,11 +314,11 @@ impl Stream {
     }
 
     fn start(&mut self, subscription: Subscription, plan: Plan) {
-        let round = self.round;
-        plan.anchors().for_each(|row| self.searches.entry(row).or_default().wanted = round);
+        let round = self.starting.round;
+        plan.anchors().for_each(|row| self.starting.searches.entry(row).or_default().wanted = round);
         let bindings = vec![Binding::default(); plan.selections.len()];
         let answered = self.answered_when_asked.clone();
-        self.starting.push(Query { answered, round, ..Query::new(subscription, plan, bindings) });
+        self.starting.queries.push(Query { answered, round, ..Query::new(subscription, plan, bindings) });
     }
 
     /// The next frame says that it has ended.
@@ -361,7 +351,7 @@ impl Stream {
         let take =
             |queries: &mut Vec<Query>| queries.extract_if(.., |query| query.subscription.id == id).next();
         let removed = take(&mut self.live)
-            .or_else(|| take(&mut self.starting))
+            .or_else(|| take(&mut self.starting.queries))
             .or_else(|| take(&mut self.behind_reset))?;
         self.awaited = None;
         self.spans_migration.take_if(|other| *other == id);
@@ -375,9 +365,9 @@ impl Stream {
 
     fn drop_unused_anchors(&mut self) {
         self.outdate_seal();
-        let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting));
+        let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting.queries));
         self.anchors.retain(|anchor| live.contains(&anchor.row));
-        self.searches.retain(|row, _| starting.contains(row));
+        self.starting.searches.retain(|row, _| starting.contains(row));
     }
 
     fn draft(&self) -> Option<&Draft> {
@@ -415,7 +405,7 @@ impl Stream {
     /// Gives up all that it has worked out for its next frame.
     fn discard_work(&mut self) {
         (self.underway, self.awaited) = (None, None);
-        self.choose_snapshots_again();
+        self.starting.choose_snapshots_again();
     }
 
     /// Its next frame is a snapshot of everything, no older than its last.
@@ -427,7 +417,7 @@ impl Stream {
         self.anchors.clear();
         (self.lulled, self.spans_migration) = (Frontier::default(), None);
         self.cut.append(&mut self.dropped);
-        self.release_snapshots(|_| true);
+        self.starting.release_snapshots(|_| true);
         (self.is_unverified, self.reach_searches) = (false, None);
         self.outdate_seal();
         for query in std::mem::take(&mut self.live) {
@@ -439,16 +429,19 @@ impl Stream {
 
     /// Whether some subscription is waiting for its snapshot.
     pub fn is_starting(&self) -> bool {
-        !self.starting.is_empty()
+        !self.starting.queries.is_empty()
     }
 
     /// How many rows it follows or is looking for.
     pub fn anchor_count(&self) -> usize {
-        self.anchors.len() + self.searches.len() + self.named.len()
+        self.anchors.len() + self.starting.searches.len() + self.starting.named.len()
     }
 
     /// Whether it can have no frame without snapshots.
     fn awaits_snapshots(&self) -> bool {
-        self.starting.iter().any(|query| self.reset.is_some() || self.cut.contains(&query.subscription.id))
+        self.starting
+            .queries
+            .iter()
+            .any(|query| self.reset.is_some() || self.cut.contains(&query.subscription.id))
     }
 }

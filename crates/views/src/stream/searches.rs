@@ -1,6 +1,6 @@
 //! Asking the writers where the rows are that a stream is about to follow.
 
-use super::Stream;
+use super::{Starting, Stream};
 use zonedb_model::{Position, RowId, ShardId};
 
 /// A writer's answer.
@@ -30,7 +30,7 @@ impl Search {
     }
 }
 
-impl Stream {
+impl Starting {
     /// Where a row that a column names has been found.
     pub(super) fn named_sighting(&self, row: RowId) -> Option<Sighting> {
         self.named.get(&row)?.sighting_for(0)
@@ -66,19 +66,23 @@ impl Stream {
         }
     }
 
-    /// After `Wait::Search`.
-    pub fn search_again(&mut self, row: RowId) {
-        if self.goal.sightings.contains_key(&row) && !self.is_closing() {
-            self.discard_unresolved_snapshots();
-            self.choose_snapshots_again();
-        }
-        for search in self.searches.get_mut(&row).into_iter().chain(self.named.get_mut(&row)) {
-            search.found = None;
-        }
-    }
-
     /// The rows that have not been found yet.
     pub fn open_searches(&self) -> impl Iterator<Item = RowId> {
         self.searches.iter().chain(&self.named).filter(|(_, search)| search.is_open()).map(|(row, _)| *row)
+    }
+}
+
+impl Stream {
+    /// After `Wait::Search`.
+    pub fn search_again(&mut self, row: RowId) {
+        if self.starting.goal.sightings.contains_key(&row) && !self.is_closing() {
+            self.discard_unresolved_snapshots();
+            self.starting.choose_snapshots_again();
+        }
+        for search in
+            self.starting.searches.get_mut(&row).into_iter().chain(self.starting.named.get_mut(&row))
+        {
+            search.found = None;
+        }
     }
 }

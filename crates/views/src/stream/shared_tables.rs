@@ -49,13 +49,13 @@ impl Stream {
     /// What keeps some query of shared tables from going on, or from beginning.
     #[inline]
     pub(super) fn shared_wait(&self, mirrors: &dyn Mirrors) -> Option<Wait> {
-        let starting = || self.starting.iter().find_map(|query| self.wait_to_start(query, mirrors));
+        let starting = || self.starting.queries.iter().find_map(|query| self.wait_to_start(query, mirrors));
         self.wait_to_go_on(mirrors).or_else(starting)
     }
 
     /// Whether its next frame would take away a result of shared tables, and could not bring it back.
     pub(super) fn reset_waits_for_shared(&self, mirrors: &dyn Mirrors) -> bool {
-        let cut = self.starting.iter().filter(|query| self.cut.contains(&query.subscription.id));
+        let cut = self.starting.queries.iter().filter(|query| self.cut.contains(&query.subscription.id));
         cut.into_iter().any(|query| !self.can_start(query, mirrors))
     }
 

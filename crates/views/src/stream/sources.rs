@@ -79,7 +79,7 @@ impl Stream {
 
     /// Those that the next snapshots must read. No call sends a row to a shared table.
     pub(super) fn sources_to_read(&self) -> &[ShardId] {
-        if self.due().all(|query| query.plan.is_shared()) { &[] } else { &self.sources }
+        if self.starting.due().all(|query| query.plan.is_shared()) { &[] } else { &self.sources }
     }
 
     /// Every feed filter lets departures and needs through, so these mirrors need no rows. Shared tables send nothing.
@@ -102,7 +102,7 @@ impl Stream {
     /// Forgets the sources whose mirrors show by now that their rows have arrived, so that a later stop holds nothing up.
     pub fn settle_mirrored_sources(&mut self, mirrors: &dyn Mirrors) {
         // A snapshot's draft may have counted on reading them.
-        if self.starting.is_empty() {
+        if self.starting.queries.is_empty() {
             mirrors.work().add(Step::Lookup, self.sources.len());
             self.settle_sources_at(mirrors, &Frontier::default(), |mirror| Some(mirror.head()));
         }
@@ -140,7 +140,7 @@ impl Stream {
                 mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
             for (other, position) in dependencies.chain(arrivals.iter()) {
                 answered.raise(other, position);
-                self.goal.answered.raise(other, position);
+                self.starting.goal.answered.raise(other, position);
             }
             noted += mirror.dependencies().len();
             false
@@ -152,12 +152,12 @@ impl Stream {
     /// shard, so they leave the frame of a reset to those that it cuts (L3).
     pub fn put_reset_first(&mut self) {
         let is_cut = |query: &Query| self.cut.contains(&query.subscription.id);
-        if self.is_closing() || !self.starting.iter().any(is_cut) {
+        if self.is_closing() || !self.starting.queries.iter().any(is_cut) {
             return;
         }
         let is_new = |query: &mut Query| !is_cut(query) && !self.dropped.contains(&query.subscription.id);
         let before = self.behind_reset.len();
-        self.behind_reset.extend(self.starting.extract_if(.., is_new));
+        self.behind_reset.extend(self.starting.queries.extract_if(.., is_new));
         if self.behind_reset.len() > before {
             rare!("gateway: new subscriptions wait behind a reset");
             self.discard_draft();
@@ -195,7 +195,7 @@ impl Stream {
     /// The client has not asked for the snapshots of a reset, so a stopped source must not hold up those alone (L3).
     pub fn pass_over_sources(&mut self, is_stopped: impl Fn(ShardId) -> bool) {
         let is_reset_alone = self.awaits_snapshots()
-            && self.starting.iter().all(|query| self.cut.contains(&query.subscription.id));
+            && self.starting.queries.iter().all(|query| self.cut.contains(&query.subscription.id));
         let sources = self.sources.iter().copied().filter(|shard| is_reset_alone && is_stopped(*shard));
         let new: Vec<_> = sources.filter(|shard| !self.passed_over.contains(shard)).collect();
         if !new.is_empty() {

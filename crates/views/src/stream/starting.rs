@@ -5,11 +5,28 @@
 //! One that would bring a stopped zone into the frontier is held back, since that zone would stall the others.
 //! One that holds up every frame, because the client has a result that cannot go on, has that result dropped.
 
+use super::draft::Terms;
+use super::searches::Search;
 use super::{Closing, Query, Request, Sighting, Stream, Wait};
 use crate::{Mirrors, Want};
 use std::collections::BTreeMap;
 use zonedb_model::{FastSet, Frontier, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
+
+/// A stream's subscriptions that wait for their snapshots, and its searches.
+#[derive(Default)]
+pub struct Starting {
+    pub(super) queries: Vec<Query>,
+    /// The search for each of their anchors.
+    pub(super) searches: BTreeMap<RowId, Search>,
+    /// The search for each row that a column has come to name, until a frame makes it an anchor.
+    pub(super) named: BTreeMap<RowId, Search>,
+    /// How often the searches have been taken. The subscriptions of one round have come together.
+    pub(super) round: u64,
+    pub(super) goal: Goal,
+    /// The client has been told that it waits for a shard.
+    pub is_stalled: bool,
+}
 
 /// Where a subscription stands until its snapshot.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,12 +48,12 @@ pub struct Goal {
     pub heads: Frontier,
 }
 
-impl Stream {
-    pub(super) fn note_heads(&mut self, joining: &[Want], mirrors: &dyn Mirrors) {
+impl Starting {
+    pub(super) fn note_heads(&mut self, frontier: &Frontier, joining: &[Want], mirrors: &dyn Mirrors) {
         if self.due().all(|query| query.plan.is_shared()) {
             return;
         }
-        let shards = self.frontier.shards().chain(joining.iter().map(|want| want.shard));
+        let shards = frontier.shards().chain(joining.iter().map(|want| want.shard));
         for mirror in shards.filter_map(|shard| mirrors.mirror(shard)) {
             if mirror.shard != mirrors.grid().shared_shard() && !self.goal.heads.contains(mirror.shard) {
                 self.goal.heads.set(mirror.shard, mirror.head());
@@ -46,7 +63,7 @@ impl Stream {
 
     /// Whether some subscription needs no further search for its snapshot.
     pub fn has_snapshots_ready(&self) -> bool {
-        self.starting.iter().any(|query| self.has_found_anchors(query))
+        self.queries.iter().any(|query| self.has_found_anchors(query))
     }
 
     fn has_found_anchors(&self, query: &Query) -> bool {
@@ -54,14 +71,14 @@ impl Stream {
     }
 
     pub(super) fn due(&self) -> impl Iterator<Item = &Query> + Clone {
-        self.starting.iter().filter(|query| query.turn == Turn::Due)
+        self.queries.iter().filter(|query| query.turn == Turn::Due)
     }
 
     /// For each starting subscription, whether it may become due. Those that came together wait for each other's searches
     /// until the stream is stalled, so that each mirror is fetched once for them all.
     fn readiness(&self) -> Vec<bool> {
-        let found = Vec::from_iter(self.starting.iter().map(|query| self.has_found_anchors(query)));
-        let queries = self.starting.iter().zip(found);
+        let found = Vec::from_iter(self.queries.iter().map(|query| self.has_found_anchors(query)));
+        let queries = self.queries.iter().zip(found);
         let open: FastSet<_> =
             queries.clone().filter(|(_, is_found)| !is_found).map(|(it, _)| it.round).collect();
         let may_go =
@@ -69,17 +86,17 @@ impl Stream {
         queries.map(|(query, is_found)| is_found && may_go(query)).collect()
     }
 
-    /// Call it while there is no draft. Returns whether any snapshot is due.
+    /// Call it while there is no draft. Returns whether any snapshot is due. None is unless all that are `cut` are.
     #[inline]
-    pub(super) fn choose_snapshots(&mut self) -> bool {
-        if !self.starting.is_empty() && self.due().next().is_none() {
+    pub(super) fn choose_snapshots(&mut self, cut: &[SubscriptionId], answered: &Frontier) -> bool {
+        if !self.queries.is_empty() && self.due().next().is_none() {
             let ready = self.readiness();
-            let mut queries = self.starting.iter().zip(&ready);
-            if queries.any(|(query, is_ready)| !is_ready && self.cut.contains(&query.subscription.id)) {
+            let mut queries = self.queries.iter().zip(&ready);
+            if queries.any(|(query, is_ready)| !is_ready && cut.contains(&query.subscription.id)) {
                 return false;
             }
-            self.goal = Goal { answered: self.answered.clone(), ..Goal::default() };
-            for (query, _) in self.starting.iter_mut().zip(ready).filter(|(_, is_ready)| *is_ready) {
+            self.goal = Goal { answered: answered.clone(), ..Goal::default() };
+            for (query, _) in self.queries.iter_mut().zip(ready).filter(|(_, is_ready)| *is_ready) {
                 query.turn = Turn::Due;
                 let sighting = |row| Some((row, self.searches[&row].sighting_for(query.round)?));
                 self.goal.sightings.extend(query.plan.anchors().filter_map(sighting));
@@ -91,38 +108,19 @@ impl Stream {
     /// Lets the later subscriptions join those that are due.
     pub(super) fn choose_snapshots_again(&mut self) {
         self.goal = Goal::default();
-        let due = self.starting.iter_mut().filter(|query| query.turn == Turn::Due);
+        let due = self.queries.iter_mut().filter(|query| query.turn == Turn::Due);
         due.for_each(|query| query.turn = Turn::Waiting);
-    }
-
-    /// Whether a snapshot that reads this shard must wait for the sake of the other subscriptions.
-    pub(super) fn must_hold_back(&self, id: SubscriptionId, shard: ShardId, request: &Request) -> bool {
-        let is_other = |query: &Query| query.subscription.id != id && !matches!(query.turn, Turn::HeldBy(_));
-        request.mirrors.is_late(shard)
-            && shard != request.mirrors.grid().shared_shard()
-            && !self.frontier.contains(shard)
-            && (!self.cut.contains(&id) || request.may_drop_results && self.reset.is_none())
-            && self.live.iter().chain(&self.starting).any(is_other)
-    }
-
-    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId) {
-        rare!("gateway: a snapshot of a late zone is held back");
-        if self.cut.contains(&id) {
-            self.drop_result(id);
-        }
-        let held = self.starting.iter_mut().filter(|query| query.subscription.id == id);
-        held.for_each(|query| query.turn = Turn::HeldBy(zone));
     }
 
     /// The zones for which snapshots are held back.
     pub fn awaited_zones(&self) -> impl Iterator<Item = ShardId> {
-        self.starting.iter().filter_map(|it| if let Turn::HeldBy(zone) = it.turn { Some(zone) } else { None })
+        self.queries.iter().filter_map(|it| if let Turn::HeldBy(zone) = it.turn { Some(zone) } else { None })
     }
 
     /// Tries those snapshots again. Their views may have moved away, or the other subscriptions may have ended.
     pub fn release_snapshots(&mut self, is_released: impl Fn(ShardId) -> bool) {
         let held =
-            self.starting.iter_mut().filter(|it| matches!(it.turn, Turn::HeldBy(zone) if is_released(zone)));
+            self.queries.iter_mut().filter(|it| matches!(it.turn, Turn::HeldBy(zone) if is_released(zone)));
         held.for_each(|query| query.turn = Turn::Waiting);
     }
 
@@ -134,10 +132,33 @@ impl Stream {
             closing.into_iter().chain([Wait::Progress(zone)])
         })
     }
+}
+
+impl Stream {
+    /// Whether a snapshot that reads this shard must wait for the sake of the other subscriptions.
+    pub(super) fn must_hold_back(&self, id: SubscriptionId, shard: ShardId, request: &Request) -> bool {
+        let is_other = |query: &Query| query.subscription.id != id && !matches!(query.turn, Turn::HeldBy(_));
+        request.mirrors.is_late(shard)
+            && shard != request.mirrors.grid().shared_shard()
+            && !self.frontier.contains(shard)
+            && (!self.cut.contains(&id) || request.may_drop_results && self.reset.is_none())
+            && self.live.iter().chain(&self.starting.queries).any(is_other)
+    }
+
+    /// Returns the terms on which the other snapshots begin again.
+    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId) -> Terms {
+        rare!("gateway: a snapshot of a late zone is held back");
+        if self.cut.contains(&id) {
+            self.drop_result(id);
+        }
+        let held = self.starting.queries.iter_mut().filter(|query| query.subscription.id == id);
+        held.for_each(|query| query.turn = Turn::HeldBy(zone));
+        Terms { with_snapshots: true, ..Terms::default() }
+    }
 
     /// The results that no frame can leave as they are: redefined ones, and one that has met a row which is behind.
     fn obstacles(&self) -> Vec<SubscriptionId> {
-        let ids = self.starting.iter().map(|query| query.subscription.id);
+        let ids = self.starting.queries.iter().map(|query| query.subscription.id);
         ids.filter(|id| self.reset.is_none() && self.cut.contains(id)).chain(self.spans_migration).collect()
     }
 
