@@ -14,7 +14,7 @@ A token is refused if the transactions at its positions have later stamps than i
 
 No closing is earlier than its writer's first reading of the clock. So whatever fills a lost position is later than the restart.
 
-It is open for a position that closings have filled and that is beyond the retention, since a lull does not keep their stamps. Ending every lull at a restart would expire honest tokens after an ordinary fault. A lull would have to list the position and stamp of each restart within it.
+It is open for a position that closings or other empty transactions have filled and that is beyond the retention, since a lull does not keep their stamps. Ending every lull at a restart would expire honest tokens after an ordinary fault. A lull would have to list the position and stamp of each restart within it.
 
 ## Test
 

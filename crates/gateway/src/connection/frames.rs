@@ -533,11 +533,9 @@ impl Connection {
         }
 
         self.clear_obstacles(cx, feeds);
-        let searched = self
-            .stream
-            .starting
-            .open_searches()
-            .filter_map(|row| services.router.stuck_at(now, row, STALLED_AFTER));
+        let stuck_at = |row| Some((row, services.router.stuck_at(now, row, STALLED_AFTER)?));
+        self.stream.starting.stuck = self.stream.starting.open_searches().filter_map(stuck_at).collect();
+        let searched = self.stream.starting.stuck.values().copied();
         let needed = self.stream.frontier().shards().chain(self.stream.starting.awaited_zones());
         let troubled =
             needed.filter(|it| feeds.is_stalled(now, *it, STALLED_AFTER) || feeds.is_lagging(now, *it));

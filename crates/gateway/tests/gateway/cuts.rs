@@ -515,3 +515,19 @@ fn a_token_from_before_a_lull_can_leave_a_stopped_zone() {
     world.pass(4);
     assert_eq!((world.heard(), resets(&world)), (vec!["freed".to_owned()], vec![]));
 }
+
+/// Bug waits-2.
+#[test]
+fn a_subscription_that_a_column_aims_into_a_stopped_zone_holds_up_no_later_one() {
+    let mut world = watching(WEST, Some(key_at_home_in(EAST)), &["around"]);
+    put_up(&mut world, MIDDLE, 6, "in the middle");
+    (world.stopped, world.unsearchable) = (vec![EAST], vec![EAST]);
+    world.subscribe("hall", []);
+    world.pass(3);
+    world.subscribe("near", [at(middle(MIDDLE))]);
+    world.pass(2);
+    assert_eq!((world.heard(), stalls(&world)), (vec!["in the middle".to_owned()], vec![&[EAST][..]]));
+    (world.stopped, world.unsearchable) = Default::default();
+    world.pass(3);
+    assert!(world.token().frontier.contains(EAST));
+}

@@ -42,6 +42,8 @@ pub struct World {
     pub silent: Vec<ShardId>,
     /// The shards whose feeds fail.
     pub stopped: Vec<ShardId>,
+    /// The homes that answer no search.
+    pub unsearchable: Vec<ShardId>,
     /// Where the node says that calls have committed.
     pub answer: (ShardId, Position),
     /// All that the client has been told since it connected.
@@ -87,6 +89,7 @@ impl World {
             logs,
             silent,
             stopped,
+            unsearchable: Vec::new(),
             answer,
             roles,
             seal_keys: Vec::new(),
@@ -347,6 +350,9 @@ impl World {
     pub fn pass_and_feed(&mut self, span: Duration) {
         self.told.extend(self.rig.pass(span, |ask| match *ask {
             Ask::Close(zone, _) if self.stopped.contains(&zone) => Err(Decline::NotWriter(None)),
+            Ask::Locate(row) if self.unsearchable.contains(&Self::grid().home(row.key())) => {
+                Err(Decline::NotWriter(None))
+            }
             Ask::Close(zone, stamp) => Ok(self.logs[usize::from(zone.0)].close(zone, stamp)),
             _ => serve(&self.logs, self.answer, ask),
         }));

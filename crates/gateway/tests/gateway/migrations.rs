@@ -230,3 +230,22 @@ fn a_result_that_meets_a_failed_row_costs_the_other_queries_no_change() {
         assert_eq!(world.dropped(), Vec::from_iter(takes_partial_resets.then_some(2)));
     }
 }
+
+/// Bug waits-1.
+#[test]
+fn a_failed_row_holds_up_no_other_snapshot_of_a_publish_or_of_a_reset() {
+    for is_expired in [false, true] {
+        let mut world = World::with_letters(&[(HERE, 9, "mine"), (HERE, 500, "failed")]);
+        ["own", "board"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        world.publish_migration(&retyped().replace("keys(q.caller)", "keys([1, 9])"));
+        world.migrate(1, &[]);
+        world.log(HERE).trimmed = if is_expired { world.head(HERE).1.0 as usize } else { 0 };
+        world.resume_with_partial_resets();
+        world.pass(3);
+        world.expect(&[HERE], &["mine"]);
+        assert_eq!(Vec::from_iter(world.frames().flat_map(|it| &it.ended).map(|id| id.0)), [2]);
+        world.migrate(2, &[("secret", Value::Bool(false))]);
+        world.expect(&[], &["mine", "failed"]);
+    }
+}

@@ -111,6 +111,7 @@ impl Stream {
             if more.iter().any(|wait| matches!(wait, Wait::Migration { .. } | Wait::RowTransfer(_))) {
                 self.starting.choose_snapshots_again();
             }
+            self.starting.has_met_migration |= matches!(more.last(), Some(Wait::Migration { .. }));
             if let Some(&Wait::Migration { live: live @ Some(_), .. }) = more.last() {
                 (self.awaited, self.spans_migration) = (None, live);
                 waits.extend(more);
@@ -338,6 +339,7 @@ impl Stream {
             self.outdate_seal();
         }
         (self.frontier, self.awaited, self.spans_migration) = (frontier, None, None);
+        self.starting.has_met_migration = false;
         if underway.terms.with_snapshots {
             self.starting.choose_snapshots_again();
         }

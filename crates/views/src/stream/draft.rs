@@ -99,7 +99,7 @@ impl Draft {
             let mut found = Vec::new();
             for row in selection.anchors() {
                 let Sighting { shard, position, .. } = stream.starting.goal.sightings[row];
-                if stream.must_hold_back(id, shard, request) {
+                if mirrors.is_late(shard) && stream.must_hold_back(id, shard, request) {
                     return Err(Stop::HoldBack(id, shard));
                 }
                 let (since, feed_filter) =
@@ -312,11 +312,16 @@ impl Draft {
                 &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
             workbench.prefetches.fetch_burst();
             room += part.bytes();
-            let known = reader.findings.mirrors.len();
+            let known = (reader.findings.mirrors.len(), reader.findings.rows.len());
             let result = part.walk(stream.query(part.id), reader, room, workbench);
-            let mut lacking = reader.findings.mirrors[known..].iter().filter(|_| part.is_snapshot);
-            if let Some(late) = lacking.find(|want| stream.must_hold_back(part.id, want.shard, request)) {
-                return Err(Stop::HoldBack(part.id, late.shard));
+            if part.is_snapshot {
+                let lacking = reader.findings.mirrors[known.0..].iter().map(|want| want.shard);
+                let stuck =
+                    reader.findings.rows[known.1..].iter().filter_map(|row| stream.starting.stuck.get(row));
+                let mut late = lacking.filter(|shard| request.mirrors.is_late(*shard)).chain(stuck.copied());
+                if let Some(zone) = late.find(|shard| stream.must_hold_back(part.id, *shard, request)) {
+                    return Err(Stop::HoldBack(part.id, zone));
+                }
             }
             match result {
                 Err(Stop::TooLarge) if stream.stride == 0 => {

@@ -26,6 +26,10 @@ pub struct Starting {
     pub(super) goal: Goal,
     /// The client has been told that it waits for a shard.
     pub is_stalled: bool,
+    /// The rows whose searches wait for a shard that does not answer.
+    pub stuck: BTreeMap<RowId, ShardId>,
+    /// A snapshot has met a row that lacks a migration since the last frame.
+    pub(super) has_met_migration: bool,
 }
 
 /// Where a subscription stands until its snapshot.
@@ -135,11 +139,10 @@ impl Starting {
 }
 
 impl Stream {
-    /// Whether a snapshot that reads this shard must wait for the sake of the other subscriptions.
+    /// Whether a snapshot that needs this late shard must wait for the sake of the other subscriptions.
     pub(super) fn must_hold_back(&self, id: SubscriptionId, shard: ShardId, request: &Request) -> bool {
         let is_other = |query: &Query| query.subscription.id != id && !matches!(query.turn, Turn::HeldBy(_));
-        request.mirrors.is_late(shard)
-            && shard != request.mirrors.grid().shared_shard()
+        shard != request.mirrors.grid().shared_shard()
             && !self.frontier.contains(shard)
             && (!self.cut.contains(&id) || request.may_drop_results && self.reset.is_none())
             && self.live.iter().chain(&self.starting.queries).any(is_other)
@@ -157,14 +160,16 @@ impl Stream {
     }
 
     /// The results that no frame can leave as they are: redefined ones, and one that has met a row which is behind.
+    /// A reset waits for all its snapshots, unless one waits for a migration.
     fn obstacles(&self) -> Vec<SubscriptionId> {
         let ids = self.starting.queries.iter().map(|query| query.subscription.id);
-        ids.filter(|id| self.reset.is_none() && self.cut.contains(id)).chain(self.spans_migration).collect()
+        let may_go = self.reset.is_none() || self.starting.has_met_migration;
+        ids.filter(|id| may_go && self.cut.contains(id)).chain(self.spans_migration).collect()
     }
 
     /// Whether such results hold up other subscriptions.
     pub fn is_obstructed(&self) -> bool {
-        (1..self.subscriptions().count()).contains(&self.obstacles().len())
+        self.subscriptions().nth(1).is_some() && !self.obstacles().is_empty()
     }
 
     /// The next frame drops those results, and their snapshots follow like those of new subscriptions.
