@@ -14,9 +14,9 @@ The key and its claim came from `sub` alone, which is unique only within an issu
 
 The key's home also records the first account, that is issuer and subject, and another is refused. `--jwt-issuer-alias` says that two issuers have the same users ([the design](../subject-keys.md#issuers)).
 
-Release 0.3 recorded no issuer, so the operator must say whose its keys are. `--jwt-original-issuer` gives every key that has rows and no account to one issuer. `zonedb load --subjects FILE --issuer ISS` says it for each subject, and works before the nodes are upgraded.
+Release 0.3 recorded no issuer, so the operator must say whose its keys are. `zonedb load --subjects FILE --issuer ISS` says it for each subject, and works before the nodes are upgraded. A flag that named one issuer for all of them [failed](stores-7-original-issuer-was-a-guess.md).
 
-Without either, such a key still goes to the first account that signs in. A world in which one issuer's user `1001` made the rows has the same bytes as one in which the other's did, so no rule can admit the owner and refuse the stranger.
+Without that list, such a key still goes to the first account that signs in. A world in which one issuer's user `1001` made the rows has the same bytes as one in which the other's did, so no rule can admit the owner and refuse the stranger.
 Refusing both would lock out every player of a world with two issuers at its upgrade, even if no subject is shared. It would also miss the usual case, in which each gateway takes one issuer and knows of no other.
 
 ## Test

@@ -77,8 +77,6 @@ pub struct Claimant {
 pub struct Account {
     /// Stands for the issuer together with the subject.
     pub fingerprint: Fingerprint,
-    /// Whether it may take a key that has rows and no account.
-    pub may_inherit: bool,
 }
 
 /// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.

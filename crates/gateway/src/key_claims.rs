@@ -97,16 +97,12 @@ impl Waiting {
 
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
-        let may_inherit = match self.kind {
-            ClaimKind::Subject => !self.is_guest,
-            ClaimKind::Account => self.caller.account().is_some_and(|account| account.may_inherit),
-        };
-        let claim = if may_inherit { RegistryAction::Claim } else { RegistryAction::ClaimUnused };
+        let claim = if self.is_guest { RegistryAction::ClaimUnused } else { RegistryAction::Claim };
         let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));
         ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(self.fingerprint) });
     }
 
-    fn refusal(&self, owner: Option<Fingerprint>) -> Error {
+    fn refusal(&self) -> Error {
         match self.kind {
             _ if self.is_guest => {
                 Error::new(ErrorCode::Unavailable, "the key that was drawn for this guest is taken")
@@ -114,10 +110,6 @@ impl Waiting {
             ClaimKind::Subject => Error::new(
                 ErrorCode::Forbidden,
                 "other accounts have both of the keys that this `sub` hashes to: issue it another `sub`",
-            ),
-            ClaimKind::Account if owner.is_none() => Error::new(
-                ErrorCode::Forbidden,
-                "this `sub` has rows that belong to a user of the --jwt-original-issuer: issue it another `sub`",
             ),
             ClaimKind::Account => Error::new(
                 ErrorCode::Forbidden,
@@ -296,13 +288,13 @@ impl KeyClaims {
                 }
                 self.on_confirmed(cx, router, ticket, key);
             }
-            (_, Some(owner)) => match waiting.second_key.take() {
+            (_, Some(_)) => match waiting.second_key.take() {
                 Some(key) => {
                     waiting.key = key;
                     waiting.claim(cx, router, ticket);
                 }
                 None => {
-                    let error = waiting.refusal(owner);
+                    let error = waiting.refusal();
                     self.settle(cx, ticket, Err(error));
                 }
             },

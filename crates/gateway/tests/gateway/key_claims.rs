@@ -105,7 +105,7 @@ fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
             world.stopped = stopped;
             let mut rig = world.gateway(&[]);
             for (fingerprint, verdict) in [(OURS, Ok(())), (THEIRS, Err(refusal)), (OURS, Ok(()))] {
-                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint, may_inherit: true }));
+                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint }));
                 assert_eq!(world.sign_in(&mut rig), verdict);
             }
         }
@@ -117,7 +117,7 @@ fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
 fn an_account_without_a_copy_of_its_claim_waits_for_its_home() {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    rig.account = Some(Account { fingerprint: OURS, may_inherit: true });
+    rig.account = Some(Account { fingerprint: OURS });
     for stopped in [vec![0, 1, 2, 3], vec![3]] {
         world.stopped = stopped;
         assert_eq!(world.sign_in(&mut rig), Err(ErrorCode::Unavailable));
@@ -140,8 +140,8 @@ fn the_user_of_an_issuer_that_has_replaced_another_is_kept_out_while_a_claim_and
 {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    rig.account = Some(Account { fingerprint: OURS, may_inherit: true });
+    rig.account = Some(Account { fingerprint: OURS });
     world.sign_in(&mut rig).unwrap();
-    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS, may_inherit: true }));
+    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS }));
     assert!(world.sign_in(&mut rig).is_err(), "the other issuer's user was let in");
 }

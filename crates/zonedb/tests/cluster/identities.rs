@@ -235,7 +235,12 @@ async fn a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_t
     assert!(mistaken.cli(&["load", &file, "--accounts", "keep"]).await.status.success());
     assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
     assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("a", "9")).await, Ok(Key(9)));
-    let released = mistaken.cli(&["load", &file, "--accounts", "release"]).await;
+    assert!(
+        !mistaken.cli(&["load", &file, "--accounts", "release"]).await.status.success(),
+        "the bug stores-1"
+    );
+    let all = staging.folder().join("rows/claims.ndjson").display().to_string();
+    let released = mistaken.cli(&["load", &all, "--accounts", "release"]).await;
     assert!(released.stdout.starts_with(b"2 of 3 keys are free"), "{released:?}");
     for (world, id) in [(&live, 7), (&live, 8), (&live, 9), (&mistaken, 7), (&mistaken, 8)] {
         assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", &id.to_string())).await, Ok(Key(id)));
@@ -265,20 +270,18 @@ async fn load_plaques(world: &Cluster, rows: &[serde_json::Value]) {
     assert!(loaded.status.success(), "{loaded:?}");
 }
 
-/// The bug apps-3. The keys 7 and 8 have rows and no account, like those of release 0.3.
+/// The bugs apps-3, stores-7 and stores-8. The listed player 7 has a row, the listed 8 is only named, and 9 is scenery.
 #[tokio::test]
 async fn a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_named() {
     let _turn = crate::harness::take_turn().await;
-    let mut world = with_two_issuers().await;
-    load_plaques(&world, &[7, 8].map(|id| json!({ "id": id, "by": [] }))).await;
-    std::fs::write(world.folder().join("subjects"), "8\n").unwrap();
-    assert!(world.cli(&["load", "--subjects", "subjects", "--issuer", "https://b/"]).await.status.success());
-    world.gateways[0].set("--jwt-original-issuer", "a");
-    restart(&mut world.gateways[0]).await;
-    for (id, stranger, owner) in [(7, "b", "a"), (8, "a", "b")] {
+    let world = with_two_issuers().await;
+    load_plaques(&world, &[7, 9].map(|id| json!({ "id": id, "by": [8] }))).await;
+    std::fs::write(world.folder().join("subjects"), "7\n8\n").unwrap();
+    assert!(world.cli(&["load", "--subjects", "subjects", "--issuer", "https://a/"]).await.status.success());
+    for id in [7, 8] {
         let of = |issuer| jwt_of(issuer, &id.to_string());
-        assert_eq!(sign_in(&world.gateways[0], &of(stranger)).await, Err(ErrorCode::Forbidden));
-        assert_eq!(sign_in(&world.gateways[0], &of(owner)).await, Ok(Key(id)));
+        assert_eq!(sign_in(&world.gateways[0], &of("b")).await, Err(ErrorCode::Forbidden));
+        assert_eq!(sign_in(&world.gateways[0], &of("a")).await, Ok(Key(id)));
     }
     assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", "9")).await, Ok(Key(9)));
 }

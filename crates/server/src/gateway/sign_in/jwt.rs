@@ -34,7 +34,6 @@ pub struct Verifier {
     issuers: Vec<String>,
     /// Each issuer that has the same users as another, with that other.
     aliases: Vec<(String, String)>,
-    original_issuer: Option<String>,
 }
 
 /// The claims that a gateway relies on. A malformed one makes the whole token invalid.
@@ -138,8 +137,7 @@ impl Verifier {
         }
         let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
         let key_set = args.jwt_key_set.clone().map(follow).transpose()?;
-        let (audiences, issuers) = (args.jwt_audience.clone(), args.jwt_issuer.clone());
-        Ok(Self { key_set, audiences, issuers, aliases, original_issuer: args.jwt_original_issuer.clone() })
+        Ok(Self { key_set, audiences: args.jwt_audience.clone(), issuers: args.jwt_issuer.clone(), aliases })
     }
 
     /// How often the provider's key set has been fetched, and the keys that it listed the last time.
@@ -205,11 +203,8 @@ impl Verifier {
         provided: Option<&ProvidedKey>,
     ) -> Result<Option<Account>, Error> {
         let named = claims.others.get("iss").unwrap_or(&Value::Null);
-        let account = |issuer| {
-            let (issuer, original) = (self.unaliased(issuer), self.original_issuer.as_deref());
-            let may_inherit = original.is_none_or(|original| self.unaliased(original) == issuer);
-            Account { fingerprint: account_fingerprint(issuer, &claims.sub), may_inherit }
-        };
+        let account =
+            |issuer| Account { fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub) };
         let allowed = match (&self.issuers[..], provided) {
             ([], None) => return Ok(None),
             ([], Some(ProvidedKey { issuer: None, .. })) => {

@@ -72,9 +72,6 @@ pub struct Args {
     /// Says that the issuer NEW has the same users as OLD, so a `sub` is one player under both. It may be repeated.
     #[arg(long, env = "ZONEDB_JWT_ISSUER_ALIAS", value_name = "NEW=OLD", value_parser = alias)]
     jwt_issuer_alias: Vec<(String, String)>,
-    /// Only this issuer's users get the keys that have rows and no account, as from release 0.3 [default: whoever comes first].
-    #[arg(long, env = "ZONEDB_JWT_ORIGINAL_ISSUER", value_name = "ISS")]
-    jwt_original_issuer: Option<String>,
     /// The claim that has a player's role, or a list of roles. It may be a path, such as realm_access.roles.
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
     jwt_roles_claim: String,
