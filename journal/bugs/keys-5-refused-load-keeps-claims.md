@@ -12,7 +12,7 @@ A load checked its claims by making them.
 
 ## Fix
 
-It reads them all before it makes any. A load can still be killed or fail after that, and then leaves claims as it leaves rows. So its claims to accounts are only reserved until those sign in. The same command finishes the load, and with `--accounts release` it frees the keys, as its error says.
+It reads them all before it makes any. A load can still be killed or fail after that, and then leaves claims as it leaves rows. So its claims to accounts are only reserved until those sign in. The same command finishes the load, and a load of `claims.ndjson` with `--accounts release` frees the keys, as the error says.
 
 A load does not release keys by itself, since the load of another table's file may rely on the same ones.
 

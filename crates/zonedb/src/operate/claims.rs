@@ -25,7 +25,7 @@ use zonedb_shard::Shard;
 pub const CLAIMS_FILE: &str = "claims.ndjson";
 /// What a failure has left, once claims are being made.
 pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may be reserved for the file's accounts. Run this again \
-    to finish, or with --accounts release to undo that";
+    to finish, or give up all the export's accounts by loading its claims.ndjson with --accounts release";
 const CLAIMS_AT_ONCE: usize = 256;
 
 /// What becomes of the accounts that a file names.
@@ -35,7 +35,7 @@ pub enum Accounts {
     Keep,
     /// This world has other issuers. Its own user with the same `sub` gets each key, and any rows under it.
     Drop,
-    /// Make no rows, but undo `keep` for the accounts that have not signed in since.
+    /// With claims.ndjson or --subjects: turn every earlier `keep` into `drop`, for the accounts that have not signed in since.
     Release,
 }
 

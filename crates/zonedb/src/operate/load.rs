@@ -15,7 +15,7 @@ use std::time::Duration;
 use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
-use zonedb_operator::{Error, Operator, ParsedRow};
+use zonedb_operator::{Error, ParsedRow};
 use zonedb_protocol::json;
 use zonedb_server::access::Access;
 
@@ -81,12 +81,20 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let mut claims = claims.context(UNCHANGED)?;
         if args.accounts == Some(Accounts::Release) {
-            return release(&claims, &operator).await;
+            let (free, all) = claims.release(&operator).await?;
+            println!("{free} of {all} keys are free for any issuer's user, with any rows under them.");
+            return Ok(());
         }
         claims.check(&operator, args.accounts.or(Some(Accounts::Keep))).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
         println!("{} subjects have their keys.", claims.count());
         return Ok(());
+    }
+    if args.accounts == Some(Accounts::Release) {
+        bail!(
+            "the loads of other files may rely on the same keys. If none of the exported world's accounts is to sign in \
+             here, give --accounts release with its {CLAIMS_FILE}"
+        );
     }
     let (mut claims, mut is_export) = (Claims::default(), false);
     let spinner = ProgressBar::new_spinner()
@@ -104,14 +112,6 @@ pub async fn run(args: Args) -> Result<()> {
             }
             None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, &mut claims)),
         };
-    if args.accounts == Some(Accounts::Release) {
-        for (line, row) in rows {
-            row.map_err(|why| anyhow!("line {line}: {why}"))?;
-        }
-        file_name.map_or(Ok(()), |_| claims.add_beside(&args.file))?;
-        spinner.finish_and_clear();
-        return release(&claims, &operator).await;
-    }
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
@@ -141,12 +141,6 @@ pub async fn run(args: Args) -> Result<()> {
             "Earlier runs of the job `{job}` had made {earlier} of its rows. To load them again, give another --job."
         );
     }
-    Ok(())
-}
-
-async fn release(claims: &Claims, operator: &Operator) -> Result<()> {
-    let (free, all) = claims.release(operator).await?;
-    println!("{free} of {all} keys are free for any issuer's user.");
     Ok(())
 }
 
