@@ -1,13 +1,17 @@
-//! Every kind of completing step against the quotas of docs/limits.md that a shard applies to a run.
+//! Every kind of completing step against quotas of docs/limits.md.
+//!
+//! The rooms for messages that wait or are set aside take too long to fill for each kind, and `waiting.rs` has their tests.
 
 use crate::completing::{begin, count, dead_letters, limits, number, quota_violation, troubles};
 use crate::every_limit::{KINDS, Kind, begin_step, game};
+use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::request::Ask;
 use zonedb_model::{GatewayId, Position, ShardId};
-use zonedb_shard::Limits;
+use zonedb_shard::{Limits, QuotaViolation};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -68,9 +72,13 @@ fn wait_cut_off(world: &mut World, seconds: u64) {
     }
 }
 
+fn far_key() -> u64 {
+    key_at(FAR, 90)
+}
+
 /// With a player in `A` who has an item, and one in `B`.
 fn world(limits: Limits, kind: Kind, code: &str) -> (World, u64, u64) {
-    let far = key_at(FAR, 90);
+    let far = far_key();
     let mut world =
         World::running_within(limits, &format!("{} const FAR = {far}; {CAUSES}", game(kind, code)));
     world.gateways = vec![GatewayId(1)];
@@ -84,11 +92,14 @@ fn world(limits: Limits, kind: Kind, code: &str) -> (World, u64, u64) {
 fn every_kind_of_step_is_exempt_from_the_quotas_on_owned_rows_and_on_a_transactions_size() {
     let quotas = [
         ("may own at most", "ctx.insert(item, { at: { owner: ctx.key } });"),
+        ("may own at most", "ctx.insert(item, { at: { owner: FAR } });"),
         ("to the log", "ctx.insert(note, { one: LONG });"),
     ];
     for (kind, (words, code)) in KINDS.into_iter().flat_map(|kind| quotas.map(|quota| (kind, quota))) {
         let (mut world, key, other) = world(Limits { transaction_bytes: 50_000, ..limits() }, kind, code);
         quota_violation(&mut world, other, key);
+        let full_owner = QuotaViolation::Owner(player(far_key()));
+        world.zone(A).writer.set_quota_violations(&Arc::new([full_owner].into()));
         let rejection = world.call(key, "attempt", &[]).unwrap_err();
         assert!(rejection.contains(words), "{rejection}");
         begin_step(&mut world, kind, key, other);
