@@ -271,7 +271,9 @@ let __zonedb_keep;
       if (lateStates.size === loaded) continue;
       // A buffer cannot be frozen, so a write to one has not thrown.
       if (buffers.some(([bytes, copy]) => apply(toHex, bytes, []) !== apply(toHex, copy, [])))
-        throw new TypeError(`${name} is required in a function, so it may not change another file's typed array`);
+        throw new TypeError(
+          `${name} is required in a function, so it may not change another file's typed array`,
+        );
       freezeKept();
       for (const { state } of lateStates.values()) freezeAll(name, state);
     }
