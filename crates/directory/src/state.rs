@@ -7,8 +7,6 @@ use zonedb_format::map::{Delta, Edit, Map};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Stamp, TimelineId};
 
-/// Older commands are forgotten. A backup keeps them all.
-const COMMANDS_KEPT: usize = 4096;
 /// Older starts of the logical clock are forgotten.
 const STARTS_KEPT: usize = 256;
 /// A world of many shards keeps fewer starts, so that the ends of its logs are no more than this.
@@ -79,7 +77,7 @@ impl Directory {
                 self.commands.push(command.clone());
             }
         }
-        self.commands.drain(..self.commands.len().saturating_sub(COMMANDS_KEPT));
+        self.commands.drain(..self.commands.len().saturating_sub(Command::KEPT));
         Some(delta)
     }
 }

@@ -19,6 +19,8 @@ pub struct Command {
 }
 
 impl Command {
+    /// The directory forgets older commands than the last so many. A backup keeps them all.
+    pub const KEPT: usize = 4096;
     /// Longer texts are cut to this many bytes.
     const TEXT_BYTES_MAX: usize = 500;
 

@@ -6,9 +6,11 @@
 mod clocks;
 mod error;
 mod hub;
+mod job_file;
 mod keys;
 mod load;
 mod load_job;
+mod migrations;
 mod orders;
 mod registry;
 mod shared;
@@ -20,6 +22,7 @@ mod writers;
 
 pub use clocks::Acceptance;
 pub use error::{Error, Result};
+pub use job_file::JobFile;
 pub use load_job::{CheckedLoad, ParsedRow};
 pub use shared::Shared;
 pub use staging::ShardImage;

@@ -4,7 +4,7 @@
 
 use crate::keys::IncomingKeys;
 use crate::load::{Cutter, Purpose};
-use crate::{Error, Operator, Result};
+use crate::{Error, JobFile, Operator, Result};
 use ring::digest::{self, SHA256};
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
 use zonedb_model::minting::Source;
-use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, Value, codec};
+use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, TableId, Value, codec};
 
 /// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
 pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;
@@ -28,6 +28,10 @@ pub struct CheckedLoad {
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
+    /// What the zone that the job's name picks also holds: the job's file with its cuts, and its tables' migrations.
+    file: Option<[HeldJob; 2]>,
+    /// A publish has changed the rows' encoding since the job began, so only `file` shows that they are the same.
+    is_known_by_file: bool,
     spool: Spool,
     keys: IncomingKeys,
 }
@@ -38,6 +42,9 @@ struct Spool {
     /// The shard and the length of each part, in order.
     parts: Vec<(ShardId, usize)>,
     hash: digest::Context,
+    /// The shard and the number of rows of each part.
+    cuts: Vec<(ShardId, usize)>,
+    tables: BTreeSet<TableId>,
 }
 
 impl Operator {
@@ -51,6 +58,16 @@ impl Operator {
         name: Option<&str>,
         rows: impl Iterator<Item = (u64, ParsedRow)>,
     ) -> Result<CheckedLoad> {
+        self.check_load_of(name, None, rows).await
+    }
+
+    /// The same, but with its `file` a job can be run again after a publish that has changed its tables.
+    pub async fn check_load_of(
+        &self,
+        name: Option<&str>,
+        file: Option<&JobFile>,
+        rows: impl Iterator<Item = (u64, ParsedRow)>,
+    ) -> Result<CheckedLoad> {
         let map = self.latest_map().await?;
         let id =
             Load::job_of(name.map_or_else(zonedb_net::random, |name| {
@@ -59,10 +76,26 @@ impl Operator {
         let (spool, keys, count) = read(&map, id, rows)?;
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
-        let mut load = CheckedLoad { count, missing: 0, map, job, spool, keys };
-        self.ask_about_job(&load, AroundLoad::CheckJob).await?;
+        let file = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
+        let mut load =
+            CheckedLoad { count, missing: 0, map, job, file, is_known_by_file: false, spool, keys };
+        match (self.ask_about_job(&load, AroundLoad::CheckJob).await, file) {
+            (Err(Error::JobHasOtherRows(_)), Some([file, _])) if self.holds(&load, file).await? => {
+                load.is_known_by_file = true
+            }
+            (checked, _) => checked?,
+        }
         self.check_keys(&load.map, &load.keys).await?;
         load.missing = self.send_parts(&load.map, load.spool.parts(), Purpose::Try).await?;
+        if let Some([_, migrations]) = file.filter(|_| load.is_known_by_file && load.missing > 0)
+            && !self.holds(&load, migrations).await?
+        {
+            return Err(Error::Failed(format!(
+                "a table of this job has had a migration since the job began, and a load runs none. If its {} missing rows \
+                 fit the running game as they are, name the new migrations with --ignore-migrations",
+                load.missing
+            )));
+        }
         Ok(load)
     }
 
@@ -70,7 +103,13 @@ impl Operator {
     pub async fn begin_load(&self, load: &CheckedLoad) -> Result<()> {
         if load.count > 0 {
             self.reserve_keys(&load.map, &load.keys).await?;
-            self.ask_about_job(load, AroundLoad::HoldJob).await?;
+            if !load.is_known_by_file {
+                self.ask_about_job(load, AroundLoad::HoldJob).await?;
+                // The file comes last, so that it stands for a job that every zone holds.
+                for record in load.file.into_iter().flatten().rev() {
+                    self.ask_picked(load, AroundLoad::HoldJob(record)).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -81,10 +120,21 @@ impl Operator {
         self.send_parts(&load.map, load.spool.parts(), purpose).await.map(drop)
     }
 
+    /// A zone agrees to any digest for a job that it does not hold.
+    async fn holds(&self, load: &CheckedLoad, record: HeldJob) -> Result<bool> {
+        let agrees = |digest| self.ask_picked(load, AroundLoad::CheckJob(HeldJob { digest, ..record }));
+        Ok(!agrees(!record.digest).await? && agrees(record.digest).await?)
+    }
+
+    async fn ask_picked(&self, load: &CheckedLoad, step: AroundLoad) -> Result<bool> {
+        let step = load.job.as_ref().map(|(_, job)| (picked_zone(&load.map, job), step));
+        Ok(matches!(self.ask_all(step.into_iter()).await?[..], [(_, Outcome::Committed(Value::Bool(true)))]))
+    }
+
     /// Other rows may go to other zones, so the zone that the job's name picks is always asked, and first.
     async fn ask_about_job(&self, load: &CheckedLoad, step: fn(HeldJob) -> AroundLoad) -> Result<()> {
         let Some((name, job)) = &load.job else { return Ok(()) };
-        let picked = ShardId((job.id % load.map.world.grid.zone_count() as u64) as u16);
+        let picked = picked_zone(&load.map, job);
         let others = load.spool.parts.iter().map(|(shard, _)| *shard).filter(|shard| *shard != picked);
         for shards in [BTreeSet::from([picked]), others.collect()] {
             let answers = self.ask_all(shards.into_iter().map(|shard| (shard, step(*job)))).await?;
@@ -94,6 +144,10 @@ impl Operator {
         }
         Ok(())
     }
+}
+
+fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
+    ShardId((job.id % map.world.grid.zone_count() as u64) as u16)
 }
 
 /// Returns the parts, the keys that the rows name, and the number of rows.
@@ -134,14 +188,35 @@ fn read(
 impl Spool {
     fn new() -> Result<Self> {
         let file = BufWriter::new(tempfile::tempfile().map_err(no_spool)?);
-        Ok(Self { file, parts: Vec::new(), hash: digest::Context::new(&SHA256) })
+        Ok(Self {
+            file,
+            parts: Vec::new(),
+            hash: digest::Context::new(&SHA256),
+            cuts: Vec::new(),
+            tables: BTreeSet::new(),
+        })
     }
 
     fn push(&mut self, (shard, part): (ShardId, Load)) -> Result<()> {
         let bytes = codec::encode(&part);
         self.hash.update(&bytes);
+        self.cuts.push((shard, part.rows.len()));
+        self.tables.extend(part.rows.iter().map(|row| row.table));
         self.parts.push((shard, bytes.len()));
         self.file.write_all(&bytes).map_err(no_spool)
+    }
+
+    /// See [`CheckedLoad::file`]. The same file with the same cuts has the same rows in each part.
+    fn records_of(&self, name: &str, file: &JobFile, map: &Map) -> [HeldJob; 2] {
+        let mut hash = file.hash().clone();
+        hash.update(&codec::encode(&self.cuts));
+        let past = self.tables.iter().flat_map(|table| map.game.schema.exported_past(*table));
+        let past = Vec::from_iter(past.filter(|it| !file.ignored_migrations.contains(it)));
+        let record = |kind: &str, hash: digest::Digest| {
+            let id = first_word(&digest::digest(&SHA256, format!("{name}\0{kind}").as_bytes()));
+            HeldJob { id: Load::job_of(id), digest: first_word(&hash) }
+        };
+        [record("file", hash.finish()), record("migrations", digest::digest(&SHA256, &codec::encode(&past)))]
     }
 
     fn parts(&self) -> impl Iterator<Item = Result<(ShardId, Load)>> {

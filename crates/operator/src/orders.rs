@@ -184,6 +184,12 @@ impl Operator {
         }
     }
 
+    /// Whether its commands include a restore, or may have done so before the oldest were forgotten.
+    pub async fn may_be_restored(&self) -> Result<bool> {
+        let commands = self.commands().await?;
+        Ok(commands.len() >= Command::KEPT || commands.iter().any(|it| it.name == "restore"))
+    }
+
     /// Starts to empty a node, or puts it back in use.
     pub async fn set_draining(&self, node: NodeId, draining: bool) -> Result<()> {
         match self.direct(DirectoryOrder::Drain { node, draining }).await? {

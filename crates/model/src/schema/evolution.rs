@@ -188,6 +188,7 @@ impl Schema {
 
     /// Checks that a row which was exported after the migrations that it has `had` means the same in `table`. No column
     /// need show that it does not, since a migration may change only a unit. `has_member` says which columns the row gives.
+    /// A world that `is_restored` may be from before a name got its new meaning. Any other is taken to have begun with that.
     /// The error is a sentence for an operator.
     pub fn check_exported(
         &self,
@@ -195,6 +196,7 @@ impl Schema {
         has_member: impl Fn(&str) -> bool,
         had: &[String],
         ignored: &[String],
+        is_restored: bool,
     ) -> Result<(), String> {
         let here = self.migrations_of(table);
         let counts = |name: &&String| !ignored.contains(name);
@@ -209,7 +211,11 @@ impl Schema {
                 ));
             }
         }
-        match had.iter().filter(counts).find(|name| !here.contains(name) && !former_names::is_tag(name)) {
+        match had
+            .iter()
+            .filter(counts)
+            .find(|name| !here.contains(name) && (is_restored || !former_names::is_tag(name)))
+        {
             Some(name) => {
                 Err(format!("it was exported with the migration `{name}`, which this world has not had"))
             }

@@ -59,11 +59,13 @@ pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> 
 pub struct SharedRows<'a> {
     pub schema: &'a Schema,
     pub contents: Contents,
+    /// See [`Schema::check_exported`].
+    pub is_restored: bool,
 }
 
 impl<'a> SharedRows<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, contents: Contents::default() }
+        Self { schema, contents: Contents::default(), is_restored: false }
     }
 
     pub fn add_json(&mut self, text: &str) -> Result<(), String> {
@@ -103,7 +105,7 @@ impl<'a> SharedRows<'a> {
         let has_member = |member: &str| {
             rows.iter().any(|row| read_unambiguous(row.get()).is_ok_and(|it| it.get(member).is_some()))
         };
-        self.schema.check_exported(table.id, has_member, had, &[]).map_err(|why| {
+        self.schema.check_exported(table.id, has_member, had, &[], self.is_restored).map_err(|why| {
             let list = serde_json::json!({ name: self.schema.exported_past(table.id) });
             format!(
                 "table `{name}`: {why}. Once its rows fit the running game, say so in the file with \"{}\": {list}",

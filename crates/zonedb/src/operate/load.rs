@@ -15,7 +15,7 @@ use std::time::Duration;
 use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
-use zonedb_operator::{Error, ParsedRow};
+use zonedb_operator::{Error, JobFile, ParsedRow};
 use zonedb_protocol::json;
 use zonedb_server::access::Access;
 
@@ -71,6 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
         let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| args.file.starts_with(it));
         (Box::new(file), args.file.file_name().filter(|_| args.file.is_file() && !is_descriptor))
     };
+    let job_file = JobFile::new(args.ignore_migrations.clone());
+    let input = job_file.reader(input);
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
@@ -102,7 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let schema = &map.game.schema;
+    let (schema, is_restored) = (&map.game.schema, operator.may_be_restored().await?);
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
@@ -110,11 +112,17 @@ pub async fn run(args: Args) -> Result<()> {
                     args.dialect.rows(args.dialect.decode(input), schema, table).context(UNCHANGED)?;
                 Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, &mut claims)),
+            None => Box::new(json_lines(
+                decode_json(input),
+                schema,
+                &args.ignore_migrations,
+                is_restored,
+                &mut claims,
+            )),
         };
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
-    let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
+    let load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
     if load.missing > 0 {
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
@@ -162,13 +170,14 @@ pub fn json_lines(
     input: impl BufRead,
     schema: &Schema,
     ignored: &[String],
+    is_restored: bool,
     claims: &mut Claims,
 ) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema, ignored, claims).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, schema, ignored, is_restored, claims).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -194,6 +203,7 @@ fn row(
     line: &str,
     schema: &Schema,
     ignored: &[String],
+    is_restored: bool,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
     let Line { table, row, cluster, ancestors, minters, migrations, claim } = serde_json::from_str(line)
@@ -205,13 +215,13 @@ fn row(
         })?;
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         let has_member = |name: &str| row.0.get(name).is_some();
-        schema.check_exported(table.id, has_member, &migrations.unwrap_or_default(), ignored).map_err(
-            |why| {
+        schema
+            .check_exported(table.id, has_member, &migrations.unwrap_or_default(), ignored, is_restored)
+            .map_err(|why| {
                 anyhow!(
                     "{why}. Once the rows fit the running game, name that migration with --ignore-migrations"
                 )
-            },
-        )?;
+            })?;
     }
     let Json::Object(row) = row.0 else {
         bail!("`row` must be an object: see `zonedb load --help` for the format")

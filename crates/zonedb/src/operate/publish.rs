@@ -84,13 +84,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// What decides whether a game may follow the running one. A row that lacks a migration may be missed, by moving between
-/// two shards as they answer. If that migration is removed, the row counts as failed until it is exported again.
+/// What decides whether a game may follow the running one.
 pub async fn survey(operator: &Operator) -> Result<World> {
     let status = operator.status().await?;
-    let tables_behind = match status.uncounted_in_migrations().is_empty() {
-        true => status.migrations().iter().map(|it| it.table).collect(),
-        false => status.map.game.schema.tables.iter().map(|it| it.id).collect(),
+    let tables_behind = match status.map.game.schema.evolutions().any(|it| it.changes_rows()) {
+        true => Vec::from_iter(operator.tables_behind(&status).await?),
+        false => Vec::new(),
     };
     Ok(World {
         tables_behind,

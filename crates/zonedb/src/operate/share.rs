@@ -69,7 +69,8 @@ pub async fn share(
 ) -> Result<String> {
     let map = operator.latest_map().await?;
     ensure!(!map.game.schema.shared_tables().is_empty(), "the published game has no shared table");
-    let mut rows = SharedRows::new(&map.game.schema);
+    let mut rows =
+        SharedRows { is_restored: operator.may_be_restored().await?, ..SharedRows::new(&map.game.schema) };
     read(&mut rows)?;
     if only_check {
         operator.check_share(&rows.contents).await?;

@@ -205,7 +205,7 @@ fn no_file_with_one_slip_is_read_as_fewer_rows() {
         rows.try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
     };
     let lines = |file: &str| {
-        crate::operate::load::json_lines(file.as_bytes(), schema, &[], &mut Default::default())
+        crate::operate::load::json_lines(file.as_bytes(), schema, &[], false, &mut Default::default())
             .try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
     };
     let shared = |file: &str| json::shared_contents(schema, file).ok().map(|contents| contents.rows.len());

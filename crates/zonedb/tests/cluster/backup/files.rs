@@ -281,3 +281,114 @@ async fn numbers_that_a_player_has_put_in_a_column_use_up_no_keys_of_a_new_zone(
     stdout(give(&new, &["load", "tree.csv"], "at.x,at.y\n250,150\n").await);
     assert_eq!(rows(&new, "tree").await[0]["id"], Key::minted(ShardId(5), 0).0);
 }
+
+/// A key is taken after the load's check, which stops it before its last part. A migration comes before the next run.
+async fn finish_after_a_migration(padding: usize) {
+    let game = "export const tree = table({ id: t.key(), pad: t.string() });
+        export const fell = call(tree, {}, (ctx) => ctx.delete(tree, ctx.key));";
+    let mut cluster =
+        Cluster::start(Shape { grid: Grid { columns: 1, rows: 1, ..bare().grid }, ..bare() }).await;
+    stdout(publish(&cluster, game, &[]).await);
+    let tree = |id: u64| json!({ "id": id, "pad": "z".repeat(padding) });
+    let line = |id| format!("{}\n", json!({ "table": "tree", "row": tree(id) }));
+    let (text, file) =
+        (String::from_iter((1..=1500).rev().map(line)), zonedb_operator::JobFile::new(Vec::new()));
+    std::io::read_to_string(file.reader(text.as_bytes())).unwrap();
+    let schema = &cluster.operator.latest_map().await.unwrap().game.schema;
+    let parsed = |id| zonedb_protocol::json::new_row(schema, "tree", tree(id).as_object().unwrap().clone());
+    let parsed = (1..=1500).rev().map(|id| (id, parsed(id).map(|row| (row, None))));
+    let load = cluster.operator.check_load_of(Some("trees"), Some(&file), parsed).await.unwrap();
+    cluster.operator.begin_load(&load).await.unwrap();
+    stdout(give(&cluster, &["load", "taken"], line(1)).await);
+    cluster.operator.finish_load(&load).await.unwrap_err();
+    call(&mut cluster, "fell").await;
+
+    stdout(publish(&cluster, &format!("{game} export const grow = migrate(tree, () => ({{}}));"), &[]).await);
+    let (plain, willing) = (["load", "trees"], ["load", "trees", "--ignore-migrations", "grow"]);
+    assert!(!give(&cluster, &willing, text.replacen('z', "y", 1)).await.status.success());
+    let refusal = stderr_of_failure(give(&cluster, &plain, &text).await);
+    assert!(refusal.contains("has had a migration since"), "{refusal}");
+    stdout(cluster.cli(&willing).await);
+    assert_eq!(stdout(cluster.cli(&plain).await), "Loaded 0 rows.\n");
+    assert_eq!(rows(&cluster, "tree").await.len(), 1500);
+}
+
+/// Bug manual-39.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_load_is_finished_after_a_migration_once_the_operator_says_that_its_rows_fit() {
+    finish_after_a_migration(10).await;
+}
+
+/// The bug manual-39 is open for parts that were cut by their size.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "with other rows")]
+async fn an_interrupted_load_of_larger_rows_is_finished_after_a_migration() {
+    finish_after_a_migration(200).await;
+}
+
+/// Bugs stores-3 and stores-4.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_world_refuses_a_later_meaning_and_claims_none_of_the_keys_that_it_has_skipped() {
+    let game = |column: &str| {
+        format!(
+            "export const player = table({{ id: t.key(), friend: t.key().optional(), {column} }});
+            export const join = call(player, {{}}, (ctx) => {{
+              ctx.insert(player, {{ id: ctx.key, friend: ctx.insert(player, {{}}) - 16384 }});
+            }});"
+        )
+    };
+    let (shape, gold) =
+        (Shape { grid: Grid { columns: 1, rows: 1, ..bare().grid }, ..bare() }, "gold: t.u32().default(0)");
+    let (live, store) = (Cluster::start(shape.clone()).await, super::Store::in_folder());
+    stdout(publish(&live, &game(gold), &[]).await);
+    let mut agent = store.agent(&live);
+    agent.start();
+    super::backed_up_past(&live, super::now()).await;
+    let (mut staging, _) = store.restore(shape, &["--copy"]).await;
+    call(&mut staging, "join").await;
+    stdout(
+        give(&live, &["load", "a"], exported(&staging, "player.jsonl").await.lines().next().unwrap()).await,
+    );
+    stdout(give(&live, &["load", "player.csv"], "gold\n5\n").await);
+    assert_eq!(rows(&live, "player").await[1]["id"], Key::minted(ShardId(0), 0).0);
+
+    stdout(publish(&live, &game(""), &["--drop", "player.gold"]).await);
+    stdout(publish(&live, &game(gold), &[]).await);
+    let output =
+        give(&staging, &["load", "b"], exported(&live, "player.jsonl").await.lines().last().unwrap()).await;
+    assert!(stderr_of_failure(output).contains("gold#2"));
+}
+
+/// Bug ops-11.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_cannot_be_removed_while_a_row_that_needs_it_keeps_crossing_a_border() {
+    let game = "export const player = table({ id: t.key(), at: t.position() });
+        export const item = table({ id: t.key(), at: t.owner(player) });
+        export const step = handler({}, (ctx) => {
+          ctx.update(player, ctx.key, { at: { x: 200 - ctx.get(player, ctx.key).at.x, y: 1 } });
+          ctx.setTimer(player, ctx.key, step, 150);
+        });
+        export const join = call(player, {}, (ctx) => {
+          ctx.insert(player, { id: ctx.key, at: { x: 50, y: 1 } });
+          ctx.insert(item, { at: { owner: ctx.key } });
+          ctx.setTimer(player, ctx.key, step, 150);
+        });";
+    let mut cluster =
+        Cluster::start(Shape { nodes: 2, grid: Grid { rows: 1, ..bare().grid }, ..bare() }).await;
+    stdout(publish(&cluster, game, &[]).await);
+    call(&mut cluster, "join").await;
+    let polish = |body| format!("{game} export const polish = migrate(item, () => {{ {body} }});");
+    stdout(publish(&cluster, &polish("throw new Error('spoilt');"), &[]).await);
+    let before = cluster.operator.status().await.unwrap();
+    for zone in [0, 1, 0] {
+        eventually("a crossing", async || (cluster.rows(ShardId(zone)).await.len() == 2).then_some(())).await;
+        assert!(stderr_of_failure(publish(&cluster, game, &[]).await).contains("`polish`"));
+    }
+    // No count has the row from here on, as if each had missed it. The logs still do.
+    stdout(publish(&cluster, &polish("return {};"), &[]).await);
+    eventually("the row to be migrated", async || {
+        publish(&cluster, game, &["--check"]).await.status.success().then_some(())
+    })
+    .await;
+    assert_eq!(cluster.operator.tables_behind(&before).await.unwrap().len(), 1);
+}

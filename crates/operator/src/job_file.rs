@@ -1,0 +1,38 @@
+//! Knowing a job by its file, once a publish has changed how that file's rows are encoded.
+
+use ring::digest::{Context, SHA256};
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// The file that a load's rows are read from.
+#[derive(Clone)]
+pub struct JobFile {
+    hash: Arc<Mutex<Context>>,
+    /// The migrations without which the operator says that its rows fit the running game.
+    pub(crate) ignored_migrations: Vec<String>,
+}
+
+impl JobFile {
+    /// One of which nothing has been read yet.
+    pub fn new(ignored_migrations: Vec<String>) -> Self {
+        Self { hash: Arc::new(Mutex::new(Context::new(&SHA256))), ignored_migrations }
+    }
+
+    /// The rows must be read through this.
+    pub fn reader<R: Read>(&self, input: R) -> impl Read + use<R> {
+        Hashing(self.clone(), input)
+    }
+
+    /// The hash of all that has been read.
+    pub(crate) fn hash(&self) -> MutexGuard<'_, Context> {
+        self.hash.lock().expect("no holder of this lock panics")
+    }
+}
+
+struct Hashing<R>(JobFile, R);
+
+impl<R: Read> Read for Hashing<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.read(buffer).inspect(|count| self.0.hash().update(&buffer[..*count]))
+    }
+}
