@@ -1,6 +1,6 @@
 # access-505: Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -28,13 +28,21 @@ These were considered too:
 - To ration only the calls in the crowded zone still refuses honest players there, and the guests can send from next door.
 - More room only takes more guests, and more memory.
 
-A new guest's first large call looks the same as an honest player's, so no rule that refuses only the guests has been found.
+A new guest's first large call looks the same as an honest player's, so no rule refuses only the guests. The third attempt, which is kept, delays where the first refused (`crates/shard/src/txn/crowding.rs`).
+
+- A zone whose room is full is *crowded*, and has as much again in reserve. A caller with under 256 KiB set aside is refused nothing.
+- A call in that zone is refused if it sends over 256 KiB, and a handler or timer that does so waits.
+- Every other zone sets aside what one caller sends that way beyond 256 KiB a second, or once the crowded zone holds that much of that caller's. So the queue between them stays open.
+
+On real processes, 52 players each sent 7 MB to a slow handler in the next zone. A bystander's 20 crossings of that border then all committed, where 17 had been refused.
+
+**What is left.** About a thousand guests can fill the reserve too. So can fewer, if their zone does not hear of the crowd: before `zonedb finalize`, or while the two nodes cannot exchange their quotas. Messages that no caller pays for, such as a tick's, are not rationed.
 
 ## Test
 
-Two tests in `crates/shard/tests/shard/waiting.rs` are expected to fail. `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside` fills the room by calls,
-and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` fills it through a handler.
+In `crates/shard/tests/shard/waiting.rs`, `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside` fills the room by calls, also from the bystander's own zone,
+and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` fills it through a handler. `nor_do_callers_who_fill_the_reserve_too` is expected to fail.
 
 ## Cost
 
-None.
+A zone can hold 512 MiB set aside, not 256. In a crowded zone an honest run cannot send over 256 KiB either, and a request or ordered message whose handler does so is sent back. One more kind of news between nodes, from cluster version 2 on.

@@ -1,6 +1,6 @@
 # calls-1001: Calls and messages never catch a row that leaves each zone as soon as it arrives
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -31,7 +31,7 @@ The second attempt never holds the row back. It lets the request get ahead inste
 On real processes with disks that took 20 ms to sync, 120 of 784 calls to eight such rows committed before, and three of eight new subscriptions had no snapshot after 5 s. Now all 784 commit, once and in order, and each snapshot comes within 0.2 s.
 All 960 calls also committed in a run in which each node was killed in turn.
 
-**What is left.** Messages and gifts still take one commit for each border, and do not gain on the row. They are part of the log, so they cannot be sent on before a commit. [calls-1240](calls-1240-zone-tick-outruns-calls.md) has the calls that can still be refused.
+Messages and gifts are part of the log, so they cannot be sent on before a commit. [A row that has lapped a follower now stays for a moment](../stays.md), in which they catch up.
 
 ## Test
 
@@ -39,7 +39,7 @@ All 960 calls also committed in a run in which each node was killed in turn.
 `a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it` tests the gateway's part, and `a_chasing_call_is_sent_on_at_once_and_moves_no_row_after_it_has_waited` the shard's.
 Both have been seen to fail with their part of the fix taken out: the first when the gateway never begins a chase, and the second both when the writer holds a chasing request until the commit, and when it lets a call that has waited move its row.
 
-Two tests in `crates/shard/tests/shard/pursuit.rs` are expected to fail: `messages_catch_a_row_that_moves_on_at_once` and `gifts_catch_an_owner_that_moves_on_at_once`.
+Two tests in `crates/shard/tests/shard/pursuit.rs` fail without the stays: `messages_catch_a_row_that_moves_on_at_once` and `row_transfers_catch_an_owner_that_moves_on_at_once`.
 
 ## Cost
 

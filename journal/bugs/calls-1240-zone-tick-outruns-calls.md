@@ -1,6 +1,6 @@
 # calls-1240: Calls can miss a row that a zone's tick sends on as soon as it arrives
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A first attempt at calls-1001, which has been undone, let a chased row pause by 
 Keeping only that row back, as is done for a large owner, does not help, since the row then counts as in transit and takes no calls.
 A request now gets ahead of its row, waits at the next writer and runs before that zone's tick, as [calls-1001](calls-1001-row-outruns-its-calls.md) describes. On real processes, 28 of 196 calls to two such rows committed before, and all do now.
 
-**What is left.** These calls can still be refused, whatever keeps the row moving:
+[A row that has lapped a follower now stays for a moment](../stays.md). That serves the calls which were still refused:
 
 - one that would do more than insert and update rows in place, such as move or delete a row, send, ask or set a timer, because running it first could hold off the row's own timers and messages for ever ([calls-1980](calls-1980-waited-calls-starve-their-row.md));
 - one whose caller's arrival has not reached the row yet, in a game with `onConnect` or `onDisconnect`, for the same reason;
@@ -26,7 +26,7 @@ A request now gets ahead of its row, waits at the next writer and runs before th
 
 ## Test
 
-`calls_and_lookups_catch_a_row_that_moves_on_at_once` in `crates/node/tests/node/chases.rs` shows the fix. `a_call_that_crosses_a_border_catches_a_row_that_a_tick_moves_on_at_once` in the same file is expected to fail.
+`calls_and_lookups_catch_a_row_that_moves_on_at_once` in `crates/node/tests/node/chases.rs` shows the fix. `a_call_that_crosses_a_border_catches_a_row_that_a_tick_moves_on_at_once` in the same file fails without the stays.
 
 ## Cost
 

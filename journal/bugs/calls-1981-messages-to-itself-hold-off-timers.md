@@ -1,6 +1,6 @@
 # calls-1981: A row that moves by messages to itself fires none of its timers until it stops
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -27,15 +27,14 @@ That rule has since been changed in two ways. The turn no longer rests on the co
 
 On real processes the tester's timer now fires 0.26 s late.
 
-**What is left.** If the handler also moves rows that its row does not own, their timers still wait until the walk stops, and so do the later timers of the rows that it owns. Letting any row's timer go first was not built: it could send a row on when it is the turn of that row's messages.
-To avoid the bug, move such a group with a timer.
+If the handler also moved rows that its row did not own, their timers still waited. [A row that has lapped a follower now stays for a moment](../stays.md), and a timer that keeps arriving overdue counts as a follower. Such a timer is under a second late.
 
 ## Test
 
 `a_row_that_moves_by_messages_to_itself_fires_its_timers` in `crates/node/tests/node/chases.rs` fails without the fix. So do these in `crates/shard/tests/shard/pursuit.rs`:
 `a_row_that_moves_by_messages_fires_a_timer_once_and_not_early`, `a_row_whose_owner_moves_by_messages_fires_its_timer` and `a_timer_and_ordered_messages_that_both_move_their_row_take_turns`.
 
-`a_row_that_the_messages_of_another_row_move_along_fires_its_timer`, in the same file, is expected to fail.
+`a_row_that_the_messages_of_another_row_move_along_fires_its_timer`, in the same file, fails without the stays.
 
 ## Cost
 

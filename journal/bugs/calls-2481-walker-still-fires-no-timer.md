@@ -1,6 +1,6 @@
 # calls-2481: A row that moves by messages to itself could still fire none of its own timers
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -21,12 +21,12 @@ An independent tester found it on real processes, while attacking the fix of [ca
 
 On real processes the timers of both cases now fire about 250 ms late.
 
-**What is left.** The pet's timer still waits until the walk stops, as calls-1981 says. While it does, it also hides the later timers of the rows that the walker owns. Finding those would need a search before each message, which was not built.
+The pet's timer still hid the later timers of the rows that the walker owns. [A row that has lapped a follower now stays for a moment](../stays.md), in which they all fire.
 
 ## Test
 
 `the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_the_walkers_own` and `a_row_whose_messages_move_it_by_two_journeys_at_a_time_fires_its_timer`, in `crates/shard/tests/shard/pursuit.rs`, fail without the fix.
-`the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_that_of_the_walkers_item` is expected to fail.
+`the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_that_of_the_walkers_item` fails without the stays.
 
 ## Cost
 

@@ -57,6 +57,10 @@ impl Default for Limits {
 }
 
 impl Limits {
+    pub(crate) fn ration_bytes(&self) -> usize {
+        self.queue_bytes / RATION_DIVISOR
+    }
+
     /// Sending fails in handlers too once a queue is this long: they are feeding on each other.
     pub(crate) fn runaway_bytes(&self) -> usize {
         self.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR)
@@ -260,6 +264,22 @@ pub const LONGEST_DELAY: Duration = Duration::from_micros(u64::MAX);
 
 /// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.
 pub const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
+
+/// A timer that arrives so long after its time follows its row. See `writer::stays` for this and the next four.
+pub const FOLLOWING_TIMER_DELAY_MIN: Duration = Duration::from_millis(500);
+/// A follower is forgotten unless it comes round again within this time.
+pub const LAP_MAX: Duration = Duration::from_secs(1);
+/// A stay lasts for one lap and this.
+pub const STAY_MARGIN: Duration = Duration::from_millis(20);
+/// A zone's stays take at most one part in so many of its time.
+pub const STAY_SPACING: u32 = 5;
+/// A writer remembers at most so many followers.
+pub const FOLLOWERS_MAX: usize = 16_384;
+
+/// A caller's ration in a crowded zone is this part of a queue. See `txn::crowding`.
+const RATION_DIVISOR: usize = 16;
+/// It is renewed after this time, by when the crowded zone has told of a caller whose messages it has had to set aside.
+pub const RATION_PERIOD: Duration = Duration::from_secs(1);
 
 /// How far clocks may differ before one of them counts as wrong.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);

@@ -38,6 +38,9 @@ impl Checkpoint {
         if let cursor @ Some(_) = self.system_state.idle_cursor {
             codec::append(&SystemChange::IdleCursor(cursor), &mut bytes);
         }
+        for &giver in &self.system_state.givers {
+            codec::append(&SystemChange::Giver(giver, true), &mut bytes);
+        }
         for (&row, times) in &self.system_state.lagging {
             codec::append(&SystemChange::Lagging(row, Some(times.clone())), &mut bytes);
         }

@@ -19,6 +19,8 @@ pub enum QuotaViolation {
     Outcomes(Key),
     /// This row has been given too much.
     Owner(RowId),
+    /// This zone's usual room for messages that are set aside is full. It takes cluster version 2.
+    Crowded(zonedb_model::ShardId),
 }
 
 impl Payer {

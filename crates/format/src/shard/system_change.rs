@@ -108,6 +108,8 @@ pub enum SystemChange {
     /// It takes cluster version 2, and so does the next.
     IdleCursor(Option<(Timestamp, RowId)>),
     Lagging(RowId, Option<Vec<Timestamp>>),
+    /// Whether `SystemState::givers` has this entry. It takes cluster version 2.
+    Giver((RowId, Option<zonedb_model::CallId>), bool),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

@@ -20,7 +20,7 @@ use crate::shard::timers::Timer;
 use crate::shared::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use zonedb_model::codec::Malformed;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::ticks::Interval;
 use zonedb_model::{
-    Cells, CowMap, FastMap, Frontier, Key, Position, RowId, SessionId, ShardId, TableId, Timestamp,
+    CallId, Cells, CowMap, FastMap, Frontier, Key, Position, RowId, SessionId, ShardId, TableId, Timestamp,
 };
 
 /// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
@@ -104,6 +104,10 @@ pub struct SystemState {
     /// The rows for which that is not so, with when each of their `timers` is next due. A checkpoint has them as changes.
     #[serde(skip)]
     pub lagging: BTreeMap<RowId, Vec<Timestamp>>,
+    /// The calls whose gifts have reached each withheld owner. They are kept only for an owner that has an entry without a
+    /// call. A checkpoint has them as changes.
+    #[serde(skip)]
+    pub givers: BTreeSet<(RowId, Option<CallId>)>,
 }
 
 /// How to take back one step. They are applied last first.
@@ -228,6 +232,12 @@ impl SystemState {
             SystemChange::Lagging(row, None) => {
                 Undo::SystemChange(SystemChange::Lagging(row, self.lagging.remove(&row)))
             }
+            SystemChange::Giver(it, true) => {
+                Undo::SystemChange(SystemChange::Giver(it, !self.givers.insert(it)))
+            }
+            SystemChange::Giver(it, false) => {
+                Undo::SystemChange(SystemChange::Giver(it, self.givers.remove(&it)))
+            }
             SystemChange::Job(job, new) => {
                 Undo::SystemChange(SystemChange::Job(job, put(&mut self.jobs, job, new)))
             }
@@ -316,6 +326,11 @@ impl SystemState {
                 Undo::ArchiveExpired(row, self.pop_archive(row, VecDeque::pop_front).ok_or(Malformed)?)
             }
         })
+    }
+
+    /// One owner's entries in `givers`.
+    pub fn givers_of(&self, owner: RowId) -> impl Iterator<Item = Option<CallId>> {
+        self.givers.range((owner, None)..).take_while(move |it| it.0 == owner).map(|it| it.1)
     }
 
     pub fn pop_archive(

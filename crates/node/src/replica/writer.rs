@@ -223,6 +223,7 @@ impl Writing<'_> {
         }
         let shard = &mut *self.shard;
         shard.set_quota_violations(&node.quota_violations.all);
+        shard.set_cluster_version(node.atlas.map().map(|map| map.cluster_version).unwrap_or_default());
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),

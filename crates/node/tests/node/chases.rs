@@ -163,8 +163,8 @@ fn a_row_that_moves_by_messages_to_itself_fires_its_timers() {
     assert_eq!(race.logged("rang"), 1, "calls-1981: the timer has not fired");
 }
 
+/// Bug calls-1240.
 #[test]
-#[should_panic(expected = "calls-1240")]
 fn a_call_that_crosses_a_border_catches_a_row_that_a_tick_moves_on_at_once() {
     let mut race = Race::new(RUNNERS[5]);
     let (start, hop) = (race.call("start"), race.call("hop"));

@@ -4,12 +4,11 @@ use crate::messaging::{exchanges, handlers, holding, ordering};
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
+use crate::writer::stays::Follower;
 use crate::writer::waits::Step;
-use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, Change, Fate, RowMessage};
 use zonedb_format::shard::payers::Payer;
-use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Row, RowId, rare};
 
@@ -23,11 +22,8 @@ pub fn deliver_in(
     if turn != Turn::Aside {
         return deliver(tx, context, row_message);
     }
-    let payer = Payer::of_row_message(row_message);
-    tx.charge_to(payer);
-    tx.writer.lines_aside.join(payer);
-    tx.note(SystemChange::Delayed(Arc::new(row_message.clone())));
-    tx.record_held(row_message);
+    tx.charge_to(Payer::of_row_message(row_message));
+    tx.set_aside(row_message);
     Cause::Message { row_message: row_message.clone(), fate: Fate::Forwarded }
 }
 
@@ -38,6 +34,9 @@ pub fn deliver(tx: &mut Transaction, context: &mut Context, row_message: &RowMes
         (Leg::Conclusion(site, outcome), _) => exchanges::take_conclusion(tx, row_message, *site, outcome),
         (_, Some(via)) => {
             rare!("shard: letter forwarded");
+            if row_message.leg.runs_logic() {
+                tx.note_miss(row_message.addressee(), Follower::Message(row_message.id));
+            }
             tx.send(row_message.clone(), via);
             Fate::Forwarded
         }

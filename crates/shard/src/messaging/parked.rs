@@ -96,7 +96,11 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
             unreachable!("a ready row has messages")
         };
         let is_here = state.route(row).is_none();
-        let is_asleep = |row_message| is_here && writer.waits.is_asleep(&Step::of(row_message));
+        let is_asleep = |it| {
+            is_here
+                && (writer.waits.is_asleep(&Step::of(it))
+                    || writer.detours.withholdings.hides_gift_of(state, it))
+        };
         let Some(index) =
             queue.iter().position(|it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
         else {

@@ -1,9 +1,11 @@
 //! Takes in the rows that another shard has sent, and sends on those whose owner is elsewhere.
 
+use crate::limits::FOLLOWING_TIMER_DELAY_MIN;
 use crate::moves::row_transfers;
 use crate::state::sizes::owner_of;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
+use crate::writer::stays::Follower;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, Change};
@@ -71,6 +73,11 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
         tx.put_row(id, Some(cells.clone()));
         tx.txn.changes.push(Change::Arrive(Row { id, cells: cells.clone() }));
         take_over(tx, row_metadata);
+        for timer in row_metadata.timers.iter().take_while(|it| tx.wall - it.due > FOLLOWING_TIMER_DELAY_MIN)
+        {
+            tx.writer.stays.on_missed((id, row_metadata.trail.hops), Follower::Timer(timer.due), tx.wall);
+        }
+        tx.writer.stays.on_arrived(id, tx.wall);
         let full = owner_of(cells).filter(|owner| tx.writer.has_been_given_too_much(tx.state, *owner));
         tx.writer.payers.full_owners.extend(full);
         let home = tx.state.grid.home(id.key());
@@ -86,6 +93,9 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
     let strays: Vec<_> = ids.filter(|&id| owner_elsewhere(tx, id).is_some()).collect();
     if !strays.is_empty() {
         rare!("shard: row arrived for an owner who is elsewhere");
+        for &id in &strays {
+            owner_of(&tx.state.rows[&id]).inspect(|owner| tx.note_miss(*owner, Follower::Gift(id)));
+        }
         tx.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::Chase { rows: strays, origin })));
     }
     Cause::Arrival { origin: origin.call() }

@@ -33,6 +33,9 @@ pub fn stop_withholding(tx: &mut Transaction, owner: RowId) {
     tx.note(SystemChange::Withheld(owner, count));
     if count.is_none() {
         tx.writer.detours.withholdings.end_here(owner);
+        for call in Vec::from_iter(tx.state.system_state.givers_of(owner)) {
+            tx.note(SystemChange::Giver((owner, call), false));
+        }
     }
     tx.writer.detours.review_soon();
 }

@@ -42,8 +42,13 @@ pub fn report_landings(tx: &mut Transaction, rows: impl Iterator<Item = RowId>, 
     if owners.is_empty() {
         return;
     }
-    let withheld = owners.iter().filter(|owner| state.is_withheld(**owner));
-    withheld.for_each(|owner| tx.writer.detours.withholdings.on_gift(*owner, call));
+    for owner in Vec::from_iter(owners.iter().copied().filter(|owner| state.is_withheld(*owner))) {
+        tx.writer.detours.withholdings.on_gift(owner, call);
+        if tx.state.system_state.givers.contains(&(owner, None)) {
+            tx.note(SystemChange::Giver((owner, Some(call)), true));
+        }
+    }
+    let state = &*tx.state;
     // A snapshot that read a shard from before an owner left it would show the owner's rows as they were there.
     let is_gone = |owner: &RowId| owner.key().is_minted() && !state.rows.contains_key(owner);
     let mut dependencies =

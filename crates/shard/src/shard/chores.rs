@@ -40,6 +40,7 @@ pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timest
         leases,
         parked,
         writer.waits.next_deadline(wall),
+        writer.stays.next_deadline(wall),
     ]
     .into_iter()
     .flatten()
@@ -60,6 +61,9 @@ pub fn tick(
             writer.detours.ready.entry(row).or_default();
         }
         _ => {}
+    }
+    if writer.stays.take_end(context.wall) {
+        writer.end_short_rests(state);
     }
     // Leases come first, since a timer may send a row that has just arrived on its way again.
     check_leases(state, writer, context, gateways);

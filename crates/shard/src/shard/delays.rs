@@ -58,7 +58,11 @@ fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer:
     else {
         return false;
     };
+    if state.route(row_message.addressee()).is_some_and(|via| writer.must_spare(via, payer, context.wall)) {
+        return false;
+    }
     let mut transaction = Transaction::new(state, writer, context.wall);
+    transaction.resumed = Some(row_message.id);
     transaction.note(SystemChange::Resumed(payer));
     let cause = deliveries::deliver(&mut transaction, context, &row_message);
     transaction.finish(cause);

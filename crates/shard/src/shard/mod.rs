@@ -280,6 +280,7 @@ impl Shard {
             indexes: Indexes::default(),
             agenda: Agenda::of(&self.state),
             waits: Waits::default(),
+            stays: Default::default(),
             timers_go_first: false,
             ticks_go_first: false,
             followed_game: 0,

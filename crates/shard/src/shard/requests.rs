@@ -15,6 +15,7 @@ use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
+use crate::writer::stays::Follower;
 use zonedb_format::log::{Cause, Lull, Receipt};
 use zonedb_format::request::{
     Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
@@ -29,7 +30,7 @@ use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Key, Position, RowId, Stamp, Value, rare};
 
-pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held {
+pub fn serve(mut tx: Transaction, context: &mut Context, request: &Request) -> Held {
     let row = match &request.ask {
         Ask::Load(_) | Ask::AroundLoad(AroundLoad::Try(_) | AroundLoad::Make { .. })
             if tx.state.deleted_owner().is_some() || tx.state.is_applying_upload() =>
@@ -50,12 +51,17 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
         Ask::Presence(presence) => presence.row,
     };
     if let Some(decline) = redirect(&tx, row, request.awaiting) {
+        if let (Ask::Call(call), Some(Awaited { chase: Chase::Begun, .. })) = (&request.ask, request.awaiting)
+        {
+            tx.note_miss(row, Follower::Call(call.id));
+        }
         return decline;
     }
-    let has_waited = request.awaiting.is_some_and(|it| it.chase == Chase::HasWaited);
+    let has_waited = request.awaiting.is_some_and(|it| it.chase == Chase::HasWaited)
+        && !tx.writer.stays.is_staying(row, tx.wall);
     match &request.ask {
         Ask::Call(call) => serve_call(tx, context, call, has_waited),
-        Ask::Presence(_) if has_waited && context.greets(row) => tx.reply(Err(Decline::NotArrived)),
+        Ask::Presence(_) if has_waited && context.greets(row) => defer_to_stay(tx, row),
         Ask::Presence(_) if tx.state.is_withheld(row) && !tx.state.is_detained(row) => {
             tx.reply(Err(Decline::Early))
         }
@@ -112,6 +118,12 @@ fn redirect(tx: &Transaction, row: RowId, awaiting: Option<Awaited>) -> Option<H
     Some(Held::new(until, Err(Decline::Elsewhere { shard, awaiting })))
 }
 
+/// Declines a request that has waited for its row, and that could take it away from its timers at every arrival.
+fn defer_to_stay(tx: Transaction, row: RowId) -> Held {
+    tx.writer.stays.want(row, tx.wall);
+    tx.reply(Err(Decline::NotArrived))
+}
+
 fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waited: bool) -> Held {
     let (limits, system_state) = (&tx.writer.limits, &tx.state.system_state);
     let none = Calls::new(system_state.forgotten);
@@ -133,7 +145,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     {
         rare!("shard: call overtook its caller's arrival");
         if has_waited && context.greets(call.row) {
-            return tx.reply(Err(Decline::NotArrived));
+            return defer_to_stay(tx, call.row);
         }
         // The hook may move the row, so the call must come again.
         let limit = news::serve_presence(tx, context, arrival)
@@ -149,7 +161,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     let is_long_overdue =
         |timer: &Timer| tx.wall - tx.writer.agenda.time_of(call.row, timer) > OVERTAKEN_TIMER_DELAY_MAX;
     if has_waited && tx.writer.agenda.next_timer(tx.state, call.row).is_some_and(is_long_overdue) {
-        return tx.reply(Err(Decline::NotArrived));
+        return defer_to_stay(tx, call.row);
     }
     let keep_from = calls.keep_from(call, limits.outcomes_per_session);
 
@@ -164,14 +176,14 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     }
     if has_waited && run.as_ref().is_ok_and(|(_, plan)| !plan.only_writes_in_place()) {
         rare!("shard: call that has waited would leave work behind");
-        return tx.reply(Err(Decline::NotArrived));
+        return defer_to_stay(tx, call.row);
     }
     if outcomes::keeps_too_much(&tx, call, &run) {
         exchanges::settle_exchanges(&mut tx, call, false);
         return tx.reply(Err(Decline::Limit(Limit::UnsettledOutcomes)));
     }
     let (outcome, plan) = match run {
-        Ok((_, plan)) if plan.sends() && may_not_send(&tx, call.id.caller) => {
+        Ok((_, plan)) if plan.sends() && (may_not_send(&tx, call.id.caller) || tx.crowds_further(&plan)) => {
             return tx.reply(Err(Decline::Limit(Limit::WaitingMessages)));
         }
         Ok((_, plan))

@@ -19,6 +19,7 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::agenda::Agenda;
 use crate::writer::idle_runs::fired_through;
+use crate::writer::stays::Follower;
 use crate::writer::waits::{Rest, Step};
 use crate::writer::{Writer, agenda};
 use std::time::Duration;
@@ -171,7 +172,8 @@ fn run_timer(
     timer: &Timer,
     repeats: bool,
 ) -> Result<Ending, Hindrance> {
-    let run = tx.run(context, Entry::Handler(&timer.handler), &timer.args, Scene { row, ..Scene::default() });
+    let scene = Scene { row, follower: Some(Follower::Timer(timer.due)), ..Scene::default() };
+    let run = tx.run(context, Entry::Handler(&timer.handler), &timer.args, scene);
     let RunError { kind, reason } = match run {
         Ok((_, plan)) => return Ok(Ending::Done(plan)),
         Err(Failure::NotNow(hindrance)) => return Err(hindrance),

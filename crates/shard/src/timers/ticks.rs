@@ -14,7 +14,7 @@ use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, START_RETRY, TICK_RETRY};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::timers::tick_pace::Pace;
-use crate::txn::completing::Failure;
+use crate::txn::completing::{Failure, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::tick_turns::convert_turn;
@@ -22,6 +22,7 @@ use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_format::log::Cause;
 use zonedb_format::shard::payers::Payer;
@@ -62,8 +63,8 @@ struct Tick {
     period: Option<Timestamp>,
     pass: Pass,
     pace: Pace,
-    /// When a run was last unserved, or waited for `Context::ticks_from`. The pass goes on from that row.
-    unserved_at: Option<Timestamp>,
+    /// The last time for which a run has had to wait. The pass goes on from that row.
+    wait: Range<Timestamp>,
 }
 
 /// One round of a tick over its rows.
@@ -113,7 +114,7 @@ impl Ticks {
                 period: None,
                 pass: Pass::default(),
                 pace: Pace::default(),
-                unserved_at: None,
+                wait: Range::default(),
             }));
         }
     }
@@ -161,8 +162,8 @@ impl Tick {
         if let Some(until) = self.pace.resting_until(wall) {
             return until;
         }
-        if let Some(at) = self.unserved_at.filter(|at| (*at..*at + TICK_RETRY).contains(&wall)) {
-            return at + TICK_RETRY;
+        if self.wait.contains(&wall) {
+            return self.wait.end;
         }
         let next = |ran| ran + self.interval.duration();
         match self.period {
@@ -295,7 +296,7 @@ impl Tick {
                 return count;
             }
             if self.table.is_some() && context.ticks_from.is_none() {
-                self.unserved_at = Some(context.wall);
+                self.wait = context.wall..context.wall + TICK_RETRY;
                 return count;
             }
             if self.pass.rows.is_empty() {
@@ -405,9 +406,14 @@ fn run_start_hook(
 fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
     let Tick { name, interval, pass, .. } = tick;
     let run = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
-    let Ok(result) = Failure::split(run) else {
-        pass.rows.push(row);
-        return tick.unserved_at = Some(context.wall);
+    let result = match Failure::split(run) {
+        Ok(result) => result,
+        Err(hindrance) => {
+            pass.rows.push(row);
+            let is_stay = hindrance.obstacle == Obstacle::Stay;
+            return tick.wait =
+                context.wall..if is_stay { tx.writer.stays.end() } else { context.wall + TICK_RETRY };
+        }
     };
     let plan =
         tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall).map(|(_, plan)| plan);

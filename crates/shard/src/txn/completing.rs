@@ -44,6 +44,8 @@ pub enum Obstacle {
     Quota,
     /// A row that is being moved or deleted, whose migration fails, or whose migration has used up the run's budget.
     RowNotReady,
+    /// A row that the run would send on has to stay for a moment. See `writer::stays`.
+    Stay,
     /// The zone has no copy of the shared tables, or an index is of a table that is being migrated.
     Unserved,
 }
@@ -56,7 +58,7 @@ impl Obstacle {
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
             Self::RowNotReady => is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit),
-            Self::Unserved => true,
+            Self::Stay | Self::Unserved => true,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The input and the output of one run of the game's logic.
 
+use crate::writer::stays::Follower;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{RowMessage, TimerRequest};
@@ -15,6 +16,8 @@ pub struct Scene {
     pub origin: Option<CallId>,
     /// Whether it takes an ordered message.
     pub is_ordered: bool,
+    /// The message that it takes, or the timer that it fires.
+    pub follower: Option<Follower>,
 }
 
 /// All that a run has asked for.
@@ -46,6 +49,7 @@ impl Scene {
             caller: origin.map(|call| call.caller),
             sender: Some(sender),
             origin,
+            follower: Some(Follower::Message(row_message.id)),
             is_ordered: matches!(row_message.leg, Leg::Ordered { .. }),
         }
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use zonedb_format::log::Change;
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{CallId, RowId, ShardId, rare};
 
 /// A large owner's rows, in groups that one transaction can take.
@@ -119,6 +120,9 @@ impl Transaction<'_> {
     pub fn withhold(&mut self, owner: RowId) {
         let count = self.state.system_state.withheld.get(&owner).map_or(1, |count| count + 1);
         self.note(SystemChange::Withheld(owner, Some(count)));
+        if count == 1 && self.writer.cluster_version >= ClusterVersion::SECOND {
+            self.note(SystemChange::Giver((owner, None), true));
+        }
     }
 
     /// Has the shard `to` withhold a row that is about to be sent there, until `release_detained`.

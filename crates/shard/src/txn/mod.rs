@@ -12,6 +12,7 @@ pub mod behind_rows;
 mod carry_out;
 pub mod completing;
 pub mod context;
+mod crowding;
 mod departures;
 pub mod draft;
 pub mod effects;

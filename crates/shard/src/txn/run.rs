@@ -187,11 +187,33 @@ impl<'a> Transaction<'a> {
         }
         let plan = self.plan(effects, scene.origin, is_completing || is_for_zone);
         let mut plan = plan.or_else(|reason| stop_at(met, Obstacle::Limit, reason))?;
+        if self.ends_stay_early(&plan, entry, scene) {
+            return stop_at(
+                met,
+                Obstacle::Stay,
+                "it moves a row that has outrun its messages, calls or timers".into(),
+            );
+        }
+        if scene.follower.is_some() && self.crowds_further(&plan) {
+            return stop_at(
+                met,
+                Obstacle::Quota,
+                "it sends much from a zone in which too many messages wait".into(),
+            );
+        }
         for moved in moves {
             self.writer.move_budgets.charge(moved.row.key(), moved.bytes, self.wall);
             plan.detained.extend(moved.is_beyond_rate.then_some((moved.row, moved.to)));
         }
         Ok(plan)
+    }
+
+    /// Whether the plan sends on a row that stays, for a run that must wait for that.
+    fn ends_stay_early(&self, plan: &Plan, entry: Entry, scene: Scene) -> bool {
+        let stays = &self.writer.stays;
+        plan.departing().any(|(_, row)| stays.is_staying(row.id, self.wall))
+            && (matches!(entry, Entry::Tick(_))
+                || scene.follower.is_some_and(|it| !stays.has_missed(scene.row, it)))
     }
 
     /// A call's rejection goes to its caller, so the sizes and keys in it go to the log instead.

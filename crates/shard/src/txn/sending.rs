@@ -20,7 +20,7 @@ impl<'a> Transaction<'a> {
             self.record_held(&row_message);
         } else if self.park(&row_message, via) {
             self.record_held(&row_message);
-        } else {
+        } else if !self.spare(&row_message, via) {
             self.send_via(row_message, via);
         }
     }

@@ -3,11 +3,13 @@
 //! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
 //! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
 
+use crate::limits::LAP_MAX;
 use crate::state::State;
 use crate::writer::Writer;
+use crate::writer::stays::Follower;
 use crate::writer::waits::Step;
 use std::sync::Arc;
-use zonedb_format::log::{Dependency, Receipt, Sent, TimerRequest, Txn};
+use zonedb_format::log::{Dependency, Receipt, RowMessageId, Sent, TimerRequest, Txn};
 use zonedb_format::shard::mail::{Content, Envelope};
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::system_change::SystemChange;
@@ -40,6 +42,8 @@ pub struct Transaction<'a> {
     pub shared_version: Option<Version>,
     /// For a message or a timer: who pays for it, and the size of the tail before it.
     pub payer: Option<(Payer, usize)>,
+    /// The message that it takes, if that had been set aside and has had its wait.
+    pub resumed: Option<RowMessageId>,
 }
 
 impl<'a> Transaction<'a> {
@@ -60,6 +64,7 @@ impl<'a> Transaction<'a> {
             searches: Vec::new(),
             shared_version: None,
             payer: None,
+            resumed: None,
         }
     }
 
@@ -108,6 +113,15 @@ impl<'a> Transaction<'a> {
             self.writer.agenda.replace(self.state, row, &timers);
             self.writer.agenda.watch(row, &timers, self.wall);
             self.note(SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
+        }
+    }
+
+    /// Records that something is sent on after a row which has left.
+    pub fn note_miss(&mut self, row: RowId, follower: Follower) {
+        if let Some(pointer) =
+            self.state.system_state.pointers.get(&row).filter(|it| self.wall - it.since <= LAP_MAX)
+        {
+            self.writer.stays.on_missed((row, pointer.hops), follower, self.wall);
         }
     }
 

@@ -52,7 +52,7 @@ impl Writer {
             return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
         }
         let (payer, delayed) = (Payer::of_row_message(row_message), &state.system_state.delayed);
-        let has_room = delayed.bytes < self.limits.runaway_bytes();
+        let has_room = self.room_aside(state) > 0;
         if !has_room && delayed.bytes_of(payer) > 0 {
             // It must not overtake those.
             return Turn::Later;

@@ -4,6 +4,8 @@ use crate::limits::DELAYED_RETRY;
 use crate::state::State;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use zonedb_format::log::RowMessage;
 use zonedb_format::shard::payers::Payer;
 use zonedb_model::{RowId, Timestamp};
 
@@ -23,11 +25,17 @@ pub struct Line {
     /// When each timer was due, and its row. The row's timers may have changed since.
     pub timers: BTreeSet<(Timestamp, RowId)>,
     pub has_fired_last: bool,
+    /// It has had a message for another zone, which the payer's later ones must not overtake.
+    pub has_outbound: bool,
 }
 
 impl Lines {
     pub fn of(state: &State) -> Self {
-        let by_payer = state.system_state.delayed.payers().map(|payer| (payer, Line::default())).collect();
+        let is_outbound = |it: &Arc<RowMessage>| state.route(it.addressee()).is_some();
+        let queues = state.system_state.delayed.queues.iter();
+        let line = |has_outbound| Line { has_outbound, ..Line::default() };
+        let by_payer =
+            queues.map(|(payer, (queue, _))| (*payer, line(queue.iter().any(is_outbound)))).collect();
         Self { by_payer, ..Self::default() }
     }
 

@@ -14,6 +14,7 @@ pub mod lines;
 pub mod move_budgets;
 pub mod payers;
 mod quotas;
+pub mod stays;
 pub mod table_changes;
 pub mod tail;
 pub mod tick_health;
@@ -55,6 +56,7 @@ pub struct Writer {
     pub indexes: Indexes,
     pub agenda: Agenda,
     pub waits: Waits,
+    pub stays: stays::Stays,
     /// Local messages have lately left no time for timers, so the next tick begins with those.
     pub timers_go_first: bool,
     /// The same, for the game's ticks.

@@ -6,7 +6,7 @@
 //! What a payer has lately taken decides whether its next message or timer is set aside (see `delays`). What it has made a
 //! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
 
-use crate::limits::{BLAMED_FOR, HEAVY_TIME};
+use crate::limits::{BLAMED_FOR, HEAVY_TIME, RATION_PERIOD};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
@@ -36,12 +36,23 @@ pub struct Payers {
     pub bill: Bill,
     /// When a run last ran away for each payer, by the ledger's time.
     culprits: FastMap<Payer, Moment>,
+    /// What each payer has sent to crowded zones, and since when.
+    to_crowded: FastMap<Payer, (Moment, usize)>,
 }
 
 impl Default for Payers {
     fn default() -> Self {
-        let (ledger, clock, quota_violations, full_owners, bill, culprits) = Default::default();
-        Self { ledger, clock, log_share: usize::MAX, quota_violations, full_owners, bill, culprits }
+        let (ledger, clock, quota_violations, full_owners, bill, culprits, to_crowded) = Default::default();
+        Self {
+            ledger,
+            clock,
+            log_share: usize::MAX,
+            quota_violations,
+            full_owners,
+            bill,
+            culprits,
+            to_crowded,
+        }
     }
 }
 
@@ -80,9 +91,30 @@ impl Payers {
         self.culprits.get(&payer).is_some_and(|blamed| self.now(wall) - *blamed < BLAMED_FOR)
     }
 
+    fn ration_of(&self, payer: Payer, wall: Timestamp) -> (Moment, usize) {
+        let now = self.now(wall);
+        self.to_crowded
+            .get(&payer)
+            .copied()
+            .filter(|(since, _)| now - *since < RATION_PERIOD)
+            .unwrap_or((now, 0))
+    }
+
+    /// How much of its ration it has used. See `crowding`.
+    pub fn sent_to_crowded(&self, payer: Payer, wall: Timestamp) -> usize {
+        self.ration_of(payer, wall).1
+    }
+
+    pub fn count_sent_to_crowded(&mut self, payer: Payer, bytes: usize, wall: Timestamp) {
+        self.clock = (self.now(wall), wall);
+        let (since, sent) = self.ration_of(payer, wall);
+        self.to_crowded.insert(payer, (since, sent + bytes));
+    }
+
     pub fn prune(&mut self, wall: Timestamp) {
         let now = self.now(wall);
         self.ledger.prune(now);
+        self.to_crowded.retain(|_, (since, _)| now - *since < RATION_PERIOD);
         self.culprits.retain(|_, blamed| now - *blamed < BLAMED_FOR);
     }
 }

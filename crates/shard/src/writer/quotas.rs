@@ -1,9 +1,10 @@
 //! Whether a caller or an owner has taken more than its share of a shard's memory.
 
-use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR};
+use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR, WAITING_ROOM_FACTOR};
 use crate::state::State;
 use crate::writer::Writer;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Key, RowId, TableId};
 
 impl Writer {
@@ -42,11 +43,28 @@ impl Writer {
             && by_source.get(&(caller, handler.to_owned())).is_some_and(|bytes| *bytes > limit / 1000)
     }
 
+    /// How many more bytes of messages may be set aside, with the reserve.
+    pub fn room_aside(&self, state: &State) -> usize {
+        self.limits
+            .runaway_bytes()
+            .saturating_mul(WAITING_ROOM_FACTOR)
+            .saturating_sub(state.system_state.delayed.bytes)
+    }
+
+    /// Whether other zones should spare this one. What waits for another zone does not count, or two could wait for each other.
+    fn asks_to_be_spared(&self, state: &State) -> bool {
+        let queues = state.system_state.delayed.queues.values();
+        let own = queues.filter(|(queue, _)| state.route(queue[0].addressee()).is_none());
+        self.cluster_version >= ClusterVersion::SECOND
+            && own.map(|(_, bytes)| bytes).sum::<usize>() >= self.limits.runaway_bytes()
+    }
+
     /// Whether this caller's calls may send no messages for now.
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
         let delayed = &state.system_state.delayed;
         let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
-        delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
+        let ration = self.limits.ration_bytes().min(self.room_aside(state) / ROOM_DIVISOR);
+        delayed.bytes_of(Payer::Caller(caller)) > (room / ROOM_DIVISOR).clamp(ration, self.limits.queue_bytes)
             || self.has_too_many_row_transfers(caller)
     }
 
@@ -79,6 +97,7 @@ impl Writer {
         callers
             .chain(givers.chain(crowders).map(QuotaViolation::Messages))
             .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))
+            .chain(self.asks_to_be_spared(state).then_some(QuotaViolation::Crowded(state.id)))
             .collect()
     }
 }

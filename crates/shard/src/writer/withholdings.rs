@@ -1,8 +1,8 @@
 //! Which exchanges must wait for which withheld rows.
 //!
 //! A large or detained owner counts as in transit until its destination stops withholding it, so an exchange that has
-//! moved it, deleted it or given to it takes no further step before then. The state does not say which step that was. The
-//! writer that saw the step knows, and a new one has every exchange wait that may be the one.
+//! moved it, deleted it or given to it takes no further step before then. From cluster version 2 on, the state has the givers.
+//! The rest is known only to the writer that saw the step, and a new one has every exchange wait that may be the one.
 
 use crate::state::State;
 use std::ops::RangeInclusive;
@@ -40,11 +40,17 @@ impl Withholdings {
         let envelopes = system_state.outbox.values().flat_map(|queue| queue.after(Seq(0)));
         let posted = envelopes.filter_map(|envelope| Some((released_by(&envelope.content)?, envelope.to)));
         let all = following.chain(posted).chain(system_state.detained.keys().copied());
+        let givers_of = |owner| {
+            system_state
+                .givers
+                .contains(&(owner, None))
+                .then(|| system_state.givers_of(owner).flatten().collect())
+        };
         Self {
             elsewhere: all
                 .map(|(owner, shard)| Elsewhere { owner, shard, steps: Position(0)..=state.position })
                 .collect(),
-            givers: system_state.withheld.keys().map(|owner| (*owner, None)).collect(),
+            givers: system_state.withheld.keys().map(|owner| (*owner, givers_of(*owner))).collect(),
         }
     }
 

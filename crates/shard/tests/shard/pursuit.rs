@@ -117,8 +117,8 @@ impl Race {
     }
 }
 
+/// Bug calls-1001.
 #[test]
-#[should_panic(expected = "calls-1001")]
 fn messages_catch_a_row_that_moves_on_at_once() {
     for source in BY_ITSELF {
         let mut race = Race::new(source);
@@ -127,8 +127,8 @@ fn messages_catch_a_row_that_moves_on_at_once() {
     }
 }
 
+/// Bug calls-1001.
 #[test]
-#[should_panic(expected = "calls-1001")]
 fn row_transfers_catch_an_owner_that_moves_on_at_once() {
     for source in BY_ITSELF {
         let mut race = Race::new(source);
@@ -342,9 +342,8 @@ fn the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_the_walkers_
     assert_eq!(race.count(HITS), 1, "the timer has not fired");
 }
 
-/// What is left of calls-2481.
+/// Bug calls-2481.
 #[test]
-#[should_panic(expected = "calls-2481")]
 fn the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_that_of_the_walkers_item() {
     let target = "const target = (ctx) => [item, ctx.insert(item, { at: { owner: ctx.key } })];";
     let mut race = Race::new(&format!("{WITH_A_PET}{target}"));
@@ -394,9 +393,8 @@ fn a_row_whose_timer_moves_it_by_two_journeys_at_a_time_gets_its_messages() {
     assert!(reports.iter().all(|count| *count >= 25), "of 30 messages, {reports:?} have run");
 }
 
-/// What is left of calls-1981.
+/// Bug calls-1981.
 #[test]
-#[should_panic(expected = "calls-1981")]
 fn a_row_that_the_messages_of_another_row_move_along_fires_its_timer() {
     let mut race = Race::new(
         "const again = (ctx) => ctx.send(thing, ctx.key, run, {});
@@ -434,4 +432,48 @@ fn a_timer_and_ordered_messages_that_both_move_their_row_take_turns() {
     assert_eq!([STEPS, HITS].map(|column| race.count(column)), [before[0] + 20, before[1] + 10]);
     race.run(100);
     assert_eq!(race.count(HITS), 40);
+}
+
+/// Bug calls-1001. The row goes round three zones, and each message that catches it sends it on too.
+#[test]
+fn messages_that_would_move_a_restless_row_catch_it_too() {
+    let head = HEAD.replace("2 - at.x", "(at.x + 1) % 3").replace(
+        "handler({}, count)",
+        "handler({}, (ctx) => { count(ctx); step(ctx, ctx.get(thing, ctx.key)); })",
+    );
+    for source in BY_ITSELF {
+        let mut world = World::running(&format!("{head}{source}"));
+        let (runner, sender) = (world.join(A, A), world.join(C, C));
+        let mut race = Race { world, runner, sender };
+        race.call(A, runner, "start", &[]).unwrap();
+        race.run(10);
+        race.send_twice("mail");
+        assert_eq!(race.count(HITS), 2, "{source}");
+    }
+}
+
+/// Bug calls-1462 came of pauses that had no bound in sum.
+#[test]
+fn a_stream_of_messages_leaves_a_restless_row_half_of_its_pace() {
+    for source in BY_ITSELF {
+        let mut race = Race::new(source);
+        let before = race.count(STEPS);
+        for _ in 0..200 {
+            race.call(C, race.sender, "mail", &[Value::Int(race.runner as i64)]).unwrap();
+            race.run(1);
+        }
+        assert!(race.count(STEPS) >= before + 100, "{} steps: {source}", race.count(STEPS));
+        race.run(75);
+        assert_eq!(race.count(HITS), 200, "{source}");
+    }
+}
+
+/// Bug calls-1981.
+#[test]
+fn a_row_that_is_moved_along_fires_a_timer_that_sends_it_elsewhere() {
+    let flee = "purr = handler({}, (ctx) => ctx.update(thing, ctx.key, { at: { x: 3.5, y: 0.5 } }))";
+    let source = WITH_A_PET.replace("purr = handler({}, () => {})", flee);
+    let mut race = Race::new(&format!("{source} const target = (ctx) => [thing, ctx.key];"));
+    race.run(100);
+    assert_eq!(race.world.rows().iter().filter(|(zone, ..)| *zone == SHARDS[3]).count(), 1);
 }

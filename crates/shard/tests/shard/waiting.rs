@@ -513,6 +513,24 @@ fn a_few_callers_cannot_take_all_the_room_for_dead_letters_by_sending_many_at_on
 /// Zone `A` has no room to set more messages aside. A player in `B` has sent the digits 1, 2 and 3 to the listener in `A`,
 /// who is returned. The first has run, the second is set aside, and the third is in the queue between the zones.
 fn world_without_room_aside() -> (World, u64) {
+    let (mut world, listener) = crowded_world();
+    // The zone of these guests never hears that the other is crowded.
+    for guest in [(); 25].map(|()| world.join(D, D)) {
+        _ = begin(&mut world, D, guest, "write", &[number(listener), number(60), number(60_000)]);
+        world.carry(D, A);
+        world.commit(A);
+        world.carry_ack(A, D);
+    }
+    dial_last_digit(&mut world, listener);
+    (world, listener)
+}
+
+fn dial_last_digit(world: &mut World, listener: u64) {
+    begin(world, B, key_at(B, 0), "dial", &[number(listener), number(3)]).unwrap();
+}
+
+/// The same before the third digit, while only the zone's usual room is full. A handler has sent what fills it.
+fn crowded_world() -> (World, u64) {
     let more = format!(
         "{WRITE} export const digit = handler({{ n: t.u8() }}, (ctx, {{ n }}) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
          export const swell = handler({{}}, (ctx) => {{
@@ -529,7 +547,6 @@ fn world_without_room_aside() -> (World, u64) {
     for guest in guests {
         world.call(guest, "sow", &[]).unwrap();
     }
-    begin(&mut world, B, dialler, "dial", &[number(listener), number(3)]).unwrap();
     (world, listener)
 }
 
@@ -665,11 +682,10 @@ fn callers_who_crowd_a_zone_with_messages_get_no_other_callers_large_call_refuse
     begin(&mut world, D, honest, "write", &[number(honest), number(3), number(60_000)]).unwrap();
 }
 
-/// Bug access-505, which is open. The guests call in the zone that fills, or in another, and send at once or in many calls.
+/// Bug access-505. The guests call in the zone that fills, or in another, and send at once or in many calls.
 #[test]
-#[should_panic(expected = "a bystander is refused")]
 fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
-    for (zone, calls) in [(A, 1), (D, 1), (D, 30)] {
+    for (zone, calls) in [(A, 1), (D, 1), (D, 30), (B, 1), (B, 30)] {
         let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
         let (writer, listener) = (world.join(B, B), world.join(A, A));
         let guests = [(); 40].map(|()| world.join(zone, zone));
@@ -707,9 +723,23 @@ fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
 
 /// The same, where a handler sends the messages.
 #[test]
-#[should_panic(expected = "the border is closed")]
 fn callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border() {
-    let (mut world, _) = world_without_room_aside();
+    let (mut world, listener) = crowded_world();
+    for guest in [(); 30].map(|()| world.join(A, A)) {
+        world.call(guest, "sow", &[]).unwrap();
+    }
+    dial_last_digit(&mut world, listener);
+    assert_that_the_border_is_open(world);
+}
+
+/// What is open of access-505. It takes a thousand guests, unless their zone has yet to hear of the crowd, as here.
+#[test]
+#[should_panic(expected = "the border is closed")]
+fn nor_do_callers_who_fill_the_reserve_too() {
+    assert_that_the_border_is_open(world_without_room_aside().0);
+}
+
+fn assert_that_the_border_is_open(mut world: World) {
     let honest = key_at(B, 70);
     begin(&mut world, B, honest, "join", &[middle(A)]).unwrap();
     world.carry(B, A);

@@ -159,6 +159,11 @@ fn detained() -> (World, String, u64, u64) {
            export const sail = handler({ who: t.key() }, (ctx, { who }) => ctx.update(player, who, { at: { x: 2 - ctx.zone.centre.x, y: 0 } }));
            export const search = call(player, {}, (ctx) => ctx.find(book, 'kind', 1).length);
            export const ban = call(player, {}, (ctx) => { add(ctx, 7); ctx.kick('banned'); });
+           export const accept = request({}, (ctx) => add(ctx, 1));
+           export const deal = call(player, { to: t.key(), shop: t.key() }, (ctx, { to, shop }) => {
+             ctx.insert(item, { at: { owner: to } });
+             ctx.ask(player, shop, accept);
+           });
            export const door = onAdmit(player, (ctx) => { ctx.get(player, ctx.key).id; });
            export const bye = onDisconnect(player, (ctx) => add(ctx, 100));
            export const hello = onConnect(player, (ctx) => add(ctx, ctx.ownedBy(book, ctx.key, { limit: 3 }).length));";
@@ -214,4 +219,27 @@ fn a_call_can_kick_a_detained_player() {
     let (mut world, _, key, _) = detained();
     assert_eq!(begin(&mut world, B, key, "ban", &[]), Ok(Outcome::Committed(Value::Null)));
     assert_eq!((count(&world, key), begin(&mut world, B, key, "search", &[])), (7, Err(Decline::Early)));
+}
+
+/// Bugs ledger-9 and ledger-10. Only the exchanges that have given to the detained player wait for it.
+#[test]
+fn a_detained_player_holds_up_no_bystander_s_exchange() {
+    let deals = [(20, false), (1, true)].map(|(gifts, fails_over)| {
+        let (mut world, _, key, shop) = detained();
+        let (giver, bystander) = (world.join(D, D), world.join(D, D));
+        (0..gifts)
+            .for_each(|_| _ = begin(&mut world, D, giver, "deal", &[number(key), number(shop)]).unwrap());
+        world.settle();
+        if fails_over {
+            (0..2).for_each(|_| world.fail_over(B));
+            begin(&mut world, D, bystander, "deal", &[number(shop), number(shop)]).unwrap();
+        }
+        begin(&mut world, B, shop, "deal", &[number(bystander), number(shop)]).unwrap();
+        world.wait(2);
+        let prompt = count(&world, shop);
+        world.wall = world.wall + std::time::Duration::from_secs(200);
+        world.wait(2);
+        (prompt, count(&world, shop))
+    });
+    assert_eq!(deals, [(1, 21), (2, 3)]);
 }
