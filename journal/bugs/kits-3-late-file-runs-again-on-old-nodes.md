@@ -12,7 +12,7 @@ The sandbox of release 0.3 ran a file that a function requires at each `require`
 
 ## Fix
 
-On such a node, the generated code loads those files before the game is sealed, once the package that names them has run. The publish has seen that they change nothing else, so the results are the same.
+On such a node, the generated code loads those files before the game is sealed, once all modules have run. The publish has seen that they change nothing else, so the results are the same.
 
 ## Test
 

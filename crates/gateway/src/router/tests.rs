@@ -376,3 +376,26 @@ fn run_crossings(is_closed: bool) -> (u64, Duration) {
     }
     (moves, cx.now - began)
 }
+
+/// Bug waits-5.
+#[test]
+fn answers_that_a_stopped_zone_repeats_put_off_no_refusal() {
+    let (mut cx, mut router) = one_request();
+    let began = cx.now;
+    while router.dispatches.get(1).is_some() {
+        assert!(cx.now - began < Duration::from_secs(2), "it is not refused in time");
+        start_call(&mut cx, &mut router, 1);
+        for effect in std::mem::take(&mut cx.effects.0) {
+            let Effect::Send(_, Message::Request(Request { ticket, shard, ask, .. })) = effect else {
+                continue;
+            };
+            let first = Answer::Done { shard, position: Position(1), outcome: Outcome::Failed("".into()) };
+            let result = if let Ask::Call(_) = ask { Ok(first) } else { Err(Decline::NotWriter(None)) };
+            router.on_reply(&mut cx, Reply::new(ticket, result));
+        }
+        cx.now = cx.now + Duration::from_millis(10);
+        (1..=3).for_each(|node| _ = cx.cluster.on_pong(cx.now, NodeId(node), 1, None, &mut cx.effects));
+        router.poll(&mut cx);
+        router.upkeep(&mut cx);
+    }
+}

@@ -283,11 +283,14 @@ fn a_file_that_is_first_required_in_a_run_may_not_write_to_another_s_typed_array
     );
 }
 
-/// Bugs logics-2 and kits-3. The sandbox of release 0.3 has no `__zonedb_late`.
+/// Bugs logics-2, kits-3 and waits-3. The sandbox of release 0.3 has no `__zonedb_late`.
 #[test]
 fn such_a_file_runs_once_without_the_sandbox_s_help_too() {
     let files = [
-        ("node_modules/old/index.js", "exports.gem = require('./shop').gem; exports.price = 500;"),
+        (
+            "node_modules/old/index.js",
+            "exports.gem = require('./shop').gem; exports.ask = (it) => exports.price = it;",
+        ),
         ("node_modules/old/shop.js", "exports.gem = () => require('./gem');"),
         (
             "node_modules/old/gem.js",
@@ -296,7 +299,7 @@ fn such_a_file_runs_once_without_the_sandbox_s_help_too() {
         ("node_modules/old/cut.js", "exports.gem = require('./gem');"),
     ];
     let expression = "gem().cut() === gem().cut() && gem().cut().gem === gem() && gem().price";
-    let mut game = compile("import { gem } from 'old';", expression, &files).unwrap();
+    let mut game = compile("import { ask, gem } from 'old'; ask(500);", expression, &files).unwrap();
     for _ in files {
         game = crate::soundness::with_code_changed(game, "__zonedb_late", "__zonedb_none");
     }
