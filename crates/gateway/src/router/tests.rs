@@ -394,7 +394,7 @@ fn answers_that_a_stopped_zone_repeats_put_off_no_refusal() {
             router.on_reply(&mut cx, Reply::new(ticket, result));
         }
         cx.now = cx.now + Duration::from_millis(10);
-        (1..=3).for_each(|node| _ = cx.cluster.on_pong(cx.now, NodeId(node), 1, None, &mut cx.effects));
+        (1..=3).for_each(|node| cx.cluster.on_pong(cx.now, NodeId(node), 1, None, &mut cx.effects));
         router.poll(&mut cx);
         router.upkeep(&mut cx);
     }
