@@ -641,7 +641,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | fixed |
 | [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
 | [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
-| [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | partly fixed |
+| [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | fixed |
 | [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | fixed |
 | [access-1021](bugs/access-1021-chat-limit-makes-say-slow.md) | Dozens of players get others' short lines refused in Driftmere | fixed |
 | [access-1022](bugs/access-1022-reconnecting-renews-the-burst-of-calls.md) | A guest passes its limit on calls by reconnecting | fixed |
@@ -663,11 +663,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | fixed |
 | [backup-1221](bugs/backup-1221-loss-before-a-start-over-is-no-gap.md) | No gap was reported for lost objects from before the agent started over | fixed |
 | [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
-| [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | partly fixed |
+| [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | fixed |
 | [calls-1980](bugs/calls-1980-waited-calls-starve-their-row.md) | Calls that had waited for their row held off its timers and messages | fixed |
 | [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
-| [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
-| [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
+| [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | fixed |
+| [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | fixed |
 | [calls-3000](bugs/calls-3000-admission-waits-for-a-slow-move.md) | A player's admission waits for a move that takes seconds | fixed |
 | [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | fixed |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
