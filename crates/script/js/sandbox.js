@@ -236,7 +236,7 @@ let __zonedb_keep;
   // The late files that are loading. Each lists those that it has required, and whether they were still loading then.
   const loading = [];
   globalThis.__zonedb_late = {
-    expect: (name, load) => void (__zonedb_keep && deferred.push({ name, load, required: [] })),
+    expect: (name, load) => void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
     require(file, once) {
       if (!__zonedb_keep) return once(lateStates.get(file)?.state ?? {});
       const late = lateStates.getOrInsert(file, { state: {}, required: [] });
@@ -251,7 +251,7 @@ let __zonedb_keep;
   };
 
   // Whether each late file would find the others as complete as it did, if this one were the first to be required.
-  function loadsAlike(file, isLoading = new Map()) {
+  function loadsAlike(file, isLoading) {
     isLoading.set(file, true);
     for (const [other, wasLoading] of file.required) {
       if (wasLoading !== (isLoading.get(other) ?? false)) return false;
@@ -259,6 +259,13 @@ let __zonedb_keep;
     }
     isLoading.set(file, false);
     return true;
+  }
+
+  // A late file's functions can be called only once it has loaded, with all that it required meanwhile.
+  function loadedWith(file) {
+    const isLoading = new Map(file && [[file, false]]);
+    for (const [{ required }] of isLoading) for (const [other] of required) isLoading.set(other, false);
+    return isLoading;
   }
 
   function loadDeferredFiles() {
@@ -277,7 +284,8 @@ let __zonedb_keep;
       freezeKept();
       for (const { state } of lateStates.values()) freezeAll(name, state);
     }
-    const unlike = deferred.find((entry) => !loadsAlike(entry));
+    const hasCycle = lateStates.values().some(({ required }) => required.some(([, wasLoading]) => wasLoading));
+    const unlike = hasCycle && deferred.find((entry) => !loadsAlike(entry, loadedWith(entry.from)));
     if (unlike)
       throw new TypeError(
         `${unlike.name} is required in a function, and enters a cycle of files at another place than a second such ` +

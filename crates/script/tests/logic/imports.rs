@@ -326,14 +326,17 @@ fn the_code_that_wraps_commonjs_files_does_not_count_as_source() {
     }
 }
 
-/// Bug kits-8.
+/// Bugs kits-8 and waits-7.
 #[test]
 fn a_cycle_of_files_that_only_functions_require_must_have_one_way_in() {
     let go = |more: &str| {
         let index = format!("exports.damage = () => require('./weapon').bonus; {more}");
         let files = [
             ("node_modules/old/index.js", index.as_str()),
-            ("node_modules/old/weapon.js", "exports.base = 10; exports.bonus = require('./armor').bonus;"),
+            (
+                "node_modules/old/weapon.js",
+                "exports.base = 10; (() => exports.bonus = require('./armor').bonus)();",
+            ),
             ("node_modules/old/armor.js", "exports.bonus = 2 * require('./weapon').base;"),
             ("node_modules/old/axe.js", "require('./weapon'); require('./armor');"),
             ("node_modules/old/boots.js", "require('./armor');"),
