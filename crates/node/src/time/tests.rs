@@ -159,10 +159,10 @@ fn no_wrong_clock_is_confirmed_while_most_are_right() {
         }
         machines.talk();
         if machines.confirmed().contains(&false) {
-            assert!(
-                (0..count).all(|index| machines.poll(index).unwrap().awaits_acceptance()),
-                "seed {seed} is stuck"
-            );
+            let standings =
+                Vec::from_iter((0..count).map(|index| machines.poll(index).unwrap().own.standing()));
+            let stepped = standings.iter().filter(|it| it.has_stepped()).count();
+            assert!(2 * stepped >= count && !standings.contains(&Standing::Steady), "seed {seed} is stuck");
             assert!(machines.poll(0).unwrap().accept());
             machines.talk();
             assert!(
