@@ -243,3 +243,22 @@ fn a_detained_player_holds_up_no_bystander_s_exchange() {
     });
     assert_eq!(deals, [(1, 21), (2, 3)]);
 }
+
+/// Bug waits-8, which is open.
+#[test]
+#[should_panic(expected = "the hook that moves it is late")]
+fn a_detained_player_goes_offline_on_time_although_its_hook_moves_it() {
+    let [staying, moving] = ["", "ctx.update(player, ctx.key, { at: { x: 3.5, y: 0.5 } });"].map(|step| {
+        let (mut world, source, key, _) = detained();
+        world.replace_game(&source.replace("add(ctx, 100)", &format!("{{ add(ctx, 100); {step} }}")));
+        [true, false]
+            .into_iter()
+            .for_each(|online| assert!(crate::leases::tell(&mut world, key, 1, 1, online)));
+        let ends = (1..60).find(|_| {
+            world.wait(1);
+            count(&world, key) == 103
+        });
+        ends.expect("it never goes offline")
+    });
+    assert_eq!(moving, staying, "the hook that moves it is late");
+}
