@@ -236,7 +236,8 @@ let __zonedb_keep;
   // The late files that are loading. Each lists those that it has required, and whether they were still loading then.
   const loading = [];
   globalThis.__zonedb_late = {
-    expect: (name, load) => void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
+    expect: (name, load) =>
+      void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
     require(file, once) {
       if (!__zonedb_keep) return once(lateStates.get(file)?.state ?? {});
       const late = lateStates.getOrInsert(file, { state: {}, required: [] });
@@ -284,7 +285,9 @@ let __zonedb_keep;
       freezeKept();
       for (const { state } of lateStates.values()) freezeAll(name, state);
     }
-    const hasCycle = lateStates.values().some(({ required }) => required.some(([, wasLoading]) => wasLoading));
+    const hasCycle = lateStates
+      .values()
+      .some(({ required }) => required.some(([, wasLoading]) => wasLoading));
     const unlike = hasCycle && deferred.find((entry) => !loadsAlike(entry, loadedWith(entry.from)));
     if (unlike)
       throw new TypeError(
