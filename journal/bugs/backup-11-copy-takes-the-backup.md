@@ -96,4 +96,4 @@ No reader can tell a whole copy from a restart, but that is no reason to delete 
 If two timelines have no address in common, as with every copy that is made by the documented steps, the earlier one's last base never expires. The tests are in `crates/backup/tests/moments/retention.rs`.
 Never expiring an earlier timeline was rejected, since each restart would keep a week of objects for good. The cost is one base for each move of all nodes, until an operator deletes it.
 
-**Still open:** a whole copy at the world's own addresses expires the world's moments once it has run for the world's whole `--keep`, while the world has stored nothing. A clone of running machines is as before.
+**Still open:** a whole copy at the world's own addresses expires the world's moments once it has run for the world's whole `--keep`, while the world has stored nothing. Its own `--keep` applies there if that is shortened, the store is full, or release 0.3 wrote the backup. A clone of running machines is as before.

@@ -12,7 +12,7 @@ The agent had to write before it could delete: to test the store at its start, a
 
 ## Fix
 
-If that record cannot be written, the agent deletes first and records then. An agent that cannot start in a store which refuses writes applies its retention there. A reserve file was rejected: it helps no existing backup, and other writers can take its room.
+If the store says that it has no room for that record, the agent deletes first and records then. An agent that cannot start in a full store applies its retention there. A reserve file was rejected: it helps no existing backup, and other writers can take its room.
 
 ## Test
 

@@ -37,7 +37,18 @@ pub enum Error {
     },
 }
 
+const FULL: &str = "it is full: ";
+
 impl Error {
+    /// The error of a store which says that it has no room. No other failure shows that deleting would help.
+    pub fn full(why: &str) -> Self {
+        Self::Store(format!("{FULL}{why}"))
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self, Self::Store(why) if why.starts_with(FULL))
+    }
+
     /// The error of an agent whose world has lost transactions within this timeline.
     pub(crate) fn diverged(timeline: TimelineId, why: &str) -> Self {
         Self::Unusable(format!(

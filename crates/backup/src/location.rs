@@ -172,6 +172,11 @@ impl<'a> Timeline<'a> {
         Ok(self.backup.first_whole(self.backup.first)?.map(|(time, _)| time))
     }
 
+    /// Where a gap before it ends. That does not move as its own moments expire, or the gap would be counted again.
+    pub fn start(&self) -> Result<Option<Timestamp>> {
+        if self.backup.first > 0 { self.began() } else { self.oldest() }
+    }
+
     /// One whose last segment is damaged may have had moments, so no reader passes over it.
     fn may_have_moments(&self) -> bool {
         let is_damaged = |last| self.backup.segment(last).is_err();

@@ -28,15 +28,16 @@ enum Start {
     /// This is the point before it.
     After(Timestamp),
     /// No point is before it. This is how the backup stood at its last point, or at the point after it if no segment is left
-    /// that names that one. Unlike the newest catalog, it will not list the gap for this loss.
-    OldestOf(Catalog),
-    /// No point is before it, and the backup once reached back to this time.
-    Receipt(Timestamp),
+    /// that names that one. Unlike the newest catalog, it will not list the gap for this loss. It comes with its timeline's
+    /// own retention.
+    OldestOf(Catalog, Duration),
+    /// No point is before it, and the backup once reached back to this time, with this retention.
+    Receipt(Timestamp, Duration),
 }
 
 impl Loss {
-    fn new(before: Option<Timestamp>, catalog: Catalog, after: Timestamp) -> Self {
-        Self { start: before.map_or(Start::OldestOf(catalog), Start::After), after }
+    fn new(before: Option<Timestamp>, catalog: Catalog, keep: Duration, after: Timestamp) -> Self {
+        Self { start: before.map_or(Start::OldestOf(catalog, keep), Start::After), after }
     }
 
     /// Where its gap begins, given the newest catalog. What would have expired anyway is left out.
@@ -44,10 +45,11 @@ impl Loss {
         let covered = |catalog: &Catalog| catalog.newest.map_or(Duration::ZERO, |it| it.covered);
         match &self.start {
             Start::After(time) => Some(*time),
-            Start::OldestOf(then) => {
-                oldest_kept(then, keep.saturating_sub(covered(newest).saturating_sub(covered(then))))
-            }
-            Start::Receipt(time) => Some(back(self.after, keep).max(*time)),
+            Start::OldestOf(then, own) => oldest_kept(
+                then,
+                keep.max(*own).saturating_sub(covered(newest).saturating_sub(covered(then))),
+            ),
+            Start::Receipt(time, own) => Some(back(self.after, keep.max(*own)).max(*time)),
         }
     }
 }
@@ -149,9 +151,10 @@ impl Backup<'_> {
             catalog.gaps.retain(|gap| gap.to <= last.time);
             catalog.newest = Some(last);
         }
+        let keep = self.longest_keep()?;
         // Another agent may have deleted what has expired meanwhile.
         Ok((self.first_unexpired()? == self.first)
-            .then(|| Loss::new(whole.map(|it| it.time), catalog, after)))
+            .then(|| Loss::new(whole.map(|it| it.time), catalog, keep, after)))
     }
 
     /// The time and the catalog of the first point, from segment `low` on, for which the store lists all that it needs.
@@ -195,11 +198,12 @@ impl Location<'_> {
             let before = backup.newest_listed(catalog)?;
             let is_end_intact = succeeded(backup.segment(backup.last.unwrap_or_default()))?;
             if !is_end_intact || before != catalog.newest.map(|it| it.time) {
-                let after = chain[..index].iter().rev().find_map(|it| it.oldest().transpose()).transpose()?;
+                let after = chain[..index].iter().rev().find_map(|it| it.start().transpose()).transpose()?;
                 // Another agent may have let the timeline expire meanwhile.
-                let is_kept = backup.first_unexpired()? == backup.first;
-                losses
-                    .extend(after.filter(|_| is_kept).map(|after| Loss::new(before, catalog.clone(), after)));
+                let (is_kept, keep) = (backup.first_unexpired()? == backup.first, backup.longest_keep()?);
+                losses.extend(
+                    after.filter(|_| is_kept).map(|after| Loss::new(before, catalog.clone(), keep, after)),
+                );
             }
         }
         Ok(losses)
@@ -209,27 +213,33 @@ impl Location<'_> {
     pub fn find_missing(&self, receipts: &[Receipt]) -> Result<Vec<Loss>> {
         let (mut periods, mut losses) = (Vec::new(), Vec::new());
         for timeline in &self.chain {
-            let period = timeline.oldest()?.zip(timeline.newest());
+            let period = timeline.start()?.zip(timeline.newest());
             periods.extend(period.map(|(oldest, newest)| (oldest, newest.time, timeline.backup.first > 0)));
         }
-        for &Receipt { timeline, moment } in receipts {
+        for &Receipt { timeline, moment, keep } in receipts {
             let mut all = self.chain.iter().chain(&self.others);
             if let Some(found) = all.find(|it| it.backup.timeline() == timeline)
                 && (found.oldest()?.is_some_and(|it| it <= moment) || found.backup.first_unexpired()? > 0)
             {
                 continue;
             }
-            // Once later points have begun to expire, the lost ones would have gone too.
-            let Some(&(after, _, false)) = periods.iter().filter(|it| it.0 > moment).min() else { continue };
+            let Some(&(after, _, has_expired)) = periods.iter().filter(|it| it.0 > moment).min() else {
+                continue;
+            };
+            let later = self.chain.iter().filter(|it| it.newest().is_some_and(|newest| newest.time >= after));
+            // The lost points would have gone by now.
+            if has_expired && later.map(|it| it.covered()).sum::<Duration>() >= keep {
+                continue;
+            }
             let before = periods.iter().map(|it| it.1).filter(|newest| *newest < moment).max();
-            losses.push(Loss { start: before.map_or(Start::Receipt(moment), Start::After), after });
+            losses.push(Loss { start: before.map_or(Start::Receipt(moment, keep), Start::After), after });
         }
         Ok(losses)
     }
 
     /// The receipt that the world should keep for the chosen timeline, once that has a point.
     pub fn receipt(&self) -> Result<Option<Receipt>> {
-        let timeline = self.chain[0].backup.timeline();
-        Ok(self.chain[0].oldest()?.map(|moment| Receipt { timeline, moment }))
+        let (timeline, keep) = (self.chain[0].backup.timeline(), self.chain[0].backup.longest_keep()?);
+        Ok(self.chain[0].oldest()?.map(|moment| Receipt { timeline, moment, keep }))
     }
 }

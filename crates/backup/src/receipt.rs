@@ -1,5 +1,6 @@
 //! What a world remembers of its backups, so that a store which has lost everything does not pass for a new one.
 
+use std::time::Duration;
 use zonedb_format::command::Command;
 use zonedb_model::{TimelineId, Timestamp};
 
@@ -13,22 +14,36 @@ pub struct Receipt {
     pub timeline: TimelineId,
     /// Its oldest moment when the receipt was made.
     pub moment: Timestamp,
+    /// Its retention then, in whole seconds.
+    pub keep: Duration,
 }
 
 impl Receipt {
     /// The command that records it. A command's details are short, so they have only a checksum of the location.
     pub fn command(&self, location: &str) -> Command {
-        Command::new(0, NAME, &format!("{}{} from {}", prefix(location), self.timeline, self.moment.0))
+        Command::new(
+            0,
+            NAME,
+            &format!(
+                "{}{} from {} for {}",
+                prefix(location),
+                self.timeline,
+                self.moment.0,
+                self.keep.as_secs()
+            ),
+        )
     }
 
     /// The receipts for this location among the commands.
     pub fn all_in(commands: &[Command], location: &str) -> Vec<Self> {
         let prefix = prefix(location);
         let read = |command: &Command| {
-            let (timeline, moment) = command.details.strip_prefix(&prefix)?.split_once(" from ")?;
+            let (timeline, rest) = command.details.strip_prefix(&prefix)?.split_once(" from ")?;
+            let (moment, keep) = rest.split_once(" for ")?;
             Some(Self {
                 timeline: TimelineId(timeline.parse().ok()?),
                 moment: Timestamp(moment.parse().ok()?),
+                keep: Duration::from_secs(keep.parse().ok()?),
             })
         };
         commands.iter().filter(|it| Self::is_one(it)).filter_map(read).collect()

@@ -2,7 +2,7 @@
 //!
 //! A whole copy of a world looks like its restart, so an agent cannot be sure that an earlier timeline is its own world's. It
 //! therefore keeps that timeline for as long as that one's agents would have. If every node's address has changed since, as
-//! in most copies, it also keeps the last moments for good.
+//! in most copies, nothing shortens that, and it also keeps the last moments for good.
 
 use crate::dependencies::succeeded;
 use crate::location::{Timeline, fork};
@@ -22,7 +22,7 @@ impl Backup<'_> {
         Ok(())
     }
 
-    fn longest_keep(&self) -> Result<Duration> {
+    pub(crate) fn longest_keep(&self) -> Result<Duration> {
         Ok(self.read(KEEP)?.unwrap_or_default())
     }
 
@@ -47,7 +47,11 @@ impl Backup<'_> {
         self.first = first;
         let record = || self.store.put(OLDEST, objects::encode(OLDEST, self.cluster(), &first));
         // A full store has room for the record only afterwards. Until then, readers take the objects for lost.
-        let (recorded, count) = (record(), self.delete_expired()?);
+        let recorded = match record() {
+            Err(error) if !error.is_full() => return Err(error),
+            other => other,
+        };
+        let count = self.delete_expired()?;
         recorded.or_else(|_| record()).map(|()| count)
     }
 
@@ -83,11 +87,17 @@ impl Location<'_> {
         let is_restorable = || {
             chosen.newest().map_or(Ok(false), |newest| succeeded(chosen.backup.read_dependencies(&newest)))
         };
-        let (mut covered, mut is_last_before_move) = (chosen.covered(), false);
+        let (mut covered, mut is_before_move, mut is_last_before_move) = (chosen.covered(), false, false);
         for (timeline, has_moved) in earlier.iter_mut().zip(moves) {
             let backup = &mut timeline.backup;
-            let own = if was_shortened || backup.has_expired() { keep } else { backup.longest_keep()? };
-            let keep = if own > keep && !is_full(self.store)? { own } else { keep };
+            is_before_move |= has_moved;
+            let keep = match backup.longest_keep()? {
+                _ if backup.has_expired() => keep,
+                // An earlier release has not recorded its retention.
+                Duration::ZERO if is_before_move => Duration::MAX,
+                own if own > keep && (is_before_move || !was_shortened && !is_full(self.store)?) => own,
+                _ => keep,
+            };
             is_last_before_move |= has_moved;
             if covered < keep || is_last_before_move {
                 backup.prune(keep.saturating_sub(covered))?;
@@ -117,9 +127,9 @@ pub fn make_room(store: &dyn Store, map: &Map, surveys: &[Survey], keep: Duratio
     Ok(())
 }
 
-/// Whether the store can be read, and refuses a write.
+/// Whether the store refuses a write for lack of room.
 fn is_full(store: &dyn Store) -> Result<bool> {
-    Ok(store.get(CLUSTER)?.is_some_and(|object| store.put(CLUSTER, object).is_err()))
+    Ok(store.get(CLUSTER)?.is_some_and(|object| store.put(CLUSTER, object).is_err_and(|it| it.is_full())))
 }
 
 fn has_moved(earlier: &Lineage, later: &Lineage) -> bool {

@@ -183,8 +183,8 @@ pub struct Agent {
     predecessor: Option<Landmark>,
     /// The points after this time have gone from the store, so the next point ends a gap that began then.
     lost_since: Option<Timestamp>,
-    /// The losses that this agent has counted. The catalog lists only the latest gaps.
-    losses: Vec<Gap>,
+    /// The losses that this agent has counted, each with when it last found it. The catalog lists only the latest gaps.
+    losses: Vec<(Gap, Timestamp)>,
     store_trouble: Option<String>,
     /// How many looks at the store have failed in a row, and why the last did.
     failed_looks: (usize, String),
@@ -272,11 +272,14 @@ impl Agent {
     pub fn note_loss(&mut self, loss: Loss) {
         let (catalog, after) = (&mut self.catalog, loss.after);
         let Some(from) = loss.began(catalog, self.settings.keep).filter(|from| *from < after) else { return };
-        let is_known = catalog.gaps.iter().chain(&self.losses).any(|gap| gap.from <= from && gap.to >= after);
-        if is_known || self.lost_since.is_some() {
+        let holds_it = |gap: &Gap| gap.from <= from && gap.to >= after;
+        if let Some((_, found)) = self.losses.iter_mut().find(|(gap, _)| holds_it(gap)) {
+            return *found = self.wall;
+        }
+        if catalog.gaps.iter().any(holds_it) || self.lost_since.is_some() {
             return;
         }
-        self.losses.push(Gap { from, to: after });
+        self.losses.push((Gap { from, to: after }, self.wall));
         let overlapping = catalog.gaps.extract_if(.., |gap| gap.from < after && gap.to > from);
         let join = |all: Gap, gap: Gap| Gap { from: all.from.min(gap.from), to: all.to.max(gap.to) };
         let joined = overlapping.fold(Gap { from, to: after }, join);
@@ -749,7 +752,11 @@ impl Agent {
         } else if let Some(last) = catalog.newest {
             covered += time - last.time;
         }
-        catalog.gaps.retain(|gap| time - gap.to <= self.settings.keep);
+        // An earlier timeline may be kept for longer than this one, so a loss is listed by when it was found.
+        catalog.gaps.retain(|gap| {
+            let found = self.losses.iter().filter(|(loss, _)| gap.from <= loss.from && loss.to <= gap.to);
+            time - found.map(|(_, found)| *found).fold(gap.to, Timestamp::max) <= self.settings.keep
+        });
         catalog.gaps.drain(..catalog.gaps.len().saturating_sub(GAPS_LISTED));
         catalog.newest = Some(Landmark {
             segment: self.next_segment,

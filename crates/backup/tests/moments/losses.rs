@@ -127,3 +127,23 @@ fn a_loss_before_all_the_listed_gaps_is_counted_once() {
     (0..3).for_each(|_| look_for_losses(&mut rig));
     assert_eq!(rig.agent.status().gap_count, count + 1);
 }
+
+/// Bug stores-9.
+#[test]
+fn a_loss_in_a_timeline_that_is_kept_for_longer_than_the_present_one_is_listed() {
+    for lost in ["", "bases"] {
+        let (mut rig, timeline, _) = live();
+        rig.backup().record_keep(3600 * SECOND).unwrap();
+        let (receipts, moment) = (receipts(&rig), rig.agent.status().newest.unwrap());
+        rig.settings.keep = 6 * SECOND;
+        rig.start_world(0);
+        rig.run(30);
+        expire(&rig, 6).unwrap();
+        rig.lose(&format!("{timeline}/{lost}"));
+        let mut losses = rig.location().unwrap().find_missing(&receipts).unwrap();
+        losses.extend(rig.location().unwrap().find_losses(&mut Inspection::default()).unwrap());
+        losses.into_iter().for_each(|loss| rig.agent.note_loss(loss));
+        rig.run(3);
+        assert!(rig.agent.status().gaps.iter().any(|gap| (gap.from..gap.to).contains(&moment)), "{lost}");
+    }
+}

@@ -4,15 +4,15 @@ use super::*;
 use crate::timelines::{add_row, expire, live, newest_rows};
 
 /// A store that takes no object while it has so many.
-struct Full<'a>(&'a MemoryStore, usize);
+struct Full<'a>(&'a MemoryStore, usize, Error);
 
 impl<'a> Full<'a> {
     fn of(rig: &'a Rig) -> Self {
-        Self(&rig.store, rig.store.objects().len())
+        Self(&rig.store, rig.store.objects().len(), Error::full("no space is left"))
     }
 
     fn check_room(&self) -> Result<(), Error> {
-        if self.0.objects().len() < self.1 { Ok(()) } else { Err(Error::Store("no space is left".into())) }
+        if self.0.objects().len() < self.1 { Ok(()) } else { Err(self.2.clone()) }
     }
 }
 
@@ -52,6 +52,9 @@ fn a_full_store_gives_up_what_has_expired() {
 #[test]
 fn the_last_moment_before_all_nodes_changed_their_addresses_never_expires() {
     let (mut rig, original, row) = live();
+    for timeline in [TimelineId::NONE, original] {
+        Backup::open(&rig.store, timeline).unwrap().record_keep(5 * SECOND).unwrap();
+    }
     rig.run(30);
     rig.map.nodes.values_mut().for_each(|node| node.address = "elsewhere".into());
     for n in 1..3 {
@@ -93,4 +96,35 @@ fn an_earlier_timeline_is_kept_for_its_own_retention_until_the_present_ones_is_s
     assert_eq!(newest_rows(&rig, original), [row]);
     expire(&rig, 4).unwrap();
     assert!(Location::open(&rig.store, Some(original)).is_err());
+}
+
+/// Bug stores-2. The world's agent may be of an earlier release, which records no retention.
+#[test]
+fn nothing_makes_a_copy_at_other_addresses_shorten_the_worlds_retention() {
+    for keep in [0, 3600] {
+        let (mut rig, ..) = live();
+        rig.backup().record_keep(keep * SECOND).unwrap();
+        rig.run(30);
+        let moments = rig.verify().unwrap().moments;
+        rig.map.nodes.values_mut().for_each(|node| node.address = "elsewhere".into());
+        let twin = rig.start_world(60);
+        rig.backup().record_keep(60 * SECOND).unwrap();
+        rig.run(20);
+        Location::open(&Full::of(&rig), Some(twin)).unwrap().expire_earlier(5 * SECOND).unwrap();
+        assert!(rig.verify().unwrap().moments.starts_with(&moments));
+    }
+}
+
+/// Bugs stores-2 and stores-10.
+#[test]
+fn a_store_that_refuses_writes_for_another_reason_than_room_loses_nothing() {
+    let (mut rig, ..) = live();
+    rig.backup().record_keep(3600 * SECOND).unwrap();
+    let later = rig.start_world(60);
+    rig.run(30);
+    let store = Full { 2: Error::Store("503".into()), ..Full::of(&rig) };
+    assert!(Backup::open(&store, later).unwrap().prune(5 * SECOND).is_err());
+    assert!(Location::open(&store, Some(later)).unwrap().expire_earlier(5 * SECOND).is_err());
+    zonedb_backup::make_room(&store, &rig.map, &[rig.survey()], 5 * SECOND).unwrap();
+    assert_eq!(rig.store.objects().len(), store.1);
 }

@@ -10,6 +10,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use std::collections::BTreeMap;
 use std::fs::Permissions;
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, LazyLock};
 use tokio::runtime::{Builder, Runtime};
@@ -80,8 +81,17 @@ fn wait<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> 
         object_store::Error::NotImplemented { .. } => {
             Error::Unusable(format!("the store cannot hold a backup: {error}"))
         }
+        _ if has_no_room(&error) => Error::full(&error.to_string()),
         _ => Error::Store(error.to_string()),
     })
+}
+
+/// The library gives an S3 server's status only as text. That of a full server is 507.
+fn has_no_room(error: &object_store::Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    let mut kinds = causes.filter_map(|it| Some(it.downcast_ref::<std::io::Error>()?.kind()));
+    kinds.any(|kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        || error.to_string().contains("507 Insufficient Storage")
 }
 
 impl Store for Objects {

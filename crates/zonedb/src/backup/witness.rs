@@ -46,7 +46,7 @@ pub async fn keep_receipts(
 ) -> Infallible {
     let compare = async || {
         let (store, receipts) = (store.clone(), Receipt::all_in(&operator.commands().await?, place));
-        let is_recorded = receipts.iter().any(|it| it.timeline == timeline);
+        let recorded = receipts.iter().filter(|it| it.timeline == timeline).map(|it| it.keep.as_secs()).max();
         let look = move || {
             let location = Location::open(&*store, Some(timeline))?;
             let receipt = location.receipt()?.context("the timeline has no moment yet")?;
@@ -54,7 +54,7 @@ pub async fn keep_receipts(
         };
         let (receipt, losses) = blocking(look).await?;
         losses.into_iter().for_each(|loss| _ = missing.send(loss));
-        if !is_recorded {
+        if recorded < Some(receipt.keep.as_secs()) {
             let command = receipt.command(place);
             operator.record(&command.name, &command.details).await?;
         }
