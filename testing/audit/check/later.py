@@ -45,13 +45,18 @@ def check_missing_rows(history):
             raise Broken("messages once", f"{place} gave up a message for {row}, which existed all along")
 
 
+def letter_of(message, place):
+    """The names of its arguments depend on the game that the printing command knew. `args` has the same values."""
+    return json.dumps([{name: it for name, it in message.items() if name != "named_args"}, place], sort_keys=True)
+
+
 def check_dead_letters(post, readings):
     """Each is listed until a clearing has printed it. One that failed may have cleared what it printed, or not."""
-    kept = {json.dumps([message, place], sort_keys=True) for message, place in post.dead}
+    kept = {letter_of(message, place) for message, place in post.dead}
     unprinted = set(kept)
     for reading in readings:
         letters = [[each["message"], f"{each['shard']}:{each['position']}"] for each in reading["letters"]]
-        printed = Counter(json.dumps(letter, sort_keys=True) for letter in letters)
+        printed = Counter(letter_of(*letter) for letter in letters)
         for letter in printed - Counter(kept):
             raise Broken("dead letters", f"this never died, was cleared already, or is there twice: {letter}")
         unprinted -= printed.keys()
