@@ -2,10 +2,13 @@
 
 use super::log_json;
 use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
+use nix::libc;
+use nix::sys::socket::{getsockopt, sockopt::SocketError};
 use rustix::fs::{FileType, fstat, fsync};
 use rustix::io::ioctl_fionread;
 use std::io::Write;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::net::unix::pipe::Sender;
@@ -19,7 +22,8 @@ const FORMAT: &str = "\
 Each line is a message, with the shard that keeps it, the position at which it died, and why.
 Its `named_args` has its arguments by name. The numbers in `args` depend on the game's history, not on its source.
 A message may carry something of value, so save what --clear prints. A letter is cleared only once it has been
-printed, and is on the disk if that is to a file, or has been read if that is to a pipe.";
+printed, and is on the disk if that is to a file, or has been read if that is to a pipe or a local socket.";
+const READER_ENDED: &str = "the program that was to read them has ended";
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
@@ -77,7 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Returns once all that was written is on a file's disk, or has been read from a pipe.
+/// Returns once all that was written is on a file's disk, or has been read from a pipe or a local socket.
 async fn hand_over(out: BorrowedFd<'_>) -> Result<()> {
     match FileType::from_raw_mode(fstat(out)?.st_mode) {
         FileType::RegularFile => fsync(out)?,
@@ -85,11 +89,31 @@ async fn hand_over(out: BorrowedFd<'_>) -> Result<()> {
             let pipe = Sender::from_owned_fd_unchecked(out.try_clone_to_owned()?)?;
             let mut has_ended = false;
             while ioctl_fionread(out)? > 0 {
-                ensure!(!has_ended, "the program that was to read them has ended");
+                ensure!(!has_ended, READER_ENDED);
                 has_ended = timeout(LOOK_EVERY, pipe.ready(Interest::ERROR)).await.is_ok();
+            }
+        }
+        FileType::Socket => {
+            // A peer that ends with unread bytes empties the queue too, but leaves an error.
+            let failure = || getsockopt(&out, SocketError);
+            loop {
+                let unsent = unsent_bytes(out)?;
+                ensure!(failure()? == 0, READER_ENDED);
+                if unsent == 0 {
+                    break;
+                }
+                tokio::time::sleep(LOOK_EVERY).await;
             }
         }
         _ => {}
     }
     Ok(())
+}
+
+/// For a local socket, these are the bytes that its peer has not read.
+fn unsent_bytes(socket: BorrowedFd) -> Result<libc::c_int> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: The descriptor is open, and this request writes one `c_int`.
+    Errno::result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) })?;
+    Ok(bytes)
 }

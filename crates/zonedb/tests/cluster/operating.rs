@@ -257,6 +257,19 @@ async fn dead_letters_are_counted_printed_and_cleared() {
         "--admin-token",
         crate::harness::ADMIN_TOKEN,
     ]);
+    // Bug stores-12: the same with a socket, which Node gives its children for a pipe.
+    let (near, far) = std::os::unix::net::UnixStream::pair().unwrap();
+    let mut child = clearing.stdout(std::os::fd::OwnedFd::from(far)).spawn().unwrap();
+    let mut all_but_one = vec![0; listed.len() - 1];
+    tokio::task::spawn_blocking(move || {
+        std::io::Read::read_exact(&mut &near, &mut all_but_one).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    })
+    .await
+    .unwrap();
+    assert!(!child.wait().await.unwrap().success());
+    let (all, listed) = (listed, succeeds(&cluster, &["dead-letters"]).await);
+    assert!(!listed.is_empty() && all.ends_with(&listed));
     let mut clearing = clearing.stdout(std::process::Stdio::piped()).spawn().unwrap();
     let pipe = clearing.stdout.take().unwrap();
     nix::fcntl::fcntl(&pipe, nix::fcntl::F_SETPIPE_SZ(1 << 20)).unwrap();
