@@ -16,8 +16,8 @@ Such a key counts as unminted, unless the world has a record of it, or the row's
 
 ## Test
 
-`backup::files::numbers_that_a_player_has_put_in_a_column_use_up_no_keys_of_a_new_zone`.
+`backup::files::numbers_that_a_player_has_put_in_a_column_use_up_few_keys_of_a_new_zone`.
 
 ## Cost
 
-A world that moved to a smaller grid at the first cluster version has no record of the absent zones' keys. If it moves to a larger one again, a deleted row's key that a column still names can be generated again there.
+It caused [stores-11](stores-11-unrecorded-key-is-generated-again.md), whose fix lets such a number use up a zone's first block of keys.

@@ -20,4 +20,4 @@ One rule replaces both cases: a range of which the world has no record counts as
 
 ## Cost
 
-An export passes over the rows once more. A key that was loaded at the first cluster version, and lies beyond the last such key that still has a row, is not reserved in the next world.
+An export passes over the rows once more. A key that was loaded at the first cluster version, and lies beyond both the first block and the last such key that still has a row, is not reserved in the next world.

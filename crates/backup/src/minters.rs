@@ -3,7 +3,7 @@
 use crate::Restored;
 use std::collections::BTreeMap;
 use zonedb_format::minting::{KeySpan, recorded_at};
-use zonedb_model::minting::{Minter, Source, each_key};
+use zonedb_model::minting::{BLOCK, Minter, Source, each_key};
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, HistoryId, Key, Row};
 use zonedb_shard::Shard;
@@ -14,6 +14,7 @@ pub struct Minters {
     grid: Grid,
     /// By shard.
     spans: Vec<Vec<KeySpan>>,
+    counters: Vec<u64>,
     /// For the first key of a range that is in no span: the last in that range which has a row.
     unrecorded: BTreeMap<Key, Key>,
 }
@@ -23,7 +24,8 @@ impl Minters {
     pub fn of(restored: &Restored) -> Self {
         let spans = restored.shards.iter().map(Shard::key_spans).collect();
         let (cluster, grid) = (restored.world.history, restored.world.grid);
-        let mut minters = Self { cluster, grid, spans, unrecorded: BTreeMap::new() };
+        let counters = restored.shards.iter().map(Shard::minted).collect();
+        let mut minters = Self { cluster, grid, spans, counters, unrecorded: BTreeMap::new() };
         for key in Shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
@@ -45,14 +47,27 @@ impl Minters {
     }
 
     /// A key in no span may have been loaded at the first cluster version, which kept no record. But any client can put a
-    /// number in a column, so such a range counts as this world's only as far as it has rows.
+    /// number in a column, so such a range counts as this world's only as far as it has rows, or within the first block.
     fn minter_of(&self, key: Key) -> Option<Minter> {
         Some(match self.recorded(key)? {
-            Minter { from, cluster: None } if self.unrecorded.get(&from) >= Some(&key) => {
+            Minter { from, cluster: None }
+                if self.unrecorded.get(&from) >= Some(&key) || self.is_early(key) =>
+            {
                 Minter { from, cluster: Some(self.cluster) }
             }
             Minter { cluster: None, .. } => Minter { from: key, cluster: None },
             recorded => recorded,
+        })
+    }
+
+    /// Whether claiming it would take few keys from the next world. No loaded key lies ahead of its shard's counter.
+    fn is_early(&self, key: Key) -> bool {
+        key.minter().is_some_and(|shard| {
+            let counter = self.counters.get(usize::from(shard.0)).copied().unwrap_or_default();
+            key < Key::minted(
+                shard,
+                if shard > self.grid.shared_shard() { BLOCK } else { counter.min(BLOCK) },
+            )
         })
     }
 

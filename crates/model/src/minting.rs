@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 /// A key without a [`Minter`] vouches for its shard's keys from the start of its block of this many. A restored world begins
 /// two blocks or more beyond its ancestor's keys, so its exports claim none that the ancestor is about to mint.
-const BLOCK: u64 = 1 << 27;
+pub const BLOCK: u64 = 1 << 27;
 
 /// The world that some rows were exported from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -262,9 +262,10 @@ async fn an_export_whose_source_is_deleted_is_still_checked_for_migrations() {
     }
 }
 
-/// Bug ops-13. The numbers look like keys of a zone that only the larger grid has.
+/// Bugs ops-13 and stores-11. The numbers look like keys of a zone that only the larger grid has. The low one may be a real
+/// key, which an earlier release has loaded without a record.
 #[tokio::test(flavor = "multi_thread")]
-async fn numbers_that_a_player_has_put_in_a_column_use_up_no_keys_of_a_new_zone() {
+async fn numbers_that_a_player_has_put_in_a_column_use_up_few_keys_of_a_new_zone() {
     let game = "export const player = table({ id: t.key(), friends: t.list(t.key()) });
         export const tree = table({ id: t.key(), at: t.position() });
         export const join = call(player, {}, (ctx) => void ctx.insert(player, { id: ctx.key, friends: KEYS }));"
@@ -279,7 +280,7 @@ async fn numbers_that_a_player_has_put_in_a_column_use_up_no_keys_of_a_new_zone(
     call(&mut old, "join").await;
     stdout(give(&new, &["load", "player.jsonl"], exported(&old, "player.jsonl").await).await);
     stdout(give(&new, &["load", "tree.csv"], "at.x,at.y\n250,150\n").await);
-    assert_eq!(rows(&new, "tree").await[0]["id"], Key::minted(ShardId(5), 0).0);
+    assert_eq!(rows(&new, "tree").await[0]["id"], Key::minted(ShardId(5), 1001).0);
 }
 
 /// A key is taken after the load's check, which stops it before its last part. A migration comes before the next run.
