@@ -2,12 +2,14 @@
 
 use crate::Transcript;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::Batch;
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Game, Schema};
 use zonedb_model::{Grid, Moment, Position, Row, ShardId, Timestamp, codec};
 
 const JOINED_AT_ONCE: usize = 128;
@@ -37,6 +39,8 @@ pub struct Setting {
     pub grid: Grid,
     /// The game as first published. Transcripts tell of later ones.
     pub schema: Schema,
+    /// The later games by version, if they have migrations. A client's schema does not tell of those.
+    pub games: BTreeMap<u64, Arc<Game>>,
     pub rules: Rules,
     pub retention: Duration,
     /// The wall clock at `Moment(0)`.
@@ -76,6 +80,7 @@ impl Setting {
         Self {
             grid,
             schema,
+            games: BTreeMap::new(),
             rules,
             retention,
             epoch,

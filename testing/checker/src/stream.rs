@@ -21,6 +21,10 @@ pub struct Watch {
     pub asked: Moment,
     /// `None` if it should never have begun.
     pub lenses: Option<Vec<Lens>>,
+    /// The same, as they see the transactions within a frame.
+    lenses_within_frames: Vec<Lens>,
+    /// See [`Asked::game_version`].
+    game_version: u64,
     query: Option<QueryDef>,
     /// The structs and enums that the query showed. A change to one of them redefines it.
     compound_types: Vec<Type>,
@@ -106,6 +110,8 @@ pub struct Asked {
     pub when: Moment,
     /// The positions at which calls had been answered by then.
     pub answered: Frontier,
+    /// The game that the client had been told of when it subscribed. The subscription requires that game's migrations.
+    pub game_version: u64,
 }
 
 /// What a token stands for.
@@ -147,6 +153,7 @@ pub struct Stream<'h> {
     pub stalls: Vec<(Moment, Vec<ShardId>)>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
+    game_version: u64,
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
     /// or so that they failed.
     was_redefined: Vec<SubscriptionId>,
@@ -216,6 +223,7 @@ impl<'h> Stream<'h> {
             stalls: Vec::new(),
             failed: Vec::new(),
             schema: None,
+            game_version: 0,
             was_redefined: Vec::new(),
             takes_partial_resets: false,
             claimed_history: None,
@@ -260,7 +268,7 @@ impl<'h> Stream<'h> {
     fn debt(&self, id: SubscriptionId, end: &Frontier) -> Option<Debt<'h>> {
         let (cut, (watch, query_bindings)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
-        for (lens, query_binding) in watch.lenses().iter().zip(query_bindings) {
+        for (lens, query_binding) in watch.lenses_within_frames.iter().zip(query_bindings) {
             debt.add(lens, query_binding, cut, end);
         }
         Some(debt)
@@ -283,7 +291,10 @@ impl<'h> Stream<'h> {
     }
 
     fn ask(&mut self, when: Moment, subscription: Subscription) {
-        self.asked.insert(subscription.id, Asked { subscription, when, answered: self.answered.clone() });
+        self.asked.insert(
+            subscription.id,
+            Asked { subscription, when, answered: self.answered.clone(), game_version: self.game_version },
+        );
     }
 
     fn on_hello(&mut self, now: Moment, hello: Hello) {
@@ -358,9 +369,12 @@ impl<'h> Stream<'h> {
                 if self.claimed_history.is_some_and(|claimed| claimed != history) {
                     self.seen = Frontier::default();
                 }
+                self.game_version = welcome.game_version;
+                self.asked.values_mut().for_each(|it| it.game_version = welcome.game_version);
                 self.schema = welcome.schema.or(self.schema.take());
             }
-            ServerMessage::Game { schema, .. } => {
+            ServerMessage::Game { schema, version } => {
+                self.game_version = version;
                 (self.was_redefined, self.schema) = (self.redefined().collect(), Some(schema));
             }
             _ => {}
@@ -379,9 +393,9 @@ impl<'h> Stream<'h> {
             put_off.push(watch.subscription.id);
             self.watches.remove(&watch.subscription.id);
             self.ask(self.connected_at, watch.subscription.clone());
-            self.asked
-                .entry(watch.subscription.id)
-                .and_modify(|it| it.answered = self.answered_at_hello.clone());
+            self.asked.entry(watch.subscription.id).and_modify(|it| {
+                (it.answered, it.game_version) = (self.answered_at_hello.clone(), watch.game_version)
+            });
         }
         let end: Frontier = frame.frontier.iter().chain(frame.left.iter()).collect();
         let to = self.history.cut(&frame.frontier);
@@ -405,14 +419,16 @@ impl<'h> Stream<'h> {
 
         let Step { end, parts, .. } = step;
         let dropped = frame.ended.iter().filter(|id| self.may_replace(**id));
-        let dropped =
-            Vec::from_iter(dropped.filter_map(|id| Some(self.watches.get(id)?.0.subscription.clone())));
+        let dropped = Vec::from_iter(dropped.filter_map(|id| Some(self.watches.get(id)?.0.clone())));
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
         // Each is owed a snapshot, which the client has not asked for after any answer.
-        for subscription in dropped {
-            self.asked
-                .insert(subscription.id, Asked { subscription, when: now, answered: Frontier::default() });
+        for watch in dropped {
+            let (subscription, game_version) = (watch.subscription.clone(), watch.game_version);
+            self.asked.insert(
+                subscription.id,
+                Asked { subscription, when: now, answered: Frontier::default(), game_version },
+            );
         }
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
@@ -466,16 +482,31 @@ impl<'h> Stream<'h> {
         let mut watches: BTreeMap<_, _> =
             self.watches.iter().map(|(id, (watch, _))| (*id, watch.clone())).collect();
         for id in frame.sections.iter().filter(|section| section.fresh).map(|section| section.subscription) {
-            let going_on = watches.get(&id).map(|watch| (&watch.subscription, watch.asked));
-            let waiting = self.asked.get(&id).map(|asked| (&asked.subscription, asked.when));
-            if let Some((subscription, asked)) = going_on.or(waiting) {
+            let going_on =
+                watches.get(&id).map(|watch| (&watch.subscription, watch.asked, watch.game_version));
+            let waiting =
+                self.asked.get(&id).map(|asked| (&asked.subscription, asked.when, asked.game_version));
+            if let Some((subscription, asked, game_version)) = going_on.or(waiting) {
                 let lenses = self
                     .as_meant(subscription)
                     .and_then(|it| Lens::of(self.schema(), shared, self.caller, &it));
                 let query = self.schema().query_named(&subscription.query).cloned();
                 let types = query.iter().flat_map(|query| self.schema().compound_types_shown(query));
                 let (subscription, compound_types) = (subscription.clone(), types.cloned().collect());
-                watches.insert(id, Rc::new(Watch { subscription, asked, lenses, query, compound_types }));
+                let setting = &self.history.setting;
+                let game = setting.games.get(&game_version).map_or(&setting.schema, |it| &it.schema);
+                let lenses_within_frames =
+                    lenses.iter().flatten().map(|lens| lens.clone().hiding_unmigrated(game)).collect();
+                let watch = Watch {
+                    subscription,
+                    asked,
+                    lenses,
+                    lenses_within_frames,
+                    game_version,
+                    query,
+                    compound_types,
+                };
+                watches.insert(id, Rc::new(watch));
             }
         }
         watches.into_values().filter(|watch| !frame.ended.contains(&watch.subscription.id)).collect()

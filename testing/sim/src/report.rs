@@ -108,7 +108,10 @@ fn judge(sim: &mut Sim) -> Report {
     let scenario = &sim.scenario;
     let rules = if scenario.edition == Edition::Driftmere { Rules::Driftmere } else { Rules::Any };
     let schema = scenario.edition.game(1).schema.clone();
+    let newest = sim.newest_map().filter(|_| scenario.edition == Edition::Migrating);
+    let versions = 2..=newest.map_or(0, |map| map.game_version);
     let setting = Setting {
+        games: versions.map(|version| (version, scenario.edition.game(version).clone())).collect(),
         clock_error: scenario.clock_error,
         carried_rows: (scenario.edition == Edition::Hoarding)
             .then_some(scenario.limits.shard.carried_bytes / 512),

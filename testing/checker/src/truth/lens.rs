@@ -3,7 +3,7 @@
 use super::{Cut, Held, Version};
 use std::cmp::Ordering;
 use zonedb_model::query::{Centre, Filter, Operand, Scope, Select, Source, Test};
-use zonedb_model::schema::{Field, Schema};
+use zonedb_model::schema::{Field, MinRevision, Schema};
 use zonedb_model::{ColumnSet, Grid, Key, Place, Point, Rect, RowId, ShardId, TableId, Value};
 use zonedb_protocol::Subscription;
 
@@ -60,6 +60,8 @@ struct Shown {
     tests: Vec<(Field, Test, Value)>,
     /// The column that it is ordered by, unless that is the key.
     ordered_by: Option<Field>,
+    /// See [`Lens::hiding_unmigrated`].
+    min_revision: Option<MinRevision>,
 }
 
 #[derive(Clone, Debug)]
@@ -170,6 +172,7 @@ impl Lens {
                 table: table.id,
                 columns: source.columns,
                 ordered_by,
+                min_revision: None,
                 tests: tests.collect::<Option<_>>()?,
             })
         };
@@ -200,6 +203,17 @@ impl Lens {
             is_shared,
             limit,
         })
+    }
+
+    /// The lens within a frame, where a row matches nothing while one of the migrations of `game` has yet to replace a
+    /// value that the select reads (M2). No frame may end at such a row, so results are judged by the plain lens.
+    pub fn hiding_unmigrated(mut self, game: &Schema) -> Self {
+        for shown in &mut self.tables {
+            let fields = shown.tests.iter().map(|(field, ..)| field).chain(&shown.ordered_by);
+            let read = shown.columns | ColumnSet::from_iter(fields.map(|field| field.id));
+            shown.min_revision = game.final_from(shown.table, read);
+        }
+        self
     }
 
     pub fn has_limit(&self) -> bool {
@@ -281,7 +295,11 @@ impl Lens {
     fn admits(&self, version: &Version) -> bool {
         let shown = self.tables.iter().find(|shown| shown.table == version.id.table());
         shown.is_some_and(|shown| {
-            shown.tests.iter().all(|(field, test, value)| passes(&field.read(&version.cells), *test, value))
+            shown.min_revision.is_none_or(|min| min.admits(version.cells.view()))
+                && shown
+                    .tests
+                    .iter()
+                    .all(|(field, test, value)| passes(&field.read(&version.cells), *test, value))
         })
     }
 
