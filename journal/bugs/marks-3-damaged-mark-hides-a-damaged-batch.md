@@ -34,6 +34,6 @@ These are in `crates/storage/src/fault_tests/aimed.rs`:
 ## Cost
 
 A mark dirties two pages instead of one. A stopped node that loses the whole file of its older mark catches up from its peers, and with one replica needs `zonedb adopt`.
-Release 0.3 cannot read the longer file, so its first start after a way back goes without a mark.
+Release 0.3 cannot read the longer file, so that waits until an upgrade is finalized ([stores-5](stores-5-last-release-cannot-read-the-marks.md)).
 
 If a power cut tears a batch and a mark is damaged too, the log is set aside although it has lost nothing that was confirmed.

@@ -13,7 +13,7 @@ A later version counted as proof of a rollback only if it had the folder's own *
 ## Fix
 
 The burden of proof is reversed, and lineages are gone. A disk that is doubted or adopted marks its versions as those of a *stand-in* until all its replicas are sound. Only such a version yields to `zonedb adopt`.
-Any other later version is a rollback, whether release 0.3 made it, or a restart, or a replacement that has caught up. That also ends most of [replication-1046](replication-1046-replacing-two-machines-at-once.md).
+Any other later version of this release is a rollback, whether a restart made it or a replacement that has caught up. That also ends most of [replication-1046](replication-1046-replacing-two-machines-at-once.md).
 
 A lineage was the highest byte of a count of seconds, so it would also have changed by itself after 194 days. The new ranges are 34 years apart.
 
@@ -23,4 +23,4 @@ A lineage was the highest byte of a count of seconds, so it would also have chan
 
 ## Cost
 
-Release 0.3 does not mark a stand-in. If a replacement has taken part in any shard under that release, this one refuses to adopt the former folder, which then takes a restore from the folders.
+Release 0.3 does not mark a stand-in, so a later process of that release yields to `zonedb adopt`, as it did there. Refusing those too stopped shards for good ([stores-6](stores-6-adopt-is-void-after-an-old-replacement.md)).

@@ -7,10 +7,13 @@
 `zonedb adopt` no longer clears a folder once a peer has heard of a later state of it, or of a successor whose replicas had all caught up ([marks-4](marks-4-adopt-clears-a-snapshot-from-before-the-upgrade.md)).
 `a_folder_whose_successor_has_caught_up_cannot_be_adopted`, in `crates/node/tests/node/old_disks.rs`, lost calls before that.
 
+In a cluster of over three nodes, a replacement's versions used to erase that evidence, since a peer kept only the greatest. From cluster version 2 it also keeps the last version of a whole disk, and sends that with each answer to an inquiry.
+`an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up` shows it. The stored record has about 20 more bytes for each node that is being refilled.
+
 A false adoption beside a second bad disk still loses calls in two cases:
 
 - No node that answers has heard of a later state. [Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) then leave the same disks, and the command exists for the harmless one. No fix is possible. `a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail.
-- The last version that they have heard is that of a replacement which has taken part in some shards and waits in others. A peer keeps only the greatest version, so it has forgotten how far the former folder came, and it never knew in which shards the replacement took part.
+- The folder was the node's latest until a replacement began, which has since caught up in some shards but waits in others. The waiting shards need this very folder, and no peer knows which the others are. The runbook says to put it back only while those have all their other replicas.
 
 Two lost disks of three need a restore even if the third has everything, since that disk is the same whether or not the other two committed without it.
 

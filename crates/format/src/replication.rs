@@ -161,6 +161,11 @@ impl DiskVersion {
         (Self::STAND_IN..Self::WHOLE).contains(&self.count)
     }
 
+    /// Whether its disk is known to have had all that earlier ones had. Release 0.3 says neither this nor the opposite.
+    pub fn is_of_whole_disk(self) -> bool {
+        self.count >= Self::WHOLE
+    }
+
     /// The next version of the same process. One that has been whole never stands in again.
     pub fn next(self, stands_in: bool) -> Self {
         let least = if stands_in { Self::STAND_IN } else { Self::WHOLE };
@@ -307,6 +312,9 @@ pub enum Item {
     /// The sender is still doing that.
     Preloading,
     Clock(ClockMessage),
+    /// Goes before the answer to an inquiry if the header has only a stand-in's version of the receiver's disk. It is the last
+    /// other version that the sender has heard. It takes cluster version 2.
+    WholeDiskHeard(DiskVersion),
 }
 
 /// A question about the logical clock, or an answer that repeats its `nonce`.

@@ -3,7 +3,7 @@
 use crate::replication::DiskVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::{NodeId, Timestamp};
+use zonedb_model::{NodeId, Timestamp, codec};
 
 /// Stands in for the confirmed time while a node's clock has stepped. Every release takes a clock that starts so long after
 /// the stored time for stepped.
@@ -29,4 +29,19 @@ pub struct TrustRecord {
     pub waived: BTreeSet<NodeId>,
     /// The last time that other clocks confirmed, [`CLOCK_STEPPED`] or [`CLOCK_SUSPECT`].
     pub confirmed_time: Option<Timestamp>,
+}
+
+/// For each peer whose greatest version is a stand-in's, the last that was not. It takes cluster version 2, and is stored after
+/// the [`TrustRecord`] unless it is empty.
+pub type WholeVersions = BTreeMap<NodeId, DiskVersion>;
+
+impl TrustRecord {
+    pub fn encode(&self, whole: &WholeVersions) -> Vec<u8> {
+        if whole.is_empty() { codec::encode(self) } else { codec::encode(&(self, whole)) }
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions), codec::Malformed> {
+        let record = codec::take(&mut bytes)?;
+        Ok((record, if bytes.is_empty() { WholeVersions::new() } else { codec::decode(bytes)? }))
+    }
 }

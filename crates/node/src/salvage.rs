@@ -165,11 +165,13 @@ impl Salvage {
 
     /// The states of its node that other disks know of, and that this one has not passed through.
     fn versions_lacked_by(&self, disk: &Disk) -> impl Iterator<Item = DiskVersion> {
-        let known = self.disks.iter().map(|other| match other.node == disk.node {
-            true => other.trust.version(),
-            false => other.trust.heard_of(disk.node),
+        let known = self.disks.iter().flat_map(|other| match other.node == disk.node {
+            true => [Some(other.trust.version()), None],
+            false => {
+                [Some(other.trust.heard_of(disk.node)), other.trust.heard_whole.get(&disk.node).copied()]
+            }
         });
-        known.filter(|version| disk.trust.judge(*version).is_some())
+        known.flatten().filter(|version| disk.trust.judge(*version).is_some())
     }
 
     /// Whether the best copy of the group is proven to have all that it has committed.

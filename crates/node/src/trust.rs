@@ -6,7 +6,7 @@
 //!
 //! A disk that is doubted or adopted only *stands in* for its node until all its replicas are sound, since an earlier disk may
 //! still have the last copy of a call. Its versions say so. `zonedb adopt` is the operator's word against a copy, a move and
-//! a stand-in's versions, unless those are from since the adopted disk began to run. No word counts against any other version.
+//! a stand-in's versions, unless those are from since the adopted disk began to run. No word counts against a whole disk's.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::writes::Writes;
@@ -16,8 +16,8 @@ use zonedb_consensus::LogView;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replication::{DiskVersion, Versions};
-use zonedb_format::trust::TrustRecord;
-use zonedb_model::{Moment, NodeId, codec};
+use zonedb_format::trust::{TrustRecord, WholeVersions};
+use zonedb_model::{Moment, NodeId};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
 /// A peer that has been away for this many of the node's starts can no longer show that its disk went back before them.
@@ -26,6 +26,7 @@ const VERSIONS_KEPT: usize = 8;
 #[derive(Default)]
 pub struct Trust {
     pub record: TrustRecord,
+    pub heard_whole: WholeVersions,
     pub check: Check,
     /// This process is the first since the adoption, and no peer has accepted it yet. If its clock is behind, it may still
     /// have to outdo a process that ran before the adoption.
@@ -69,22 +70,23 @@ pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
 pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
     let mut trust = Trust::adopted(disk, address);
     trust.record.heard.clear();
+    trust.heard_whole.clear();
     trust.transcribe()
 }
 
 impl Trust {
     pub fn restore(disk: &Recovered) -> Self {
-        let mut record: TrustRecord =
-            disk.trust.as_deref().and_then(|it| codec::decode(it).ok()).unwrap_or_default();
+        let (mut record, heard_whole) =
+            disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
-        Self { record, ..Self::default() }
+        Self { record, heard_whole, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
         let (adopted_at, adopted_as) = (Some(Incarnation::hash(address)), DiskVersion::default());
-        let record = TrustRecord { has_moved: false, adopted_at, adopted_as, ..Self::restore(disk).record };
-        Self { record, ..Self::default() }
+        let stored = Self::restore(disk);
+        Self { record: TrustRecord { has_moved: false, adopted_at, adopted_as, ..stored.record }, ..stored }
     }
 
     /// The process starts at the address with the hash `here`, and its disk last ran at `last`.
@@ -159,7 +161,18 @@ impl Trust {
         *heard
     }
 
+    /// Call it before `version` is heard. A stand-in's version must not erase how far the disk before it had come.
+    pub(crate) fn keep_whole_version(&mut self, node: NodeId, version: DiskVersion) {
+        let heard = self.heard_of(node);
+        if version > heard && !version.is_of_stand_in() {
+            self.heard_whole.remove(&node);
+        } else if version > heard && !heard.is_of_stand_in() && heard != DiskVersion::default() {
+            self.heard_whole.insert(node, heard);
+        }
+    }
+
     pub(crate) fn inherit(&mut self, earlier: &Self) {
+        self.heard_whole.clone_from(&earlier.heard_whole);
         earlier.record.heard.iter().for_each(|(node, version)| _ = self.hear(*node, *version));
     }
 
@@ -173,21 +186,26 @@ impl Trust {
     ) -> (Versions, Option<(Doubt, DiskVersion)>) {
         let mut answer = Versions { own: DiskVersion::default(), heard: Some(self.hear(from, theirs.own)) };
         let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
-        let doubt = self
-            .judge(heard_of_mine)
-            .filter(|doubt| Some(*doubt) > self.check.found || heard_of_mine > self.check.lost);
-        if doubt.is_some() {
-            (self.check.found, self.check.write) = (doubt.max(self.check.found), writes.next_id());
-            self.check.lost = heard_of_mine.max(self.check.lost);
-            // The adoption would lift that doubt at the next start.
-            self.record.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
-            self.store(writes);
-        }
+        let doubt = self.weigh(heard_of_mine, writes);
         // A new version replaces the peer's evidence, so it is held back until a crash cannot undo the doubt.
         if writes.is_synced(self.check.write) {
             answer.own = self.synced_version(writes);
         }
         (answer, doubt.map(|doubt| (doubt, heard_of_mine)))
+    }
+
+    /// Takes a version that a peer has heard of this node's disk. Returns a new doubt for the replicas to store now.
+    pub(crate) fn weigh(&mut self, heard: DiskVersion, writes: &mut Writes) -> Option<Doubt> {
+        let doubt =
+            self.judge(heard).filter(|doubt| Some(*doubt) > self.check.found || heard > self.check.lost);
+        if doubt.is_some() {
+            (self.check.found, self.check.write) = (doubt.max(self.check.found), writes.next_id());
+            self.check.lost = heard.max(self.check.lost);
+            // The adoption would lift that doubt at the next start.
+            self.record.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
+            self.store(writes);
+        }
+        doubt
     }
 
     pub(crate) fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
@@ -206,7 +224,7 @@ impl Trust {
 
     /// Whether a process that this disk does not know of came after one that it does, and had all that this disk has.
     fn is_superseded_by(&self, heard: DiskVersion) -> bool {
-        !heard.is_of_stand_in() && self.record.versions.first().is_some_and(|first| *first < heard)
+        heard.is_of_whole_disk() && self.record.versions.first().is_some_and(|first| *first < heard)
     }
 
     /// Whether an earlier disk may have what this one lacks, for as long as any of its replicas is not sound.
@@ -286,6 +304,6 @@ impl Trust {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        DiskOp::Trust(codec::encode(&self.record).into())
+        DiskOp::Trust(self.record.encode(&self.heard_whole).into())
     }
 }

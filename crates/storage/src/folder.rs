@@ -151,6 +151,7 @@ impl Folder {
             self.finish_relabelling()?;
         }
         self.medium.set_owner(self.identity.owner());
+        self.medium.set_cluster_version(self.cluster_version());
         Ok(())
     }
 
@@ -213,6 +214,7 @@ impl Folder {
             self.store(Identity { cluster_version: Some(version), ..self.identity.clone() }).with_context(
                 || format!("cannot record cluster version {version} in {}", self.path.display()),
             )?;
+            self.medium.set_cluster_version(version);
         }
         Ok(())
     }

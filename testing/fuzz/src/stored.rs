@@ -117,7 +117,7 @@ fn node_state(input: &[u8]) -> bool {
         | Provenance::decode(input).is_ok()
         | decodes::<Cover>(input)
         | decodes::<Origin>(input)
-        | decodes::<trust::TrustRecord>(input)
+        | trust::TrustRecord::decode(input).is_ok()
 }
 
 /// The input is what follows an object's checksum, or else its format in one byte and its body before compression.

@@ -141,6 +141,7 @@ impl Network {
                     | Item::Preload(_)
                     | Item::Preloading
                     | Item::Clock(_)
+                    | Item::WholeDiskHeard(_)
                     | Item::QuotaViolations(_) => false,
                 };
                 (

@@ -20,7 +20,8 @@ use zonedb_format::members::GroupMember;
 use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Order};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{DiskVersion, Header, ReplicaMessage, Versions};
+use zonedb_format::replication::{DiskVersion, Header, Item, ReplicaMessage, Versions};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Moment, NodeId, ReplicaId, rare};
@@ -360,6 +361,9 @@ impl Claimant<'_> {
 
     /// Takes the versions in a peer's header, and returns those to send back.
     pub(super) fn exchange_versions(&mut self, from: NodeId, header: &Header) -> Versions {
+        if self.context.map().cluster_version >= ClusterVersion::SECOND {
+            self.context.trust.keep_whole_version(from, header.versions.own);
+        }
         let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
         // One that hears nothing from this node would never answer it, and so stays named.
         if header.versions.heard.is_some() && self.context.peers.hears_me(from, header) {
@@ -371,6 +375,18 @@ impl Claimant<'_> {
         }
         doubt.into_iter().for_each(|(doubt, lost)| self.doubt_disk(doubt, Some(lost)));
         answer
+    }
+
+    /// Before the answer to an inquiry, which may come from an adopted folder that is older than that version.
+    pub(super) fn tell_of_whole_disk(&mut self, asker: NodeId) {
+        if let Some(&version) = self.context.trust.heard_whole.get(&asker) {
+            self.context.post(asker, Item::WholeDiskHeard(version));
+        }
+    }
+
+    pub(super) fn on_whole_disk_heard(&mut self, version: DiskVersion) {
+        let doubt = self.context.trust.weigh(version, &mut self.context.writes);
+        doubt.into_iter().for_each(|doubt| self.doubt_disk(doubt, Some(version)));
     }
 
     fn doubt_disk(&mut self, doubt: Doubt, lost: Option<DiskVersion>) {

@@ -220,6 +220,7 @@ impl Node {
             }
             Item::Preload(game) => self.games.preload(&self.context, sender, &game),
             // Until it has recovered its replicas, it does not know the stamps in their logs.
+            Item::WholeDiskHeard(version) => self.claimant().on_whole_disk_heard(version),
             Item::Clock(ClockMessage::Wanted { .. }) if !self.cluster.unclaimed.is_empty() => {}
             Item::Clock(replica_message) => self.clock_seeker().on_clock_message(sender, replica_message),
             Item::Preloading => self.games.on_preloading(&self.context),
@@ -267,10 +268,11 @@ impl Node {
         to: ReplicaId,
         replica_message: ReplicaMessage,
     ) {
-        if matches!(replica_message, ReplicaMessage::Inquiry { .. })
-            && self.claimant().defer_inquiry(group, from, to, &replica_message)
-        {
-            return;
+        if matches!(replica_message, ReplicaMessage::Inquiry { .. }) {
+            if self.claimant().defer_inquiry(group, from, to, &replica_message) {
+                return;
+            }
+            self.claimant().tell_of_whole_disk(from.node);
         }
         if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
             self.replicas.give(group, self.context.now, |replica| {

@@ -239,6 +239,7 @@ fn a_disk_from_before_a_restart_cannot_be_adopted() {
 /// Makes every version on a stopped node's disk one that release 0.3 could have stored.
 fn as_of_the_last_release(disk: &mut Recovered) {
     let mut trust = Trust::restore(disk);
+    trust.heard_whole.clear();
     let record = &mut trust.record;
     record.versions.iter_mut().chain(record.heard.values_mut()).for_each(|it| it.count &= 0xffff);
     disk.apply(trust.transcribe());
@@ -260,6 +261,26 @@ fn a_disk_from_before_the_upgrade_cannot_be_adopted() {
     start_in_place(&mut rig, empty, Recovered::default());
     start_adopted(&mut rig, restored, copy);
     assert_is_rolled_back(&mut rig, restored);
+}
+
+/// Bug stores-6. Release 0.3 does not mark a stand-in's versions.
+#[test]
+fn a_former_folder_can_be_adopted_after_a_replacement_that_ran_the_last_release() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let [empty, restored, _] = rig.cast();
+    let mut former = rig.hosts[restored].disk.clone();
+    [empty, restored].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
+    rig.run(ms(5000));
+    for host in &mut rig.hosts {
+        host.crash();
+        as_of_the_last_release(&mut host.disk);
+    }
+    rig.run(ms(100));
+    (0..5).for_each(|node| rig.restart(node));
+    as_of_the_last_release(&mut former);
+    start_adopted(&mut rig, restored, former);
+    rig.write_off(&[empty]);
+    rig.finish();
 }
 
 /// Bug replication-1046. The node has since run on an empty folder, on a copy, or on an adopted copy.
@@ -288,6 +309,25 @@ fn a_folder_whose_successor_has_caught_up_cannot_be_adopted() {
         rig.hosts[behind].deaf = false;
         assert_is_rolled_back(&mut rig, restored);
     }
+}
+
+/// Bug replication-1046. The replacement takes part in other zones, so its versions are the greatest that peers have heard.
+#[test]
+fn an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let [empty, restored, _] = rig.cast();
+    let copy = rig.hosts[restored].disk.clone();
+    rig.run(ms(3000));
+    let latest = rig.hosts[restored].disk.clone();
+    [empty, restored].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
+    rig.run(ms(5000));
+    (0..5).for_each(|node| rig.restart(node));
+    start_adopted(&mut rig, restored, copy);
+    let cause = assert_zone_waits(&mut rig, restored);
+    assert_eq!(cause.nodes_to_write_off(), None, "{cause:?}");
+    start_adopted(&mut rig, restored, latest);
+    rig.write_off(&[empty]);
+    rig.finish();
 }
 
 /// What is open of bug replication-1046. No disk that is left differs from one on which nothing followed the copy.
