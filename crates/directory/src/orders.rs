@@ -100,14 +100,13 @@ pub fn drain(map: &Map, nodes: &[NodeId], draining: bool, is_down: impl Fn(NodeI
     if let Some(node) = nodes.iter().find(|node| !map.nodes.contains_key(node)) {
         return failed(format!("there is no node {node}: `zonedb status` lists them"));
     }
-    if draining && let Some(why) = lack_of_machines(map, nodes, is_down) {
-        return failed(why);
-    }
     let changed = nodes.iter().filter(|node| map.nodes[node].draining != draining);
     let edits =
         Vec::from_iter(changed.map(|node| Edit::Node(*node, Member { draining, ..map.nodes[node].clone() })));
     if edits.is_empty() {
         Verdict::Answer(Response::Done { map_version: map.version })
+    } else if draining && let Some(why) = lack_of_machines(map, nodes, is_down) {
+        failed(why)
     } else {
         Verdict::NeedsAll(edits)
     }

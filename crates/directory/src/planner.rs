@@ -218,10 +218,9 @@ impl Planner {
         for mut open in std::mem::take(&mut self.orders) {
             let (to, ticket) = (open.from, open.ticket);
             let is_old = now - *open.first_judged.get_or_insert(now) >= ORDER_KEPT_FOR;
-            let is_down = |node| {
-                !self.news.hears(now, node)
-                    || self.news.health(now, node, self.settings.repair_after) == Health::Lost
-            };
+            let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
+            // An edit that has been proposed may yet commit, so no later silence may refuse its order.
+            let is_down = |node| !open.is_proposed && (!self.news.hears(now, node) || is_lost(node));
             let verdict = match &open.order {
                 DirectoryOrder::Overview if self.expects_gateway_report(now, map) => {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())

@@ -71,6 +71,17 @@ fn a_drain_does_not_count_on_a_node_that_has_only_just_gone_silent() {
     assert!(matches!(stage.order(drain()), Response::Done { .. }));
 }
 
+/// Bug gates-4.
+#[test]
+fn a_drain_that_has_taken_effect_is_not_refused_when_it_is_judged_again() {
+    let (mut stage, node) = (Stage::new(2, 2, 4), zonedb_model::NodeId);
+    let drain = || DirectoryOrder::DrainAll(vec![node(1)]);
+    assert!(matches!(stage.order(drain()), Response::Done { .. }));
+    stage.silent.insert(node(4));
+    stage.run(4);
+    assert!(matches!(stage.order(drain()), Response::Done { .. }));
+}
+
 #[test]
 fn of_two_publishes_at_once_one_fails_and_one_that_is_sent_again_counts_once() {
     let mut stage = Stage::new(1, 1, 3);

@@ -239,6 +239,19 @@ fn a_moment_of_failed_writes_does_not_make_a_node_wait_for_one_that_is_away() {
     rig.finish();
 }
 
+/// Bug gates-3, which is open.
+#[test]
+#[should_panic(expected = "calls go on")]
+fn a_moment_of_failed_writes_on_both_remaining_nodes_does_not_stop_the_world() {
+    let mut rig = one_zone();
+    rig.hosts[2].crash();
+    for is_full in [true, false] {
+        (0..2).for_each(|node| rig.hosts[node].disk_full = is_full);
+        rig.run(ms(4000));
+    }
+    calls_go_on(&mut rig);
+}
+
 #[test]
 fn failed_writes_do_not_end_the_wait_of_a_restarted_node() {
     let mut rig = one_zone();
