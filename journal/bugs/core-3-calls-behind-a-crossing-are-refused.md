@@ -12,9 +12,9 @@ A call used up its prompt attempts and its short pauses while it was behind othe
 
 ## Fix
 
-Attempts count from when a call heads its line, and only the head pauses. A call's ten seconds begin again whenever one before it has followed the row over a border.
+Attempts count from when a call heads its line, and only the head pauses. A line now runs as fast as its calls would one by one.
 
-The simulator showed that a call which carries its player's arrival must not get that time, since the arrival expires. Nor does a call whose connection has ended, which could then run after `onDisconnect`.
+A second change began a call's ten seconds again at each crossing before it. It was undone. In the simulator, players who called faster than they could cross then had backlogs that outlasted the faults by half a minute. Such calls could also outlast their player's arrival or lease.
 
 ## Test
 
@@ -22,4 +22,4 @@ The simulator showed that a call which carries its player's arrival must not get
 
 ## Cost
 
-The last of thousands of such calls can wait for well over ten seconds.
+None. A call is still refused if those before it take over 8.5 s, as the documents say.

@@ -714,7 +714,6 @@ impl Gateway {
         self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
         connection.note_interrupted(&self.cx);
         connection.give_back_calls(&self.cx);
-        self.services.iter_mut().for_each(|it| it.router.on_closed(self.cx.now, connection.client));
         for presence in connection.departures(&self.cx) {
             let is_confirmed = connection.unconfirmed_row() != Some(presence.row);
             self.presences.leave(id, Departure { news: (connection.client, presence), is_confirmed });

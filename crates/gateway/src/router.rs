@@ -10,8 +10,7 @@
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
 //!
-//! Only time without progress counts towards a refusal. An answer that leads somewhere new is progress, and so, for the
-//! calls behind it, is a call that has followed its row over a border.
+//! The wait for an answer that leads somewhere new does not count as time without an answer.
 //!
 //! A row that keeps leaving before its requests come is *chased*: see [`Chase`].
 //!
@@ -92,8 +91,6 @@ pub struct Router {
     backoffs: FastMap<(ClientId, RowId), Backoff>,
     /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
     declined: FastMap<ClientId, Moment>,
-    /// The clients whose connections have lately ended.
-    closed: FastMap<ClientId, Moment>,
     routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
@@ -163,8 +160,6 @@ struct Route {
     led_on: (Duration, Moment),
     /// How much of that time was before `answered`.
     led_before_answer: Duration,
-    /// When a call was last answered that had followed a move.
-    crossed: Moment,
     /// When the nodes were last asked which of them has the row.
     searched: Option<Moment>,
 }
@@ -181,7 +176,6 @@ impl Route {
             answered: Moment(0),
             led_on: (Duration::ZERO, Moment(0)),
             led_before_answer: Duration::ZERO,
-            crossed: Moment(0),
             searched: None,
         }
     }
@@ -211,8 +205,8 @@ struct Dispatch {
     previous: Option<u64>,
     next: Option<u64>,
     attempts: u16,
-    /// How many of those it had made in vain when it came to head its line, and its route's `crossed` then.
-    before_heading: (u16, Moment),
+    /// How many of those it had made in vain when it came to head its line.
+    before_heading: u16,
     /// Each shard and node that has said where to ask next, with the envelope that it named.
     leads: Vec<(ShardId, NodeId, Option<Receipt>)>,
     /// Its route's time of being led on when it began.
@@ -273,7 +267,6 @@ impl Router {
             tails,
             backoffs: FastMap::default(),
             declined: FastMap::default(),
-            closed: FastMap::default(),
             routes,
             pauses,
             next_forgetting: Moment(0),
@@ -311,10 +304,6 @@ impl Router {
         self.declined.contains_key(&client)
     }
 
-    pub fn on_closed(&mut self, now: Moment, client: ClientId) {
-        self.closed.insert(client, now);
-    }
-
     /// Where a row was last seen, or else its home.
     pub fn likely_shard(&self, row: RowId) -> ShardId {
         self.routes.get(&row).map_or(self.grid.home(row.key()), |route| route.shard)
@@ -322,9 +311,8 @@ impl Router {
 
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
         let new = Route::new(shard, now);
-        let Route { answered, led_on, led_before_answer, crossed, .. } =
-            *self.routes.get(&row).unwrap_or(&new);
-        self.routes.insert(row, Route { answered, led_on, led_before_answer, crossed, ..new });
+        let Route { answered, led_on, led_before_answer, .. } = *self.routes.get(&row).unwrap_or(&new);
+        self.routes.insert(row, Route { answered, led_on, led_before_answer, ..new });
     }
 
     /// Announces a call.
@@ -425,7 +413,7 @@ impl Router {
             previous,
             next: None,
             attempts: 0,
-            before_heading: (0, Moment(0)),
+            before_heading: 0,
             leads: Vec::new(),
             led_before,
             open,
@@ -579,7 +567,7 @@ impl Router {
             route.led_on = (total + (cx.now - sent.max(last).max(route.answered)), cx.now);
         }
         // The first few declines are followed at once. More than that may be a loop, or an election.
-        let (mut is_news, mut is_sprinting) = (dispatch.attempts - dispatch.before_heading.0 < 4, false);
+        let (mut is_news, mut is_sprinting) = (dispatch.attempts - dispatch.before_heading < 4, false);
         let mut route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
         route.iter_mut().for_each(|route| route.lacks_writer = matches!(decline, Decline::NotWriter(_)));
         match decline {
@@ -705,17 +693,7 @@ impl Router {
         let limit =
             REFUSE_AFTER + route.led_on.0.saturating_sub(dispatch.led_before.max(route.led_before_answer));
         let is_overdue = age > limit || age + dispatch.waited > limit && route.lacks_writer;
-        self.age_in_line(now, dispatch) > LAST_ATTEMPT_WITHIN || is_overdue && now - route.answered > limit
-    }
-
-    /// How long it has waited since a call before it followed their row over a border, or else since it began.
-    /// It gets no such extra time if it could then outlast its player's lease, or the arrival that it carries.
-    fn age_in_line(&self, now: Moment, dispatch: &Dispatch) -> Duration {
-        if dispatch.ask.arrival().is_some() || self.closed.contains_key(&dispatch.client) {
-            return now - dispatch.began;
-        }
-        let route = self.routes.get(&dispatch.row).filter(|_| dispatch.previous.is_some());
-        now - route.map_or(dispatch.before_heading.1, |route| route.crossed).max(dispatch.began)
+        age > LAST_ATTEMPT_WITHIN || is_overdue && now - route.answered > limit
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
@@ -750,7 +728,6 @@ impl Router {
     ) {
         let dispatch = self.dispatch(serial);
         let Dispatch { client, row, mut route, began, previous, next, was_early, is_in_line, .. } = *dispatch;
-        let has_crossed = is_in_line && dispatch.leads.iter().any(|(.., envelope)| envelope.is_some());
         // Only this part of the dispatch is worth moving.
         let (ask, undeclined) = (std::mem::replace(&mut dispatch.ask, Ask::Locate(row)), dispatch.open.len());
         self.dispatches.remove(serial);
@@ -772,12 +749,10 @@ impl Router {
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
             (route.misses, route.lacks_writer, route.led_before_answer) = (0, false, route.led_on.0);
-            route.crossed = if has_crossed { cx.now } else { route.crossed };
         }
         if let (None, Some(next)) = (previous, next) {
-            let crossed = route.find(&mut self.routes, row).map_or(Moment(0), |route| route.crossed);
             let head = self.dispatch(next);
-            head.before_heading = (head.attempts - u16::from(head.flying.is_some()), crossed);
+            head.before_heading = head.attempts - u16::from(head.flying.is_some());
         }
         if let (Ask::Call(call), &Ok(Answer::Done { shard, position, outcome: Outcome::Pending })) =
             (&ask, &result)
@@ -825,11 +800,10 @@ impl Router {
         late.sort_unstable();
         // From the back, so that ending one dispatch does not send the next, which is just as late.
         for &serial in late.iter().rev() {
-            let age = self.age_in_line(now, &self.dispatches[serial]);
             let dispatch = self.dispatch(serial);
             if dispatch.open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
-            } else if age > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
+            } else if now - dispatch.began > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
                 rare!("gateway: a dispatch ends unknown");
                 self.finish(cx, serial, Ok(Answer::Unknown));
             } else if is_lost(cx, dispatch) {
@@ -838,7 +812,6 @@ impl Router {
         }
         late.retain(|&serial| self.dispatches.get(serial).is_some_and(|dispatch| !dispatch.is_paused));
         late.into_iter().for_each(|serial| self.retry(cx, serial));
-        self.closed.retain(|_, closed| now - *closed <= GIVE_UP_AFTER);
         if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
             self.next_forgetting = now + ROUTES_LAST;
             let is_crowded = self.routes.len() > ROUTES_LIMIT;
