@@ -12,4 +12,4 @@ It has not been found. Both worlds were still committing steadily, over links of
 
 ## Test
 
-Only those seeds show it, and any change to a core may shift them.
+Only those seeds showed it. Both pass since a part of the fix of core-3 was undone, which had let backlogs of crossing calls outlive 10 s. That fits both traces, but the change may also just have shifted the seeds.
