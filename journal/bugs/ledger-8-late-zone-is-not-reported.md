@@ -12,7 +12,7 @@ A zone counted as late only if another mirror of the same stream had a later sta
 
 ## Fix
 
-A gateway holds each batch's stamp against its own clock. If batches take 2 s longer than the quickest did, for a second, it reports a stall and tries another replica.
+A gateway holds each batch's stamp against its own clock. If batches take 2 s longer than the quickest did, for a second, it reports a stall. Our first version also tried another replica, which caused [waits-6](waits-6-moving-a-lagging-feed-wedges-the-gateway.md).
 
 A lag that has not grown for 10 s is taken for a step of a clock, and no longer reported. A link that is equally slow from the start is not noticed.
 
@@ -22,4 +22,4 @@ A lag that has not grown for 10 s is taken for a step of a clock, and no longer 
 
 ## Cost
 
-A zone whose commits take over 2 s, or a gateway that is that far behind with its feeds, also has its feeds moved every 10 s.
+A zone whose commits take over 2 s, or a gateway that is that far behind with its feeds, is also reported as stalled.

@@ -110,7 +110,7 @@ impl Supply {
     /// Keeps its feeds going. Call every few tens of milliseconds.
     pub fn tend(&mut self, cx: &mut Context) {
         self.closer.upkeep(cx.now);
-        if self.is_late() || self.is_lagging(cx.now) {
+        if self.is_late() {
             self.serving.iter_mut().for_each(|serving| serving.try_another_replica(cx));
         }
         self.readings().for_each(|reading| reading.tend(cx));

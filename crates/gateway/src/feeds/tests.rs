@@ -222,13 +222,14 @@ fn nobody_waits_for_a_mirror_while_the_long_past_that_another_asked_for_comes() 
     assert!(rig.feed_snapshot_asked_of().is_none(), "it now comes beside a mirror that serves");
 }
 
-/// Bug record-1. Batches keep coming, so nothing fails.
-#[test]
-fn a_feed_that_is_a_second_late_goes_to_another_replica_and_stays_there() {
+/// When and where a feed is opened again, if it brings only a microsecond's transactions in each tenth of a second.
+fn moves_of_a_slow_feed(duration: u64, is_awaited: bool) -> Vec<(u64, NodeId)> {
     let (mut rig, feed) = Rig::new();
     let mut opened = Vec::new();
-    for tenths in 1..=20 {
-        rig.1.want_closing(rig.0.now, &Closing { stamp: Stamp(100), zones: [ZONE][..].into() });
+    for tenths in 1..=duration {
+        if is_awaited {
+            rig.1.want_closing(rig.0.now, &Closing { stamp: Stamp(100), zones: [ZONE][..].into() });
+        }
         rig.0.now = rig.0.now + Duration::from_millis(100);
         rig.0.cluster.on_pong(rig.0.now, NODE, 1, None, &mut rig.0.effects);
         rig.send_txn(feed, 10 + tenths);
@@ -240,7 +241,19 @@ fn a_feed_that_is_a_second_late_goes_to_another_replica_and_stays_there() {
             _ => None,
         }));
     }
-    assert_eq!(opened, [(10, NodeId(2))]);
+    opened
+}
+
+/// Bug record-1. Batches keep coming, so nothing fails.
+#[test]
+fn a_feed_that_is_a_second_late_goes_to_another_replica_and_stays_there() {
+    assert_eq!(moves_of_a_slow_feed(20, true), [(10, NodeId(2))]);
+}
+
+/// Bug waits-6. Each replica would send the backlog again.
+#[test]
+fn a_feed_that_merely_falls_behind_stays_where_it_is() {
+    assert_eq!(moves_of_a_slow_feed(60, false), []);
 }
 
 #[test]
