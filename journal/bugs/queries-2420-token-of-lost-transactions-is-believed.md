@@ -1,6 +1,6 @@
 # queries-2420: A token of lost transactions is believed if another of its zones has gone on
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -31,5 +31,11 @@ Beyond the fault model of disks, a token can still be believed as described abov
 
 No frame passes the time of a zone whose log has diverged, so another zone can no longer take the horizon along. `a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_gone_on` is back, and passes.
 
-The shared shard has no part in a frame's time, so a snapshot of a shared table can still raise the horizon. By the same reasoning, zones can raise it past a loss in the shared shard.
-A seal would need a second horizon. `a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gone_on` is expected to fail.
+The shared shard has no part in a frame's time, so a snapshot of a shared table could still raise the horizon, and zones could raise it past a loss in the shared shard.
+
+## Two horizons
+
+A seal now has one horizon for its zones and one for the shared shard. Release 0.3 refuses a token state with more fields. So the old field has the later horizon, and both go in the part of each query that it does not read.
+The tests are `a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gone_on` and `a_token_of_lost_shared_rows_gets_a_reset_although_its_zones_have_gone_on`.
+
+The seal of a client that watches both a zone and a shared table is about 19 bytes longer for each query, and comes about once a second. A change of a shared table can cause one more.

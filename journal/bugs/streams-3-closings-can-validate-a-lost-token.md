@@ -14,12 +14,20 @@ A token is refused if the transactions at its positions have later stamps than i
 
 No closing is earlier than its writer's first reading of the clock. So whatever fills a lost position is later than the restart.
 
-It is open for a position that closings or other empty transactions have filled and that is beyond the retention, since a lull does not keep their stamps. Ending every lull at a restart would expire honest tokens after an ordinary fault. A lull would have to list the position and stamp of each restart within it.
+A lull keeps only the stamp at its start, so a lost position within one passed the check once it was beyond the retention. The fix of [ledger-4](ledger-4-search-expires-a-quiet-token.md) widened that to all empty transactions.
+Now each writer's first transaction begins a new lull, and a token is held against the stamp of the lull that has its position.
+By itself that would expire honest tokens after a failover. So a replica remembers up to 64 lulls in a row, and tells a gateway of them all. No record or message has changed.
+
+We rejected two other ways. A list of restarts in the stored lull would be logged with every closing. A seal that names each zone's last change would have to come with nearly every frame.
+
+It is still open until an upgrade from release 0.3 is finalized. That release's filtered feeds leave out the stamps of blanks, so a gateway cannot tell an honest position among them from a lost one. Refusing both would reset most clients that resume during an upgrade.
 
 ## Test
 
-`the_first_closing_after_a_restart_is_no_earlier_than_the_restart` in the node's `feeds`. `a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset` in the gateway's `losses` is expected to fail.
+- In the node's `feeds`: `the_first_closing_after_a_restart_is_no_earlier_than_the_restart` and `expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them`.
+- In the gateway's `losses`: `a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset`. `a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset` is expected to fail.
 
 ## Cost
 
 A new writer's first closing can make the zones that are watched with it close once more.
+Only the last lull is stored. So a client that has missed only closings is reset if two writers made them, and every replica has restarted since it trimmed them.

@@ -3,7 +3,11 @@
 //! Searches for rows make such transactions, and so do closings until an upgrade from release 0.3 is finalized. A replica
 //! remembers whether the last ones that it trimmed were empty, and tells a gateway of them as a lull. Release 0.3 cannot
 //! decode one, so until then it sends blanks in their place.
+//!
+//! A log that was put back fills its lost positions again, and only their later stamps tell a token so. A lull has just
+//! the stamp at its start. So each writer's first transaction begins a new one.
 
+use crate::feed_snapshot::noted_lull;
 use zonedb_consensus::Log;
 use zonedb_format::log::{Batch, Lull, Txn};
 use zonedb_format::record::Payload;
@@ -12,47 +16,77 @@ use zonedb_model::{Position, Stamp, codec};
 
 /// A mirror takes memory for each blank.
 const BLANKS_MAX: u64 = 1 << 16;
+/// The most writers whose empty transactions are remembered.
+const LULLS_MAX: usize = 64;
 
 /// The empty transactions that a log has trimmed last.
-#[derive(Default)]
-pub struct EmptyRun(Option<Lull>);
+#[derive(Clone, Default)]
+pub struct EmptyRun {
+    /// One for each writer, in order.
+    lulls: Vec<Lull>,
+    /// That of the last one's writer, if it is known.
+    term: Option<u64>,
+}
 
 impl EmptyRun {
     /// Call before the log is trimmed.
     pub fn note_trim(&mut self, log: &Log, through: u64) {
-        self.0 = self.ending_at(log, through);
+        if log.base_at(through).is_none_or(|end| end.position > log.base().position) {
+            *self = self.ending_at(log, through).unwrap_or_default();
+        }
     }
 
-    /// The run that leads from `position` through the entry `index`, if all in between was empty.
-    pub fn between(&self, log: &Log, position: Position, index: u64) -> Option<Lull> {
+    /// The lulls that lead from `position` through the entry `index`, if all in between was empty.
+    pub fn between(&self, log: &Log, position: Position, index: u64) -> Option<Vec<Lull>> {
         log.base_at(index).filter(|end| position < end.position)?;
-        self.ending_at(log, index).filter(|run| run.covers(position))
+        Some(self.ending_at(log, index)?.lulls).filter(|lulls| lulls.iter().any(|it| it.covers(position)))
     }
 
-    fn ending_at(&self, log: &Log, index: u64) -> Option<Lull> {
-        let (base, last) = (log.base(), log.base_at(index)?.position);
-        for index in (base.id.index + 1..=index).rev() {
-            let Payload::Batch(batch) = log.slot(index)?.payload() else { continue };
-            let txns =
-                (batch.first.0..).zip(codec::each::<Txn>(batch.txns).collect::<Result<Vec<_>, _>>().ok()?);
-            let others = txns.filter(|(_, txn)| *txn != Txn { stamp: txn.stamp, ..Txn::default() });
-            if let Some((after, Txn { stamp, .. })) = others.last() {
-                return Some(Lull { after: Position(after), stamp, last });
+    fn ending_at(&self, log: &Log, index: u64) -> Option<Self> {
+        let (mut run, mut entries) = (self.ending_at_base(log, index), Vec::new());
+        for index in (log.base().id.index + 1..=index).rev() {
+            let slot = log.slot(index)?;
+            let Payload::Batch(batch) = slot.payload() else { continue };
+            let txns = codec::each::<Txn>(batch.txns).collect::<Result<Vec<_>, _>>().ok()?;
+            let other = txns.iter().rposition(|txn| *txn != Txn { stamp: txn.stamp, ..Txn::default() });
+            let offset = other.unwrap_or(0);
+            let Some(&Txn { stamp, .. }) = txns.get(offset) else { continue };
+            let after = Position(batch.first.0 + offset as u64);
+            entries.push((slot.term, Lull { after, stamp, last: slot.position }));
+            if other.is_some() {
+                run = Self::default();
+                break;
             }
         }
-        let trimmed = self.0.filter(|run| run.last == base.position);
-        Some(Lull { last, ..trimmed.unwrap_or(Lull { after: base.position, stamp: base.stamp, last }) })
+        for (term, lull) in entries.into_iter().rev() {
+            match run.lulls.last_mut().filter(|_| run.term == Some(term)) {
+                Some(latest) => latest.last = lull.last,
+                None => run.lulls.push(lull),
+            }
+            run.term = Some(term);
+        }
+        run.lulls.drain(..run.lulls.len().saturating_sub(LULLS_MAX));
+        Some(run)
+    }
+
+    /// After a restart, only the notes of the entries up to `index` tell of it.
+    fn ending_at_base(&self, log: &Log, index: u64) -> Self {
+        let (base, last) = (log.base(), log.base().position);
+        if self.lulls.last().is_some_and(|it| it.last == last) {
+            return self.clone();
+        }
+        let noted = noted_lull(log, base.id.index + 1..index + 1).filter(|it| it.covers(last));
+        let (after, stamp) = noted.map_or((last, base.stamp), |it| (it.after, it.stamp));
+        Self { lulls: vec![Lull { after, stamp, last }], term: None }
     }
 }
 
-/// What stands for a run that ends at `stamp`, unless it is too long.
-pub fn blanks_for(run: Lull, stamp: Stamp) -> Option<Batch> {
-    let count = Some(run.last.0 - run.after.0).filter(|count| *count <= BLANKS_MAX)? as u32;
-    Some(Batch {
-        first: run.after.next(),
-        count,
-        stamp,
-        txns: blanks(count, stamp).into(),
-        ..Batch::default()
-    })
+/// What stands for lulls that end at `stamp`, unless they are too long.
+pub fn blanks_for(lulls: &[Lull], stamp: Stamp) -> Option<Batch> {
+    let (start, end) = (lulls.first()?.after, lulls.last()?.last);
+    let count = Some(end.0 - start.0).filter(|count| *count <= BLANKS_MAX)? as u32;
+    let stamped = lulls[1..].iter().map(|it| (it.after, it.stamp)).chain([(end, stamp)]);
+    let runs = lulls.iter().zip(stamped).filter(|(lull, (next, _))| lull.after < *next);
+    let txns = runs.flat_map(|(lull, (next, stamp))| blanks((next.0 - lull.after.0) as u32, stamp));
+    Some(Batch { first: start.next(), count, stamp, txns: Vec::from_iter(txns).into(), ..Batch::default() })
 }

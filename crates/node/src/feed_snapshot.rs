@@ -3,6 +3,7 @@
 use crate::context::NodeContext;
 use crate::empty_runs::blanks_for;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
@@ -23,7 +24,7 @@ pub struct FeedSnapshot {
     condemned: Rows,
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
-    lull: Option<Lull>,
+    lulls: VecDeque<Lull>,
     /// What stands for the transactions before those entries.
     blanks: Option<Batch>,
     outline: Outline,
@@ -38,20 +39,20 @@ impl FeedSnapshot {
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
-        let lull = lull_before(shard, log, past.clone());
-        Self { detail, rows, condemned, lull, blanks: None, past, outline, parts: 0 }
+        let lulls = lull_before(shard, log, past.clone()).into_iter().collect();
+        Self { detail, rows, condemned, lulls, blanks: None, past, outline, parts: 0 }
     }
 
     pub fn has_lull_at(&self, position: Position) -> bool {
-        self.lull.is_some_and(|lull| lull.covers(position))
+        self.lulls.iter().any(|lull| lull.covers(position))
     }
 
     /// Has it tell of the empty transactions that lead up to its past.
-    pub fn begin_after(&mut self, run: Lull, version: ClusterVersion) {
+    pub fn begin_after(&mut self, lulls: Vec<Lull>, version: ClusterVersion) {
         if version >= ClusterVersion::SECOND {
-            self.lull = Some(run);
-        } else if let blanks @ Some(_) = blanks_for(run, self.outline.stamp_before_past) {
-            (self.outline.stamp_before_past, self.blanks) = (run.stamp, blanks);
+            self.lulls = lulls.into();
+        } else if let blanks @ Some(_) = blanks_for(&lulls, self.outline.stamp_before_past) {
+            (self.outline.stamp_before_past, self.blanks) = (lulls[0].stamp, blanks);
         }
     }
 
@@ -71,7 +72,7 @@ impl FeedSnapshot {
             Part::Rows(next_rows(&mut self.rows, limit, &mut work))
         } else if self.condemned.len() > 0 && !self.past.is_empty() {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
-        } else if let Some(lull) = self.lull.take() {
+        } else if let Some(lull) = self.lulls.pop_front() {
             Part::Lull(lull)
         } else if let Some(blanks) = self.blanks.take() {
             Part::Past(vec![blanks])
@@ -101,16 +102,20 @@ impl FeedSnapshot {
 }
 
 /// The lull that leads up to the entries of `past`, as far as it is before them.
-fn lull_before(shard: &Shard, log: &Log, mut past: Range<u64>) -> Option<Lull> {
+fn lull_before(shard: &Shard, log: &Log, past: Range<u64>) -> Option<Lull> {
     let last = log.base_at(past.start - 1)?.position;
-    let first_notes = past.find_map(|index| match log.slot(index)?.payload() {
+    let lull =
+        noted_lull(log, past).or(shard.lull()).filter(|lull| lull.after < last && lull.covers(last))?;
+    Some(Lull { last, ..lull })
+}
+
+/// The first lull that the first batch of these entries has noted.
+pub fn noted_lull(log: &Log, mut entries: Range<u64>) -> Option<Lull> {
+    let notes = entries.find_map(|index| match log.slot(index)?.payload() {
         Payload::Batch(batch) => Some(batch.system_state),
         _ => None,
     });
-    let noted = codec::each(first_notes.unwrap_or_default())
-        .find_map(|note| if let Ok(SystemChange::Lull(lull)) = note { lull } else { None });
-    let lull = noted.or(shard.lull()).filter(|lull| lull.after < last && lull.covers(last))?;
-    Some(Lull { last, ..lull })
+    codec::each(notes?).find_map(|note| if let Ok(SystemChange::Lull(lull)) = note { lull } else { None })
 }
 
 fn next_rows(rows: &mut Rows, limit: usize, work: &mut usize) -> Vec<Row> {

@@ -240,7 +240,9 @@ impl Reading {
                 // A stream passes a lull in one frame, so it must not do that where more of the past could be had.
                 let is_needed =
                     |lull: &Lull| matches!(self.since, Some(Since::Position(it)) if it < lull.last);
-                development.mirror.lull = development.mirror.lull.filter(is_needed);
+                if !development.mirror.lulls.last().is_some_and(is_needed) {
+                    development.mirror.lulls.clear();
+                }
                 self.development = Some(development.into());
                 self.develop(cx, cx.config.slice);
             }

@@ -234,8 +234,8 @@ impl Supply {
     fn on_feed_snapshot(&mut self, cx: &mut Context) {
         let (coming, world) = (self.coming.as_deref().expect("it has just had its picture"), &cx.map().world);
         let new = coming.future_mirror().expect("it has just had its picture");
-        let (oldest, lull) = (new.history.oldest(), new.lull);
-        let unchanged_since = lull.map_or(oldest, |lull| lull.after);
+        let (oldest, lulls) = (new.history.oldest(), new.lulls.clone());
+        let unchanged_since = lulls.first().map_or(oldest, |lull| lull.after);
         let is_short = coming.since.is_some_and(|since| match since {
             Since::Position(position) => position < unchanged_since,
             Since::Stamp(stamp) => stamp < new.history.stamp_at(oldest),
@@ -257,8 +257,10 @@ impl Supply {
             return;
         }
         coming.close(cx);
-        if let Some(Reading { mirror: Some(mirror), .. }) = &mut self.serving {
-            mirror.lull = lull.or(mirror.lull);
+        if let Some(Reading { mirror: Some(mirror), .. }) = &mut self.serving
+            && !lulls.is_empty()
+        {
+            mirror.lulls = lulls;
         }
         if let Some(serving) = self.serving.as_mut().filter(|serving| serving.is_left_behind()) {
             serving.reopen_at(cx, coming.node);

@@ -23,6 +23,8 @@ pub struct Log {
     txns: Vec<Txn>,
     /// How many of them no feed snapshot has any more.
     pub trimmed: usize,
+    /// How many of them it had at each restart.
+    pub restarts: Vec<usize>,
     /// How many more a feed snapshot has than were asked for.
     pub extra_past: usize,
     /// How far its writer's clock is ahead of the others.
@@ -464,9 +466,13 @@ impl Log {
         let is_closing = |txn: &Txn| txn.changes.is_empty() && txn.dependencies.is_empty();
         let after =
             self.txns[..skipped].iter().rposition(|txn| !is_closing(txn)).map_or(0, |index| index + 1);
-        let stamp = self.txns[..after].last().map_or(Stamp(0), |txn| txn.stamp);
-        let lull = Lull { after: Position(after as u64), stamp, last: Position(skipped as u64) };
-        let parts = (after < skipped).then_some(Part::Lull(lull)).into_iter().chain(parts);
+        let firsts = self.restarts.iter().map(|had| had + 1).filter(|it| (after + 1..=skipped).contains(it));
+        let starts = Vec::from_iter([after].into_iter().chain(firsts).chain([skipped + 1]));
+        let lulls = starts.windows(2).filter(|_| after < skipped).map(|pair| {
+            let stamp = self.txns[..pair[0]].last().map_or(Stamp(0), |txn| txn.stamp);
+            Part::Lull(Lull { after: Position(pair[0] as u64), stamp, last: Position(pair[1] as u64 - 1) })
+        });
+        let parts = lulls.chain(parts);
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
 }

@@ -21,6 +21,7 @@ fn after_a_loss() -> World {
     world.stopped.push(WEST);
     world.pass(1);
     *world.log(WEST) = copy;
+    world.log(WEST).restarts = vec![world.head(WEST).1.0 as usize];
     world
 }
 
@@ -75,9 +76,8 @@ fn a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_g
     assert!(is_reset_after_a_loss(world));
 }
 
-/// This part of queries-2420 is open.
+/// Bug queries-2420.
 #[test]
-#[should_panic(expected = "the token was believed")]
 fn a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gone_on() {
     let mut world = after_a_loss();
     put_up(&mut world, WEST, 8, "first");
@@ -88,12 +88,51 @@ fn a_token_of_lost_transactions_gets_a_reset_although_the_shared_tables_have_gon
     assert!(is_reset_after_a_loss(world), "the token was believed");
 }
 
-/// This part of streams-3 is open.
+/// Bug queries-2420.
 #[test]
-#[should_panic(expected = "the token was believed")]
+fn a_token_of_lost_shared_rows_gets_a_reset_although_its_zones_have_gone_on() {
+    let mut world = watching(WEST, None, &["around"]);
+    let copy = world.log(SHARED).clone();
+    world.insert(SHARED, world.row("ware", 1, &[("text", text("lost"))]));
+    world.subscribe("shop", []);
+    world.pass(1);
+    world.stopped.push(SHARED);
+    world.pass(1);
+    *world.log(SHARED) = copy;
+    world.insert(SHARED, world.row("ware", 2, &[("text", text("first"))]));
+    shout(&mut world, 256, "later");
+    world.pass(2);
+    assert_eq!(world.heard(), ["lost", "later"]);
+    assert!(is_reset_after_a_loss(world), "the token was believed");
+}
+
+/// Bug streams-3.
+#[test]
 fn a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset() {
     let mut world = after_a_loss();
     (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
     world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+    assert!(is_reset_after_a_loss(world), "the token was believed");
+}
+
+#[test]
+fn a_token_from_before_a_restart_that_has_lost_nothing_passes_the_lulls_on_both_sides_of_it() {
+    let heard = missed(watching(WEST, None, &["around"]), |world| {
+        world.log(WEST).close(WEST, Stamp(50_000_000));
+        world.log(WEST).restarts = vec![world.head(WEST).1.0 as usize];
+        (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
+        world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+        shout(world, 256, "since");
+    });
+    assert_eq!(heard, ["since"]);
+}
+
+/// This part of streams-3 is open. Until an upgrade from release 0.3 is finalized, feeds leave out the stamps of blanks.
+#[test]
+#[should_panic(expected = "the token was believed")]
+fn a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset() {
+    let mut world = after_a_loss();
+    (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
+    (world.log(WEST).is_sifted, world.log(WEST).extra_past) = (true, 1);
     assert!(is_reset_after_a_loss(world), "the token was believed");
 }

@@ -240,6 +240,46 @@ fn a_past_that_begins_among_closings_says_where_they_began_even_after_a_restart(
     assert_eq!(lull(&mut rig).map(|(after, _)| after.0 - end.0), Some(601));
 }
 
+/// Bug streams-3. A restart may have put the log back, so a token from before it must be held against a later stamp.
+#[test]
+fn expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them() {
+    let asks: [fn(Stamp) -> Ask; 2] = [|last| Ask::Close(ZONE, Stamp(last.0 + 1)), |_| Ask::Head(ZONE)];
+    for ask in asks {
+        let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });
+        rig.run(ms(1000));
+        rig.players.active = false;
+        rig.run(ms(3000));
+        let end = |rig: &Rig| (rig.auditor.end(ZONE), rig.auditor.last_stamp(ZONE));
+        let commit = |rig: &mut Rig| {
+            let ([writer, ..], ask) = (rig.cast(), ask(end(rig).1));
+            rig.ask(writer, Message::Request(Request { ticket: 1, shard: ZONE, awaiting: None, ask }));
+            rig.run(ms(100));
+            end(rig)
+        };
+        let before = commit(&mut rig);
+        (0..3).for_each(|node| rig.hosts[node].crash());
+        (0..3).for_each(|node| rig.restart(node));
+        rig.run(ms(8000));
+        let first = commit(&mut rig);
+        (0..150).for_each(|_| _ = commit(&mut rig));
+        let mut stamp_for = |position: Position| {
+            let feed = FeedId { shard: ZONE, track: 0, opening: position.0 };
+            let start = Start::FeedSnapshot(Some(Since::Position(position)));
+            let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::ALL };
+            let [_, follower, _] = rig.cast();
+            let mut messages = rig.ask_as(crate::rig::GATEWAY, follower, Message::FeedRequest(open));
+            rig.run(ms(100));
+            messages.append(&mut rig.received);
+            messages.into_iter().filter_map(feed_event).find_map(|event| match event {
+                FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(position) => Some(lull.stamp),
+                _ => None,
+            })
+        };
+        assert!(stamp_for(before.0).is_some_and(|it| it <= before.1), "an honest token has expired");
+        assert_eq!(stamp_for(first.0), Some(first.1));
+    }
+}
+
 #[test]
 fn what_commits_after_a_long_outage_is_kept_for_the_whole_retention() {
     let mut rig = Rig::new(Shape { retention: ms(5000), ..Shape::default() });

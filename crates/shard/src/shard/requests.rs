@@ -94,9 +94,15 @@ fn close(mut tx: Transaction, stamp: Stamp) -> Held {
         return tx.reply(Err(Decline::Early));
     }
     // If the log has been put back, a token knows another transaction at this position, and only a later stamp tells it so.
-    tx.txn.stamp = stamp.max(tx.writer.first_clock.unwrap_or_default());
-    let lull =
+    let writer_began = tx.writer.first_clock.unwrap_or_default();
+    tx.txn.stamp = stamp.max(writer_began);
+    let mut lull =
         tx.state.present_lull().unwrap_or(Lull { after: position, stamp: tx.state.stamp, last: position });
+    // A lull keeps only the stamp at its start, so a new one begins with that later stamp.
+    if tx.state.stamp < writer_began {
+        tx.note(SystemChange::Lull(Some(lull)));
+        (lull.after, lull.stamp) = (tx.position(), tx.txn.stamp);
+    }
     tx.note(SystemChange::Lull(Some(Lull { last: tx.position(), ..lull })));
     tx.answer(Cause::Upkeep, outcome)
 }

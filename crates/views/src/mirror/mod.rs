@@ -58,8 +58,8 @@ pub struct Mirror {
     /// The rows that it is sure to have. It may have been made with more.
     pub feed_filter: FeedFilter,
     pub history: History,
-    /// The last lull that a node has told of, since a history began in it.
-    pub lull: Option<Lull>,
+    /// The last lulls that a node has told of, since a history began in them. Only empty transactions lead from each to the next.
+    pub lulls: Vec<Lull>,
     /// The time that a writer has promised without logging it. Only a planted bug sets it.
     pub watermark: Stamp,
     /// It is higher for a mirror that was made later. One that replaces another numbers the same changes differently.
@@ -162,7 +162,7 @@ impl Mirror {
             feed_filter,
             serial: MIRRORS_MADE.fetch_add(1, Relaxed),
             history: History::new(area, position, stamp),
-            lull: None,
+            lulls: Vec::new(),
             watermark: Stamp(0),
             row_transfers: Default::default(),
             area,
@@ -198,10 +198,11 @@ impl Mirror {
         self.history.stamp_at(self.head()).max(self.watermark)
     }
 
-    /// The lull that leads from `position` to the start of its history, if there is one.
+    /// The lull that has `position`, if only lulls lead from there to the start of its history.
     pub fn lull_since(&self, position: Position) -> Option<Lull> {
         let oldest = self.history.oldest();
-        self.lull.filter(|lull| position < oldest && lull.covers(position) && lull.covers(oldest))
+        let lull_at = |position| self.lulls.iter().copied().find(|lull| lull.covers(position));
+        if position < oldest { lull_at(oldest).and(lull_at(position)) } else { None }
     }
 
     /// How many rows it has.

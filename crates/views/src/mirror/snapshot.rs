@@ -61,7 +61,7 @@ impl FeedSnapshot {
                 self.work_of_past += batches.iter().map(time_to_apply).sum::<Duration>();
                 self.past.extend(batches);
             }
-            Part::Lull(lull) => self.mirror.lull = Some(lull),
+            Part::Lull(lull) => self.mirror.lulls.push(lull),
             Part::End(outline) => return Some(outline),
         }
         None

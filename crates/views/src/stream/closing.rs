@@ -64,9 +64,7 @@ impl Stream {
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.
     pub(super) fn pass_lulls(&mut self, mirrors: &dyn Mirrors) {
-        let lulled = zones_of(mirrors, &self.frontier).filter(|(zone, position)| {
-            zone.lull_since(*position).is_some_and(|lull| !self.is_unverified || lull.stamp <= self.horizon)
-        });
+        let lulled = zones_of(mirrors, &self.frontier).filter(|(zone, at)| zone.lull_since(*at).is_some());
         for (Mirror { shard, history, .. }, position) in lulled.collect::<SmallVec<[_; 4]>>() {
             rare!("gateway: a stream passes closings that are beyond the retention");
             self.frontier.set(*shard, history.oldest());

@@ -67,7 +67,7 @@ use starting::Turn;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::{FastSet, Frontier, Key, Position, PrefetchQueue, RowId, SessionId, ShardId, Stamp};
+use zonedb_model::{FastSet, Frontier, Key, Position, PrefetchQueue, RowId, SessionId, ShardId};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -102,9 +102,9 @@ pub struct Stream {
     cut: Vec<SubscriptionId>,
     /// The client lets a frame replace some of its results while the others go on.
     pub takes_partial_resets: bool,
-    /// Its last seal is good for no frontier with a later transaction than this.
-    horizon: Stamp,
-    /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before that.
+    /// Those of its last seal.
+    horizons: token::Horizons,
+    /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before the later one.
     is_dated: bool,
     /// The id of the keys of that seal, unless the token state has changed since.
     sealed_with: Option<u32>,

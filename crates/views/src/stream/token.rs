@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Grid, Point, RowId, Stamp, codec, rare};
+use zonedb_model::{Frontier, Grid, Point, RowId, ShardId, Stamp, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// A seal's horizon is this many microseconds beyond the latest transaction of its frontier.
@@ -23,11 +23,39 @@ pub const SEAL_LASTS: u64 = 1_000_000;
 /// No mirror holds this many positions, so a claim of more than this beyond a seal is refused without reading any.
 const CLAIM_MAX: u64 = 1 << 30;
 
+/// A seal is good for no frontier with a later transaction than these. The shared shard has its own, since it takes no
+/// part in a frame's time. Otherwise either side could take the horizon beyond a loss of transactions in the other.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Horizons {
+    zones: Stamp,
+    shared: Stamp,
+}
+
+impl Horizons {
+    pub fn of(self, shard: ShardId, grid: &Grid) -> Stamp {
+        if shard == grid.shared_shard() { self.shared } else { self.zones }
+    }
+
+    pub fn latest(self) -> Stamp {
+        self.zones.max(self.shared)
+    }
+
+    fn raise(&mut self, shard: ShardId, grid: &Grid, to: Stamp) {
+        let horizon = if shard == grid.shared_shard() { &mut self.shared } else { &mut self.zones };
+        *horizon = to.max(*horizon);
+    }
+
+    fn union(self, other: Self) -> Self {
+        Self { zones: self.zones.max(other.zones), shared: self.shared.max(other.shared) }
+    }
+}
+
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
 #[derive(Serialize, Deserialize)]
 struct TokenState {
     /// That of the sealed frame. A token's has the same shards, and is nowhere earlier.
     frontier: Frontier,
+    /// The later of its horizons.
     horizon: Stamp,
     anchors: SmallVec<[SealedAnchor; 1]>,
     /// Each query has its own entry, so that the others can go on if one is no longer in the game.
@@ -51,14 +79,16 @@ struct Addendum {
     /// The fingerprint of the plan's meaning, unless that is its definition.
     meaning: Option<[u8; 8]>,
     requirements: Vec<Requirement>,
+    /// The seal's, if it has two. Release 0.3 allows the token state no more fields, and any query may go on alone.
+    horizons: Option<Horizons>,
 }
 
 impl SealedQuery {
-    fn new(query: &Query, keys: &TokenKeys, scratch: &mut Vec<u8>) -> Self {
+    fn new(query: &Query, horizons: Option<Horizons>, keys: &TokenKeys, scratch: &mut Vec<u8>) -> Self {
         let Query { subscription, plan, checksum, .. } = query;
         let [fingerprint, meaning] = keys.fingerprints(plan);
         let meaning = (meaning != fingerprint).then_some(meaning);
-        let addendum = Addendum { meaning, requirements: plan.requirements.clone() };
+        let addendum = Addendum { meaning, requirements: plan.requirements.clone(), horizons };
         scratch.clear();
         append_bindings(query, scratch);
         if addendum != Addendum::default() {
@@ -68,16 +98,19 @@ impl SealedQuery {
     }
 
     /// Returns the query's bindings and gives `plan` its requirements, unless that plan means something else.
+    /// It also sets `horizons`, if it has them.
     fn resume(
         &self,
         plan: &mut Plan,
         keys: &TokenKeys,
         anchors: &[Anchor],
         grid: &Grid,
+        horizons: &mut Horizons,
     ) -> Option<Vec<Binding>> {
         let mut bytes = &self.bindings[..];
         let bindings = take_bindings(plan, &mut bytes, anchors, grid)?;
         let addendum = if bytes.is_empty() { Addendum::default() } else { codec::decode(bytes).ok()? };
+        *horizons = addendum.horizons.unwrap_or(*horizons);
         let [fingerprint, meaning] = keys.fingerprints(plan);
         (self.fingerprint == fingerprint || addendum.meaning.unwrap_or(self.fingerprint) == meaning).then(
             || {
@@ -185,21 +218,25 @@ impl Stream {
     #[inline]
     pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
         let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
-        let (mut latest, mut is_certain) = (None, true);
+        let (grid, mut renewed) = (mirrors.grid(), None::<Horizons>);
+        let (mut is_certain, mut has_passed) = (true, false);
         for (shard, position) in self.frontier.iter().filter(|_| !self.is_unverified) {
             let history = mirrors.mirror(shard).map(|mirror| &mirror.history);
             let history = history.filter(|it| (it.oldest()..=it.head()).contains(&position));
-            latest = latest.max(history.map(|it| it.highest_stamp_at(position)));
+            if let Some(stamp) = history.map(|it| it.highest_stamp_at(position)) {
+                renewed.get_or_insert_default().raise(shard, grid, Stamp(stamp.0 + SEAL_LASTS));
+                has_passed |= stamp > self.horizons.of(shard, grid);
+            }
             is_certain &= history.is_some_and(|it| it.before_blanks(position) == position);
         }
-        if latest.is_some() {
+        if renewed.is_some() {
             self.find_entangled(*mirrors);
         }
         out.clear();
-        if self.sealed_with != Some(sealer.keys.id) || latest > Some(self.horizon) {
-            let horizon = latest.map_or(self.horizon, |it| Stamp(it.0 + SEAL_LASTS));
-            self.is_dated = is_certain && latest.is_some();
-            self.horizon = if self.is_dated { horizon } else { horizon.max(self.horizon) };
+        if self.sealed_with != Some(sealer.keys.id) || has_passed {
+            self.is_dated = is_certain && renewed.is_some();
+            let renewed = renewed.unwrap_or_default();
+            self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
             sealer.encrypt(&self.token_state(sealer.keys, out), self.is_dated, out);
             self.sealed_with = Some(sealer.keys.id);
             self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
@@ -214,10 +251,11 @@ impl Stream {
     }
 
     fn token_state(&self, keys: &TokenKeys, scratch: &mut Vec<u8>) -> TokenState {
-        let queries = self.live.iter().map(|query| SealedQuery::new(query, keys, scratch));
+        let horizons = Some(self.horizons).filter(|it| it.zones.min(it.shared) > Stamp(0));
+        let queries = self.live.iter().map(|query| SealedQuery::new(query, horizons, keys, scratch));
         TokenState {
             frontier: self.frontier.clone(),
-            horizon: self.horizon,
+            horizon: self.horizons.latest(),
             anchors: self.anchors.iter().map(SealedAnchor::from).collect(),
             queries: queries.collect(),
             entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
@@ -239,12 +277,13 @@ impl Stream {
         let is_authentic = token.is_some();
         let taken = token.and_then(|OpenedToken { state, is_dated, frontier, keys }| {
             (self.frontier, self.is_dated) = (frontier, is_dated);
+            self.horizons = Horizons { zones: state.horizon, shared: state.horizon };
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
                 && ids.is_empty() == state.queries.is_empty();
             let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
-                let bindings = sealed.resume(plan, keys, &anchors, grid);
+                let bindings = sealed.resume(plan, keys, &anchors, grid, &mut self.horizons);
                 let may_be_replaced = self.takes_partial_resets && sealed.checksum == checksum(subscription);
                 (bindings.is_some() || may_be_replaced).then_some(bindings)
             });
@@ -253,6 +292,7 @@ impl Stream {
         });
         let Some((anchors, bindings, state)) = taken else {
             rare!("gateway: a bad token");
+            self.horizons = Horizons::default();
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.retain(|(subscription, plan)| admits(subscription, plan));
             queries.into_iter().for_each(|(subscription, plan)| self.start(subscription, plan));
@@ -278,7 +318,7 @@ impl Stream {
             self.drop_unused_anchors();
         }
         (self.may_shrink, self.owes_frame) = (true, true);
-        (self.horizon, self.is_unverified) = (state.horizon, true);
+        self.is_unverified = true;
         Resumed::Yes
     }
 }

@@ -19,7 +19,7 @@ use super::{Request, Stream, Wait};
 use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
-use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, Stamp, rare};
+use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
 
 /// The search for the last row of one selection of a resumed subscription.
@@ -180,7 +180,7 @@ impl Stream {
     /// Whether a frame could have ended at `start` without a new seal.
     fn could_be_at(&self, start: &Cut, grid: &Grid) -> bool {
         let reaches_seal = |(mirror, position): (&Mirror, _)| {
-            mirror.history.highest_stamp_at(position).0 + SEAL_LASTS >= self.horizon.0
+            mirror.history.highest_stamp_at(position).0 + SEAL_LASTS >= self.horizons.latest().0
         };
         let is_too_early =
             self.is_dated && start.frontier.len() == self.frontier.len() && !start.iter().any(reaches_seal);
@@ -194,7 +194,11 @@ impl Stream {
                 let is_met = |other| {
                     start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
                 };
-                (mirror.history.stamp_at(position) <= self.horizon || self.lulled.contains(mirror.shard))
+                let least_stamp = match self.lulled.get(mirror.shard) {
+                    Some(claimed) => mirror.lull_since(claimed).map(|lull| lull.stamp),
+                    None => Some(mirror.history.stamp_at(position)),
+                };
+                least_stamp.is_some_and(|it| it <= self.horizons.of(mirror.shard, grid))
                     && mirror.dependencies().all(is_met)
             })
     }
@@ -202,7 +206,7 @@ impl Stream {
     /// After `Wait::FalseToken`. The token's positions mean nothing here, so the snapshot need not pass them.
     pub fn disown_token(&mut self) {
         rare!("gateway: a token is of transactions that the logs lack");
-        (self.frontier, self.horizon) = (Frontier::default(), Stamp(0));
+        (self.frontier, self.horizons) = Default::default();
         self.is_disowned = true;
         self.reset(Reset::BadToken);
     }
