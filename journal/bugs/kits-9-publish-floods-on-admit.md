@@ -20,4 +20,4 @@ A gateway's thread asks each zone for four verdicts at a time. One that takes ov
 
 ## Cost
 
-A ban by a changed hook reaches a zone's players at four a commit on each gateway thread, so it can take seconds in a crowd.
+A ban by a changed hook reaches a zone's players at four a commit on each gateway thread, so it can take seconds in a crowd. Their calls wait meanwhile ([gates-1](gates-1-banned-player-commits-after-the-publish.md)).

@@ -219,7 +219,7 @@ impl Gateway {
         if schema.is_none() && !announces {
             return;
         }
-        let mut readmissions = Readmissions::default();
+        let mut readmissions = std::mem::take(&mut self.readmissions);
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
                 connection.update_access(cx, has_moved_hooks);
@@ -229,8 +229,10 @@ impl Gateway {
                 if announces || readmits.is_some() && (may_owe_hook || !connection.is_welcomed()) {
                     connection.announce(cx, services);
                 } else if let Some((table, _)) = readmits {
-                    readmissions
-                        .add(services.router.likely_shard(RowId::new(table, connection.caller)), client);
+                    if connection.await_readmission() {
+                        readmissions
+                            .add(services.router.likely_shard(RowId::new(table, connection.caller)), client);
+                    }
                 } else if may_owe_hook {
                     connection.announce_again(cx, services);
                 }
@@ -246,11 +248,11 @@ impl Gateway {
 
     fn ask_for_verdicts(&mut self) {
         let awaits_verdict =
-            |client| self.clients.get(client).is_some_and(|it| it.unconfirmed_row().is_some());
-        for client in self.readmissions.take_due(self.cx.now, awaits_verdict) {
+            |client| self.clients.peek(client).is_some_and(|it| it.unconfirmed_row().is_some());
+        let holds_calls = |client| self.clients.peek(client).is_some_and(|it| it.holds_calls());
+        for (client, is_stuck) in self.readmissions.take_due(self.cx.now, awaits_verdict, holds_calls) {
             self.with(client, |connection, cx, services| {
-                connection.announce(cx, services);
-                Ok(())
+                Ok(connection.ask_for_readmission(cx, services, is_stuck)?)
             });
         }
     }

@@ -434,6 +434,48 @@ fn a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all() {
     assert_eq!(asked, [4, 36]);
 }
 
+/// A game with `onAdmit` is published for 600 players, and the last of them calls at once. An answer takes 30 ms.
+fn with_a_call_behind_a_crowd() -> Rig {
+    let mut rig = with_admitted_player();
+    let last = Vec::from_iter((2..=600).map(|player| rig.connect(player, None))).pop().unwrap();
+    rig.pass(Duration::from_secs(1), |_| Ok(done()));
+    rig.latency = Duration::from_millis(30);
+    let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
+    rig.publish(Schema { calls: vec![own], ..guarded(0) });
+    let call =
+        Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+    rig.gateway.on_client(rig.now, last, ClientMessage::Call(call));
+    rig
+}
+
+/// The bug gates-1.
+#[test]
+fn after_a_publish_a_caller_is_asked_about_before_its_call_and_before_an_idle_crowd() {
+    let (mut rig, mut order) = (with_a_call_behind_a_crowd(), Vec::new());
+    rig.pass(Duration::from_millis(500), |ask| {
+        match ask {
+            Ask::Presence(news) if news.needs_admission && news.row.key() == Key(600) => {
+                order.push("verdict")
+            }
+            Ask::Call(_) => order.push("call"),
+            _ => {}
+        }
+        Ok(done())
+    });
+    assert_eq!(order, ["verdict", "call"]);
+}
+
+#[test]
+fn a_call_that_waits_for_the_verdicts_of_a_stopped_zone_is_refused_within_two_seconds() {
+    let told = with_a_call_behind_a_crowd().pass(Duration::from_secs(2), |_| Err(Decline::NotWriter(None)));
+    assert!(
+        told.iter().any(|it| matches!(
+            it,
+            ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. }
+        ))
+    );
+}
+
 #[test]
 fn a_kick_on_the_table_to_which_the_hooks_have_moved_is_not_compared_with_an_admission_on_the_old_one() {
     let mut rig = with_admitted_player();
