@@ -175,6 +175,8 @@ struct Connection {
     has_turn: bool,
     /// For how many more checks it counts as working through a backlog.
     reading_checks: u16,
+    /// It may have lost its right to what it was told, so reading gains it no time (A3).
+    is_dismissed: bool,
     json: Option<Box<Translator>>,
     binary: ServerCodec,
     /// It has asked for a subprotocol that servers no longer speak.
@@ -297,7 +299,10 @@ impl Sockets {
                         self.deadlines.push_back((now + PATIENCE, id));
                     }
                 }
-                Some(connection) if connection.reading_checks > 0 || connection.in_to_transcode => {
+                Some(connection)
+                    if !connection.is_dismissed
+                        && (connection.reading_checks > 0 || connection.in_to_transcode) =>
+                {
                     connection.deadline = Some(now + PATIENCE);
                     self.deadlines.push_back((now + PATIENCE, id));
                 }
@@ -426,6 +431,7 @@ impl Connection {
             in_to_transcode: false,
             has_turn: false,
             reading_checks: 0,
+            is_dismissed: false,
             json: None,
             binary: ServerCodec::default(),
             is_outdated: false,

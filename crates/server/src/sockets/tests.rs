@@ -241,3 +241,23 @@ async fn a_closing_socket_is_kept_while_it_takes_its_last_frame_and_no_longer() 
     }
     assert_eq!(sockets.counts().open, 0);
 }
+
+/// The bug gates-2.
+#[tokio::test]
+async fn a_kicked_players_socket_is_cut_although_it_still_reads() {
+    let (door, mut sockets) = Door::new(1);
+    let mut client = door.greet(&[], None);
+    let id = run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None });
+    sockets.send_raw(id, |out| out.resize(128 << 20, 0));
+    run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
+    sockets.dismiss(Moment(0), id, Error::new(ErrorCode::Forbidden, "out"));
+    client.set_nonblocking(true).unwrap();
+    let sent = sockets.counts().sent_bytes;
+    while sockets.counts().sent_bytes == sent {
+        take_all(&mut client);
+        sockets.read(Moment(0), Timestamp(0)).unwrap();
+        sockets.flush();
+    }
+    sockets.check(Moment(1) + PATIENCE, |_| None);
+    assert_eq!(sockets.counts().open, 0);
+}

@@ -123,6 +123,9 @@ impl Sockets {
     /// Says why, and closes.
     pub fn dismiss(&mut self, now: Moment, id: ConnectionId, error: Error) {
         self.counts.dismissed += 1;
+        if let Some(connection) = self.connections.get(id) {
+            connection.is_dismissed = true;
+        }
         self.tell(id, &ServerMessage::Goodbye(error.clone()));
         let reason = &error.message[..error.message.floor_char_boundary(CLOSE_REASON_BYTES_MAX)];
         self.close_with(now, id, &[&POLICY_VIOLATION.to_be_bytes(), reason.as_bytes()].concat());
