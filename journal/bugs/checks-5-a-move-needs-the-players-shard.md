@@ -29,6 +29,7 @@ Each `Welcome` costs one more short record between gateway and edge. [edges-540]
 A2 has an exception that release 0.2 lacked, and its row states it. A moved connection may be served before the new run of `onAdmit`, for as long as the player's shard does not answer. A player who has been banned without a kick can use that time.
 The fix stays because the old bug was worse. It disconnected honest players, whereas this player gets only what it would have kept if its gateway had not failed. No client gets its first `Welcome` without a verdict, and a kick still ends the connection (A3).
 The exception cannot be removed while L4 holds, because the hook can run only in the shard that is stopped.
+Nor does it help to keep the connection and hold its calls and frames until the verdict. A gateway hears the same from a stopped shard whether or not the player is banned. So it would also hold an honest player's calls to healthy zones, against L3.
 
 ## Review
 
