@@ -195,7 +195,7 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
         reader.read(&mut buffer[..count], sender, note).unwrap();
     }
     let position = |answer: &Answer| {
-        if let Answer::Committed { position, .. } = answer { Some(*position) } else { None }
+        if let Answer::Committed { shard, position, .. } = answer { Some((*shard, *position)) } else { None }
     };
     let commits: Vec<_> = outcomes.values().filter_map(position).collect();
     // A busy machine may lose the first call. The client's own flood may not.
@@ -204,7 +204,13 @@ async fn a_flood_from_a_client_that_never_reads_takes_bounded_memory_and_every_c
         Answer::Refused(Error { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {}
         other => panic!("the first call was answered {other:?}"),
     }
-    assert!(!commits.is_empty() && commits.is_sorted_by(|earlier, later| earlier < later));
+    assert!(!commits.is_empty(), "nothing committed, and the first answer is {:?}", outcomes[&1]);
+    // The first call makes the row in its home, and sends it to the zone that runs all the others.
+    let in_zone = &commits[usize::from(commits[0].0 != commits[commits.len() - 1].0)..];
+    assert!(
+        in_zone.is_sorted_by(|earlier, later| earlier.0 == later.0 && earlier.1 < later.1),
+        "{commits:?}"
+    );
     assert!(
         outcomes.values().any(|it| matches!(it, Answer::Refused(error) if error.code == ErrorCode::Limit))
     );
