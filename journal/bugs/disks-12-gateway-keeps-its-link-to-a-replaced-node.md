@@ -16,6 +16,8 @@ While its way to a node is a link that it dialled at another address than the ma
 
 Closing the links to a former address would have missed a gateway that starts later, with the old process among its seeds. Dropping the old way at once would have cut off a command from a moved node that only a seed leads to.
 
+At first commands changed over too, and a test of staging worlds then failed in 15 of 18 runs: a command whose `--join` named a copy went on to the live nodes, which the copy's map still listed. So a command or agent now changes over only from an address that it has seen the node leave. One that starts later with the old process among its seeds keeps to that process until it stops.
+
 ## Test
 
 `messages_go_to_the_process_at_a_nodes_listed_address_although_an_older_one_still_answers`, in `crates/net/tests/links.rs`.

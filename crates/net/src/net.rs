@@ -73,6 +73,8 @@ pub struct Net {
     pauses: FastMap<Peer, Duration>,
     /// The peers whose last dial found no process, and which have not connected since.
     absent: FastSet<Peer>,
+    /// The addresses that nodes have left since this process first knew them.
+    left_addresses: FastSet<String>,
     /// The seeds that have led to this very process.
     own_seeds: FastSet<Peer>,
     /// Since when it has had no link, and has been told that its release is too new.
@@ -111,6 +113,7 @@ impl Net {
             routes: FastMap::default(),
             pauses: FastMap::default(),
             absent: FastSet::default(),
+            left_addresses: FastSet::default(),
             own_seeds: FastSet::default(),
             too_new_since: None,
             unsupported: Arc::default(),
@@ -177,7 +180,9 @@ impl Net {
     }
 
     pub fn set_address(&mut self, node: NodeId, address: &str) {
-        address.clone_into(self.addresses.entry(Peer::Node(node)).or_default());
+        if self.addresses.get(&Peer::Node(node)).is_none_or(|known| known != address) {
+            self.left_addresses.extend(self.addresses.insert(Peer::Node(node), address.to_owned()));
+        }
     }
 
     /// For an edge: where a gateway's process listens.
@@ -405,11 +410,18 @@ impl Net {
 
     /// The listed address of a node to which the way is an open link that was dialled elsewhere, as to a seed or to the node's
     /// former address. That may lead to a process which has been replaced, and only nodes can tell.
+    ///
+    /// An operator keeps to a seed unless it has seen the node leave that address. The seed may be a staging copy, whose map
+    /// still lists the live nodes, and which has their admin token. It never has their secret, so a gateway is safe.
     fn bypassed_address(&self, peer: Peer) -> Option<&String> {
         let link = self.links.get(self.routes.get(&peer)?).filter(|link| link.stream.is_some())?;
         let (dialled, listed) = (link.dialled.as_ref()?, self.addresses.get(&peer)?);
-        let cannot_tell = matches!(peer, Peer::Node(_)) && !matches!(self.identity.config.me, Peer::Node(_));
-        (cannot_tell && dialled != listed).then_some(listed)
+        let may_change_over = match self.identity.config.me {
+            Peer::Node(_) => false,
+            Peer::Operator(_) => self.left_addresses.contains(dialled),
+            _ => true,
+        };
+        (may_change_over && matches!(peer, Peer::Node(_)) && dialled != listed).then_some(listed)
     }
 
     /// The present way stays in use until the listed address answers, since it may be the map that is out of date.

@@ -390,31 +390,43 @@ async fn a_peer_is_absent_from_a_refused_redial_until_it_connects_again() {
     assert!(!two.check_absence(ONE));
 }
 
-/// Bug disks-12. The old process is the gateway's seed, and goes on answering.
+/// Whether messages reach the process at a node's listed address within `limit`, while another that is a seed goes on answering.
+async fn changes_over(me: Peer, knew_the_former: bool, limit: Duration) -> bool {
+    let ((mut old, former), (mut new, listed)) = (node(config(ONE)).await, node(config(ONE)).await);
+    let mut asker = Net::new(Config { seeds: vec![former.clone()], ..config(me) });
+    if knew_the_former {
+        asker.set_address(NodeId(1), &former);
+    }
+    asker.send(Peer::Seed(0), &Message::Ping(None));
+    let (mut ticks, mut events) =
+        (tokio::time::interval(Duration::from_millis(20)), [(); 3].map(|()| Vec::new()));
+    let [of_old, of_new, of_asker] = &mut events;
+    let until_the_new_one_hears = async {
+        while of_new.is_empty() {
+            tokio::select! {
+                _ = ticks.tick(), if !of_old.is_empty() => {
+                    asker.set_address(NodeId(1), &listed);
+                    asker.send(ONE, &Message::Ping(None));
+                }
+                () = old.receive(of_old) => {}
+                () = new.receive(of_new) => {}
+                () = asker.receive(of_asker) => {}
+            }
+        }
+    };
+    timeout(limit, until_the_new_one_hears).await.is_ok()
+}
+
+/// Bug disks-12.
 #[tokio::test]
 async fn messages_go_to_the_process_at_a_nodes_listed_address_although_an_older_one_still_answers() {
-    for knew_the_former in [true, false] {
-        let ((mut old, former), (mut new, listed)) = (node(config(ONE)).await, node(config(ONE)).await);
-        let mut gateway = Net::new(Config { seeds: vec![former.clone()], ..config(GATEWAY) });
-        if knew_the_former {
-            gateway.set_address(NodeId(1), &former);
-        }
-        gateway.send(Peer::Seed(0), &numbered(0));
-        hear(1, &mut old, &mut gateway).await;
-        gateway.set_address(NodeId(1), &listed);
-        let (mut ticks, mut events) =
-            (tokio::time::interval(Duration::from_millis(20)), [(); 3].map(|()| Vec::new()));
-        let [of_old, of_new, of_gateway] = &mut events;
-        let until_the_new_one_hears = async {
-            while of_new.is_empty() {
-                tokio::select! {
-                    _ = ticks.tick() => gateway.send(ONE, &numbered(1)),
-                    () = old.receive(of_old) => {}
-                    () = new.receive(of_new) => {}
-                    () = gateway.receive(of_gateway) => {}
-                }
-            }
-        };
-        timeout(PATIENCE, until_the_new_one_hears).await.expect("the new process hears the gateway");
+    for (me, knew_the_former) in [(GATEWAY, true), (GATEWAY, false), (Peer::Operator(1), true)] {
+        assert!(changes_over(me, knew_the_former, PATIENCE).await);
     }
+}
+
+/// The seed may be a staging copy, whose map still lists the live node.
+#[tokio::test]
+async fn an_operator_keeps_to_a_seed_that_no_map_has_listed() {
+    assert!(!changes_over(Peer::Operator(1), false, Duration::from_secs(3)).await);
 }
