@@ -32,6 +32,22 @@ At first the whole stream was reset if one frame could not do both, and it waite
 Edges and the JSON translator forgot such a subscription, so gateways drop results only once the cluster's version is 2.
 A client cannot tell that frame from the answer to an `Unsubscribe` that crosses it, and the snapshot may follow. The libraries now ignore it. Those of release 0.3 reconnect for a snapshot of everything, as they did before.
 
+## Judging a drop
+
+At first both checkers let any redefined result be dropped, and owed its snapshot no earlier answer. An independent tester of waits (a model) noticed that.
+The snapshot is now owed the answers from before the client subscribed or resumed (S5), and a drop needs a cause that the record does not rule out:
+
+| Cause | Evidence |
+|---|---|
+| A migration, or a stopped shard of the frontier | A stall was told, or 3 s have passed since the hello and the frontier's last commit, or the frame leaves a zone without changes |
+| A stopped zone beyond the frontier | The run may have had a fault. The audit also requires that the query reaches such a zone. The Rust checker requires only that there is one |
+| The missed changes do not fit | The logs have enough of them. The audit's game cannot make so many within 3 s |
+
+Requiring a stall would be wrong, since a snapshot is held back before one is told. A slow machine can make a zone late, so the audit's finding counts as timed.
+Seeds 1 to 40 of the focuses `publishes`, `migrations` and `growth` had 4 drops, and all passed. They also had 89 frames that replaced a result, and the checker would refuse a drop in 31 of those.
+
+Neither checker requires that the connection has another query to hold up, as the protocol does. A resumed stream that leaves a stopped zone drops a lone redefined result too (`Stream::leave_stopped_zones`), which is still open.
+
 ## Not covered
 
 Of the audit's programs only the fuzzer asks for partial resets. The others check that a client which does not ask still gets a whole reset.

@@ -291,6 +291,55 @@ def a_snapshot_lacks_an_acknowledged_write(record):
     return client
 
 
+def replacements(record: Record) -> Iterator[tuple[str, int, int, dict]]:
+    """Each section that replaces a result alone, after its client and the indexes of its hello and its frame."""
+    for client, events in record.clients.items():
+        for index, event in enumerate(events):
+            message = event.get("m", {})
+            if event["k"] == "open":
+                opened, begun = index, set()
+            for section in (section for section in message.get("sections", ()) if section["fresh"]):
+                if section["subscription"] in begun and not message["reset"] and not message["ended"]:
+                    yield client, opened, index, section
+                begun.add(section["subscription"])
+
+
+def drop_before(events: list[dict], index: int, section: dict) -> None:
+    """Splits a frame in two. The first drops the section's result, and the second has that snapshot."""
+    frame = events[index]["m"]
+    others = [other for other in frame["sections"] if other is not section]
+    first = frame | {"sections": others, "ended": [section["subscription"]], "n": -1}
+    second = frame | {"sections": [section], "left": {}}
+    events[index : index + 1] = [events[index] | {"m": first}, events[index] | {"m": second}]
+
+
+@plant("S2")
+def redefined_results_are_dropped_at_once(record: Record) -> str | None:
+    found = {(client, index): section for client, _, index, section in replacements(record)}
+    for (client, index), section in reversed(found.items()):
+        drop_before(record.clients[client], index, section)
+    # With wrong clocks, the logs cannot show that a wait was short.
+    return "every client" if found and not record.skew else None
+
+
+@plant("S5")
+def a_dropped_results_snapshot_lacks_an_acknowledged_write(record: Record) -> str:
+    """The client gets the answers and resumes just before the drop, so no other snapshot can be at fault."""
+    client, opened, index, section = next(replacements(record))
+    events = record.clients[client] = record.clients[client][: index + 1]
+    now, frontier = {"t": events[index]["t"]}, events[index]["m"]["frontier"]
+    messages = [event.get("m", {}) for event in events[opened:index]]
+    last = next(message["n"] for message in reversed(messages) if message.get("type") == "frame")
+    answers = [{"type": "answer", "shard": int(shard), "position": at + 1} for shard, at in frontier.items()]
+    drop_before(events, index, section)
+    events[index:index] = [
+        *(now | {"k": "get", "m": answer} for answer in answers),
+        events[opened] | now | {"resumes": last},
+        now | {"k": "get", "m": {"type": "welcome", "caller": events[opened]["key"]}},
+    ]
+    return client
+
+
 @plant("S6")
 def a_client_is_cut_without_cause(record):
     client, frame, _ = next(sections(record, ["view"]))

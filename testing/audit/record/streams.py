@@ -12,6 +12,8 @@ from history import SHARED, present
 from definition import Change, Frame, differences, unevenness
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
+DROPPED_AFTER = 3  # Seconds that the other queries wait before a result is dropped for them.
+RECOVERY = 10  # Seconds after a fault in which a gateway may still take a zone for stopped.
 Held = collections.namedtuple(
     "Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None)
 )
@@ -48,9 +50,11 @@ class Stream:
                     event["resumes"] is not None,
                 )
                 self.waiting, self.leaving, self.failed, self.stalled, self.is_welcome = {}, set(), set(), [], False
+                self.answered_before = dict.fromkeys(self.held.results, dict(self.answered[event["session"]]))
             elif kind == "subscribe":
                 self.asked[message["id"]] = message["query"], message["args"]
                 self.waiting[message["id"]] = dict(self.answered[self.opening["session"]])
+                self.answered_before[message["id"]] = self.waiting[message["id"]]
                 self.writes_before[message["id"]] = self.writes[self.opening["session"]][-50:]
             elif kind == "call":
                 self.tags[message["number"]] = message["args"]["tag"]
@@ -104,6 +108,30 @@ class Stream:
 
     def may_be_cut(self, ids: Collection[int]) -> bool:
         return self.is_redefined(ids) or self.has_new_column(ids)
+
+    def may_drop(self, id: int, frame: dict, time: float) -> bool:
+        """Whether a redefined result may have waited for a migration or a stopped zone.
+
+        This game cannot fill a frame within `DROPPED_AFTER`, so missed changes that do not fit need no case of their own.
+        """
+        history, start = self.history, self.held.frontier
+        # A slow link can deliver frames together, so only the logs and the hello say when the wait can have begun.
+        commits = (history.shards[shard].times[at] - history.record.skew for shard, at in start.items())
+        since = max([self.opening["began"], *commits])
+        if time - since >= DROPPED_AFTER or self.stalled or any(at > since and told for at, told in self.stalls):
+            return True
+        if not history.record.troubled(since - RECOVERY, time):
+            return False
+        # A stream leaves a stopped zone unread, and holds back a snapshot that needs one, before it tells of a stall.
+        if any(start.get(zone) == at for zone, at in positions(frame["left"]).items()):
+            return True
+        states = [self.held.state]
+        for part in range(21):
+            # A cut by the clocks may have a row twice, which `History.state` would report.
+            states.append(collections.defaultdict(dict))
+            for step in history.steps_at(history.cut(since + (time - since) * part / 20)):
+                states[-1][step.row[0]][step.row[1]] = step
+        return any(select.shards(state) - start.keys() for state in states for select in self.query(id)[1])
 
     def lacks_role(self, id):
         return self.asked[id][0] == "inspect" and "gm" not in self.opening["roles"]
@@ -178,7 +206,10 @@ class Stream:
         self.compare_wait(frame, time, end)
         for id in frame["ended"]:
             if id in results and self.opening.get("partial_resets") and self.may_be_cut([id]):
-                self.waiting[id] = {}
+                self.waiting[id] = self.answered_before[id]
+                self.seen["results dropped"] += id not in self.leaving
+                if id not in self.leaving and not self.may_drop(id, frame, time):
+                    self.fail("S2", f"the result of {self.asked[id][0]} {id} was dropped without cause", timed=True)
             elif id not in self.leaving:
                 self.fail("P3", f"subscription {id} was ended unasked")
             results.pop(id, None)

@@ -19,6 +19,8 @@ use zonedb_protocol::{
 pub struct Watch {
     pub subscription: Subscription,
     pub asked: Moment,
+    /// See [`Asked::answered`].
+    answered: Frontier,
     /// `None` if it should never have begun.
     pub lenses: Option<Vec<Lens>>,
     /// The same, as they see the transactions within a frame.
@@ -422,13 +424,12 @@ impl<'h> Stream<'h> {
         let dropped = Vec::from_iter(dropped.filter_map(|id| Some(self.watches.get(id)?.0.clone())));
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
-        // Each is owed a snapshot, which the client has not asked for after any answer.
+        // Each is owed a snapshot, no older than the answers that the client had when it subscribed or resumed.
         for watch in dropped {
             let (subscription, game_version) = (watch.subscription.clone(), watch.game_version);
-            self.asked.insert(
-                subscription.id,
-                Asked { subscription, when: now, answered: Frontier::default(), game_version },
-            );
+            let mut answered = self.answered_at_hello.clone();
+            watch.answered.iter().for_each(|(shard, position)| answered.raise(shard, position));
+            self.asked.insert(subscription.id, Asked { subscription, when: now, answered, game_version });
         }
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
@@ -482,11 +483,14 @@ impl<'h> Stream<'h> {
         let mut watches: BTreeMap<_, _> =
             self.watches.iter().map(|(id, (watch, _))| (*id, watch.clone())).collect();
         for id in frame.sections.iter().filter(|section| section.fresh).map(|section| section.subscription) {
-            let going_on =
-                watches.get(&id).map(|watch| (&watch.subscription, watch.asked, watch.game_version));
-            let waiting =
-                self.asked.get(&id).map(|asked| (&asked.subscription, asked.when, asked.game_version));
-            if let Some((subscription, asked, game_version)) = going_on.or(waiting) {
+            let going_on = watches
+                .get(&id)
+                .map(|watch| (&watch.subscription, watch.asked, &watch.answered, watch.game_version));
+            let waiting = self
+                .asked
+                .get(&id)
+                .map(|asked| (&asked.subscription, asked.when, &asked.answered, asked.game_version));
+            if let Some((subscription, asked, answered, game_version)) = going_on.or(waiting) {
                 let lenses = self
                     .as_meant(subscription)
                     .and_then(|it| Lens::of(self.schema(), shared, self.caller, &it));
@@ -500,6 +504,7 @@ impl<'h> Stream<'h> {
                 let watch = Watch {
                     subscription,
                     asked,
+                    answered: answered.clone(),
                     lenses,
                     lenses_within_frames,
                     game_version,

@@ -109,6 +109,10 @@ impl Scene {
     }
 
     fn connect_with_floors(&mut self, now: Moment, token: Option<Token>, floors: Frontier) {
+        self.greet(now, token, floors, Features::default());
+    }
+
+    fn greet(&mut self, now: Moment, token: Option<Token>, floors: Frontier, features: Features) {
         let (credential, answered) = Default::default();
         let (session, known) = (SessionId(ME.0), None);
         let hello = Hello {
@@ -120,7 +124,7 @@ impl Scene {
             floors,
             answered,
             token,
-            features: Default::default(),
+            features,
         };
         self.send(now, ClientMessage::Hello(Box::new(hello)));
         let (history, time) = (HistoryId(1), EPOCH);
@@ -172,6 +176,27 @@ impl Scene {
         self.connect(ms(10), None);
         self.send(ms(10), ClientMessage::Subscribe(subscription(query)));
         self.snapshot(ms(20), query, None)
+    }
+
+    /// A client that takes partial resets subscribes to `me` after these answers, and a publish redefines that query.
+    fn redefine(&mut self, answers: &[At]) {
+        self.greet(ms(10), None, Frontier::default(), Features::PARTIAL_RESETS);
+        for (number, &At { shard, position }) in (1..).zip(answers) {
+            let answer = Answer::Committed { shard, position, value: Value::Null };
+            self.receive(ms(10), ServerMessage::Answer { number, answer });
+        }
+        self.send(ms(10), ClientMessage::Subscribe(subscription("me")));
+        self.snapshot(ms(20), "me", None);
+        let other = Subscription { id: SubscriptionId(2), ..subscription("friend") };
+        self.send(ms(90), ClientMessage::Subscribe(other));
+        let redefined = GAME
+            .replace("q.from(player).keys(q.caller)", r#"q.from(player.without("friend")).keys(q.caller)"#);
+        self.receive(ms(100), ServerMessage::Game { version: 2, schema: Arc::new(schema_of(&redefined)) });
+    }
+
+    fn drop_result(&mut self, now: Moment) {
+        let (frontier, ended) = (Frontier::from_iter([(ZONES[0], Position(1))]), vec![SubscriptionId(1)]);
+        self.receive(now, ServerMessage::Frame(Frame { frontier, ended, ..Frame::default() }));
     }
 
     /// The second client kicks the first, and hears after 1,010 ms that this has committed.
@@ -359,6 +384,36 @@ fn s6_allows_a_reset_for_a_token_from_before_a_query_was_redefined_and_not_for_a
         scene.connect(ms(200), Some(if is_from_before { before } else { after }));
         scene.snapshot(ms(210), "me", Some(Reset::BadToken));
         assert_eq!(scene.breaks(Promise::S6), !is_from_before);
+    }
+}
+
+#[test]
+fn s2_is_broken_by_a_redefined_result_that_is_dropped_without_cause() {
+    let breaks = |now: Moment, cause: fn(&mut Scene)| {
+        let mut scene = Scene::new(GAME);
+        scene.redefine(&[]);
+        cause(&mut scene);
+        scene.drop_result(now);
+        scene.breaks(Promise::S2)
+    };
+    assert!(breaks(ms(110), |_| {}));
+    assert!(breaks(ms(1200), |_| {}));
+    assert!(!breaks(ms(3200), |_| {}));
+    assert!(!breaks(ms(1200), |scene| scene.stop(ZONES[1])));
+    assert!(!breaks(ms(1200), |scene| scene.receive(ms(1100), ServerMessage::Stalled(vec![ZONES[0]]))));
+}
+
+#[test]
+fn s5_is_broken_if_the_snapshot_of_a_dropped_result_lacks_an_earlier_answer() {
+    for (shown, is_broken) in [(Position(0), true), (Position(1), false)] {
+        let mut scene = Scene::new(GAME);
+        let write = scene.commit(ms(5), ZONES[1], Change::Insert(player(Key(7), ZONES[1])));
+        scene.redefine(&[write]);
+        scene.drop_result(ms(3200));
+        let frontier = Frontier::from_iter([(ZONES[0], Position(1)), (ZONES[1], shown)]);
+        let sections = vec![Section { subscription: SubscriptionId(1), fresh: true, ops: Ops::default() }];
+        scene.receive(ms(3300), ServerMessage::Frame(Frame { frontier, sections, ..Frame::default() }));
+        assert_eq!(scene.breaks(Promise::S5), is_broken);
     }
 }
 

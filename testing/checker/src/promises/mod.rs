@@ -15,6 +15,7 @@
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
+//! | `drops` | the causes for which a result may be dropped | S2 |
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `query_bindings` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `access` | what clients could do with their roles, and after a kick | A1 to A3, A5 |
@@ -24,6 +25,7 @@ mod access;
 mod accounts;
 mod answers;
 mod borders;
+mod drops;
 mod events;
 mod exchanges;
 mod flaws;

@@ -1,7 +1,7 @@
 //! The changes that each frame brought, held against those that it owed.
 
 use super::flaws::{Fault, Flaw};
-use super::{joining, progress};
+use super::{drops, joining, progress};
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
 use zonedb_model::{Frontier, Position, ShardId};
@@ -88,7 +88,7 @@ pub fn s1_ordered(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     });
 }
 
-/// S2. Every change that is owed comes, by itself, and no subscription ends unasked.
+/// S2. Every change that is owed comes, by itself, and no result ends unasked without cause.
 pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     step.report(Promise::S2, flaws, verdict, |flaw| match flaw.kind {
         Fault::Missed { .. } => Some("a change never came".into()),
@@ -103,10 +103,15 @@ pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
         }
     }
     let stream = step.stream;
-    for id in step.frame.ended.iter().filter(|id| {
-        stream.watches.contains_key(id) && !stream.unsubscribed.contains(id) && !stream.may_replace(**id)
-    }) {
-        verdict.add(step.breaks(Promise::S2, format!("subscription {} was ended unasked", id.0)));
+    let is_wanted =
+        |id: &&SubscriptionId| stream.watches.contains_key(id) && !stream.unsubscribed.contains(id);
+    for &id in step.frame.ended.iter().filter(is_wanted) {
+        if !stream.may_replace(id) {
+            verdict.add(step.breaks(Promise::S2, format!("subscription {} was ended unasked", id.0)));
+        } else if !drops::had_cause(step, id) {
+            let what = format!("the result of subscription {} was dropped without cause", id.0);
+            verdict.add(step.breaks(Promise::S2, what));
+        }
     }
 }
 
