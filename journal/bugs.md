@@ -10,7 +10,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-1](bugs/storage-1-power-cut-tears-a-copy.md) | A power cut during a purge destroyed a shard's log | fixed |
 | [storage-2](bugs/storage-2-failed-stat-empties-the-log.md) | One failed `stat` made a node empty its own log | fixed |
 | [storage-3](bugs/storage-3-restart-after-a-failed-sync.md) | A restart after a failed sync lost all later writes at the next power cut | fixed |
-| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | fixed |
+| [storage-4](bugs/storage-4-flipped-bit-cuts-the-log.md) | A flipped bit in the newest log file was taken for a torn write | partly fixed |
 | [storage-5](bugs/storage-5-damage-costs-the-memory.md) | A running node that met damage threw away its memory | fixed |
 | [storage-6](bugs/storage-6-relabel-skips-files.md) | One passing error at a new address made a folder's files foreign for good | fixed |
 | [storage-7](bugs/storage-7-read-error-deletes-a-sound-log.md) | A manifest that could not be read made a node delete its sound log | fixed |
@@ -31,7 +31,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1](bugs/backup-1-loaded-key-blocks-restore.md) | One loaded row with a large key made the whole backup impossible to restore | fixed |
 | [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | fixed |
 | [backup-6](bugs/backup-6-time-zone-ignored.md) | `--at` ignored the time zone of a time with milliseconds | fixed |
-| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | fixed |
+| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | partly fixed |
 | [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | fixed |
 | [backup-13](bugs/backup-13-restore-steps-over-damage.md) | `--before-publish` and `--at` stepped over missing segments | fixed |
 | [backup-31](bugs/backup-31-idle-shard-went-back.md) | The agent missed that an idle shard had gone back and grown to the same position | fixed |
@@ -84,6 +84,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tools-1](bugs/tools-1-restore-takes-a-cut-log-for-whole.md) | `restore --from-folders` takes a log with a damaged end for a whole one | fixed |
 | [tools-10](bugs/tools-10-removed-follow-up-leaves-no-dead-letter.md) | An exchange whose follow-up was removed loses its value, and leaves no dead letter | fixed |
 | [x-witnessed-clone](bugs/x-witnessed-clone-stop-counts-twice.md) | A clone used a witnessed stop, and calls were lost | fixed |
+| [ops-5](bugs/ops-5-cleared-letters-die-in-a-pipe.md) | `dead-letters --clear` into a pipe deletes letters that nobody has saved | fixed |
+| [stores-12](bugs/stores-12-cleared-letters-die-in-a-socket.md) | `dead-letters --clear` still deletes unread letters if its output is a socket | fixed |
+| [stores-2](bugs/stores-2-refused-writes-let-a-copy-expire-the-world.md) | Five seconds of refused writes made a copy's agent delete the world's moments | fixed |
+| [stores-5](bugs/stores-5-last-release-cannot-read-the-marks.md) | The last release could not read the new marks | fixed |
 
 ## Wrong answers
 
@@ -207,7 +211,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-11](bugs/leads-11-short-line-shifts-values.md) | A CSV line with too few cells is accepted | fixed |
 | [backups-10](bugs/backups-10-followed-log-lacks-the-shared-shard.md) | A followed log lacks the shared shard if that is added later | fixed |
 | [console-2](bugs/console-2-the-console-shows-a-struct-that-has.md) | The console shows a struct that has an `x` wrongly | fixed |
-| [trades-10, console-4](bugs/trades-10-wolfmarch-expelled-member-lets-itself-back-in.md) | In Wolfmarch, an expelled member lets itself back in | open |
+| [trades-10, console-4](bugs/trades-10-wolfmarch-expelled-member-lets-itself-back-in.md) | In Wolfmarch, an expelled member lets itself back in | fixed |
 | [trades-4](bugs/trades-4-guide-admits-a-member-who-never-reads.md) | In the guild guide, an admitted member never reads the chat | fixed |
 | [trades-11](bugs/trades-11-wolfmarch-first-players-get-no-items.md) | In Wolfmarch, a player who connects before the first share never gets its starting items | fixed |
 | [apps-6](bugs/apps-6-text-is-taken-for-bytes.md) | After text is retyped as bytes, old Rust bindings and HTTP callers write and read wrong values | fixed |
@@ -229,7 +233,23 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | fixed |
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
-| [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | open |
+| [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | partly fixed |
+| [gates-4](bugs/gates-4-refused-drain-takes-effect.md) | A drain that was reported as refused took effect | fixed |
+| [kits-2](bugs/kits-2-late-file-writes-to-a-typed-array.md) | A lazily required file's writes to a typed array are wiped | fixed |
+| [kits-3](bugs/kits-3-late-file-runs-again-on-old-nodes.md) | A game with a lazily required file gives other answers on nodes of release 0.3 | fixed |
+| [kits-7](bugs/kits-7-csharp-reads-a-renamed-field-as-null.md) | C# bindings read a struct's renamed optional field as null | fixed |
+| [kits-8](bugs/kits-8-cycle-of-late-files.md) | A cycle of lazily required files is entered at the wrong file | fixed |
+| [ledger-1](bugs/ledger-1-new-subscription-starts-in-the-past.md) | A new subscription starts at its quietest zone's last commit | fixed |
+| [ops-14](bugs/ops-14-gateway-restarted-twice-counts-as-missing.md) | A gateway that restarts twice within seconds counts as missing while it runs | fixed |
+| [ops-2](bugs/ops-2-export-without-its-cluster-skips-migrations.md) | Deleting `cluster` from exported lines turned off the check of migrations | fixed |
+| [ops-3](bugs/ops-3-followed-log-skips-a-quiet-shard.md) | A followed log skipped a quiet shard's commits in silence | fixed |
+| [ops-6](bugs/ops-6-config-key-overrides-a-flag.md) | `at` in a config file overrides the flag `--before-publish` | fixed |
+| [ops-9](bugs/ops-9-delimiter-too-many-in-every-row.md) | A delimiter too many, or two stray quotes, changed a sheet's rows in silence | fixed |
+| [stores-10](bugs/stores-10-refused-writes-make-verify-fail.md) | Refused writes made the agent delete without a record, so that `backup verify` failed | fixed |
+| [stores-11](bugs/stores-11-unrecorded-key-is-generated-again.md) | A key that release 0.3 had loaded into a smaller grid was generated again | fixed |
+| [stores-3](bugs/stores-3-restored-world-misreads-a-reused-name.md) | A restored world read later exports in a name's old meaning | fixed |
+| [stores-4](bugs/stores-4-staging-players-number-moves-the-counter.md) | A staging player's number made the live world generate the staging world's keys | fixed |
+| [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
 
 ## Security
 
@@ -270,7 +290,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-8](bugs/access-8-one-guest-makes-a-place-in-driftmere-unviewable.md) | One guest makes a place in Driftmere unviewable for ever | fixed |
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
 | [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
-| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
+| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | partly fixed |
 | [leads-1](bugs/leads-1-queries-read-unmigrated-values.md) | While a column is retyped, a query's filter shows secret rows to everybody (W23) | fixed |
 | [leads-8](bugs/leads-8-load-drops-claims.md) | A subject signs in as another's character after a load or an upgrade (W22) | fixed for exports |
 | [stress-3](bugs/stress-3-uncounted-memory.md) | JSON clients that stop near a frame's end escape the edge's memory limit | fixed |
@@ -282,6 +302,14 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [record-7](bugs/record-7-new-member-reads-earlier-lines.md) | A new member gets events from before it joined, and a leaving member loses those from before it left | fixed |
 | [door-6](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock is behind commits calls over HTTP with an expired JWT | fixed |
 | [keys-2](bugs/keys-2-stranger-gets-in-during-a-failover.md) | During a failover, another issuer's user gets into a claimed character | fixed |
+| [gates-1](bugs/gates-1-banned-player-commits-after-the-publish.md) | A player whom a publish bans goes on committing calls for seconds | fixed |
+| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | open |
+| [kits-10](bugs/kits-10-one-player-gets-guests-dropped.md) | One signed-in player gets a gateway's reading guests disconnected | fixed |
+| [kits-4](bugs/kits-4-scenery-drops-a-players-claim.md) | A tree with a player's key makes a load drop that player's claim | fixed |
+| [ops-1](bugs/ops-1-export-omits-claims.md) | An export omits the claims to keys whose rows are not loaded | fixed |
+| [ops-13](bugs/ops-13-a-players-number-uses-up-a-new-zones-keys.md) | A number that a player put in a column of keys used up a new zone's keys | fixed |
+| [stores-1](bugs/stores-1-release-frees-another-loads-keys.md) | Releasing one file's keys gives away the characters of another file's load | fixed |
+| [stores-8](bugs/stores-8-original-issuer-misses-players.md) | A flag for the issuer of old keys gives away a player who has no row under its own key | fixed |
 
 ## Hangs and slow recovery
 
@@ -375,6 +403,23 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | fixed |
 | [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | fixed |
 | [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | fixed |
+| [gates-3](bugs/gates-3-failed-writes-lose-the-logical-clock.md) | A moment of failed writes on both remaining nodes stops the world | open |
+| [kits-1](bugs/kits-1-retyped-parameter-refuses-every-publish.md) | After release 0.3 has retyped a parameter, every publish is refused | fixed |
+| [kits-5](bugs/kits-5-failed-migration-bans-players.md) | A publish whose migration fails for one row ends a zone's connections as banned | fixed |
+| [ledger-10](bugs/ledger-10-held-requests-delay-a-bystander.md) | Requests that wait for a detained player hold up a bystander's exchange | fixed |
+| [ledger-11](bugs/ledger-11-lull-ties-a-resume-to-a-stopped-zone.md) | After a lull, a client that resumes cannot leave a stopped zone | fixed |
+| [ledger-3](bugs/ledger-3-half-applied-share-freezes-zone-queries.md) | A shared shard that stops within a large change freezes the queries of zones | fixed |
+| [ledger-5](bugs/ledger-5-calling-client-gets-no-snapshot.md) | A client that keeps calling gets no snapshot that needs a quiet zone | fixed |
+| [ledger-6](bugs/ledger-6-row-in-transit-ties-a-stream-to-a-stopped-zone.md) | A row in transit keeps a stream tied to a stopped zone that it has unsubscribed from | open |
+| [ledger-7](bugs/ledger-7-publish-ties-a-stream-to-a-stopped-zone.md) | After a publish, unsubscribing from a stopped zone frees nothing | fixed |
+| [ledger-9](bugs/ledger-9-detained-player-stops-exchanges-after-a-failover.md) | After a failover, one detained player holds up bystanders' exchanges | fixed |
+| [ops-10](bugs/ops-10-lost-disk-stops-a-restore.md) | One disk that was lost as a restored world began stopped that world | fixed |
+| [ops-4](bugs/ops-4-old-adopt-is-void.md) | The last release's `adopt` was void on an upgraded folder | fixed |
+| [ops-7](bugs/ops-7-deleted-marks-are-not-noticed.md) | A running node did not notice that its marks were deleted | fixed |
+| [stores-6](bugs/stores-6-adopt-is-void-after-an-old-replacement.md) | A shard's latest folders could not be adopted after replacements that ran the last release | fixed |
+| [waits-1](bugs/waits-1-failed-row-freezes-another-redefined-query.md) | One failed row freezes a client's chat, if the publish redefines all its queries or the client is reset | fixed |
+| [waits-2](bugs/waits-2-aimed-subscription-blocks-later-ones.md) | A subscription that a column aims into a stopped zone holds up every later one | fixed |
+| [waits-6](bugs/waits-6-moving-a-lagging-feed-wedges-the-gateway.md) | Moving a lagging feed wedges the gateway, which then sends all its clients away | fixed |
 
 ## Other broken promises
 
@@ -446,7 +491,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stress-2](bugs/stress-2-wave-of-snapshots-drops-fast-readers.md) | Players who read at full speed are dropped as slow (edges-13 is back) | fixed |
 | [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | fixed |
 | [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | fixed |
-| [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | open |
+| [door-4, libraries-6](bugs/door-4-http-repeat-is-refused-under-the-first-game.md) | Under a world's first game, a repeated HTTP call with other arguments can be refused in place of its answer | fixed |
 | [studio-5](bugs/studio-5-failed-migration-raises-no-alert.md) | A failed migration rejects players' calls, and raises no alert | fixed |
 | [studio-7](bugs/studio-7-dev-says-that-it-runs-a-game-which-it-refused.md) | After the README's first command, `zonedb dev games/arena` says that it runs Arena, and runs Driftmere | fixed |
 | [studio-12](bugs/studio-12-test-loads-rows-into-other-zones-than-a-cluster.md) | `world.load` puts rows in other zones than `zonedb load`, so a test passes what a cluster fails | fixed |
@@ -495,6 +540,23 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | open |
 | [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | open |
 | [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
+| [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
+| [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | open |
+| [kits-6](bugs/kits-6-good-token-is-called-bad.md) | A good token gets `bad_token` if a publish has ended all its queries | fixed |
+| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
+| [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
+| [ledger-4](bugs/ledger-4-search-expires-a-quiet-token.md) | Another client's subscription expires a quiet token | fixed |
+| [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | fixed |
+| [ops-11](bugs/ops-11-publish-removes-a-migration-of-a-moving-row.md) | A publish removed a migration that a moving row still needed | fixed |
+| [ops-12](bugs/ops-12-drain-takes-a-machine-for-an-id.md) | `drain 2` emptied node 2, although a machine was named `2` too | fixed |
+| [ops-8](bugs/ops-8-start-without-a-disk-forks-the-backup.md) | A node that once started before its disk was mounted forked the backup for good | fixed |
+| [stores-13](bugs/stores-13-claims-file-is-loaded-without-asking.md) | `load claims.ndjson` does not ask for `--accounts`, and locks this world's users out | open |
+| [stores-7](bugs/stores-7-original-issuer-was-a-guess.md) | A flag for the issuer of old keys locks out new users whose number some scenery has | fixed |
+| [stores-9](bugs/stores-9-loss-of-a-longer-kept-timeline-is-no-gap.md) | The loss of a timeline that is kept for longer than the present one was no gap | fixed |
+| [waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md) | With one replica, two silent machines stop the third one's zones | open |
+| [waits-5](bugs/waits-5-repeated-answer-puts-off-refusals.md) | Answers that a stopped zone repeats put off the refusal of new calls | fixed |
+| [waits-7](bugs/waits-7-harmless-cycle-is-refused.md) | A publish is refused for a cycle of files that has only one way in | fixed |
+| [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | open |
 
 ## The project's own checks
 
@@ -649,7 +711,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1041](bugs/replication-1041-snapshots-never-finish-over-a-slow-link.md) | Over a link of limited bandwidth a replica's snapshots never finish | fixed |
 | [backup-1042](bugs/backup-1042-restore-over-a-slow-link.md) | `zonedb restore` could not finish over a slow link | fixed |
 | [replication-1045](bugs/replication-1045-a-cut-link-between-two-writers-strands-rows.md) | One cut link between two zones' writers strands every row that crosses | fixed |
-| [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | fixed |
+| [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | partly fixed |
 | [replication-1047](bugs/replication-1047-a-new-machine-at-a-drained-address.md) | A new machine at a drained node's address gets no share | fixed |
 | [edges-1120](bugs/edges-1120-idle-mirrors-pile-up.md) | One guest can make a gateway mirror the whole world, because idle mirrors are dropped too slowly | fixed |
 | [edges-1121](bugs/edges-1121-forged-hello-stalls-a-gateway.md) | A forged `Hello` that names every zone stalls a gateway, and its sender is not charged | fixed |
@@ -802,3 +864,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
 | [queries-3001](bugs/queries-3001-needless-reset-after-an-outage.md) | A needless snapshot after an outage longer than the retention | open |
 | [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | fixed |
+| [access-3000](bugs/access-3000-first-slices-exhaust-a-gateway.md) | The first slices of many snapshots use up a gateway's memory | fixed |
+| [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
+| [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |
+| [x-checker-unmigrated](bugs/x-checker-demands-an-unmigrated-value.md) | The checker demands a value that M2 forbids | partly fixed |
+| [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | fixed |
+| [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md) | After a long outage, two simulated worlds take over 28 s to work off their backlog | open |
+| [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |

@@ -1,6 +1,6 @@
 # x-revived-word: A disk that went back revived the naming of a running node, and calls were lost
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 

@@ -1,0 +1,26 @@
+# gates-6: Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer`
+
+**Status:** part of apps-3
+
+## How it showed
+
+An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+
+- **Class:** HOLE, and the owner loses its character. **Takes:** plain use: a world from release 0.3, two issuers with equal subjects, and a load from staging.
+- **Promise:** A5, and `sign-in.md`: "set `jwt-original-issuer` to the first, so that only its users get such keys".
+- **Seen:** the flag keeps the second issuer's user 7 out. The operator loads one plaque that this user carved in staging, with `--accounts keep`, as the manual says for equal issuers. The load prints only "Loaded 1 rows". The stranger then spends the live player's 500 gold, and the owner gets `Forbidden` (2 of 2 runs). The stranger has signed in, so `--accounts release` no longer applies.
+- **Cause:** c2bb23f9 removed `ReserveUnused` (`crates/zonedb/src/operate/claims.rs`), which brings back part of keys-1. A reservation overrules the flag. The journal's kits-4 admits a cost, but Known issues and the guide do not. Keep the check for keys that the file only *names*, or refuse such a load and list the keys.
+- **ce8433c9:** it has no `--accounts` (keys-1). 3d613502 holds, so it is a regression.
+- **On main:** 5da87da5 has removed the flag and that sentence, so the script cannot run there. What is left is apps-3: run `load --subjects --issuer` before any `--accounts keep`.
+
+## Fix
+
+The flag has gone. A key whose issuer the operator has named with `zonedb load --subjects` is safe: the tester's scene, with that command in place of the flag, has its load refused. A key of release 0.3 whose issuer nobody has named is the open rest of [apps-3](apps-3-issuers-share-a-character.md), and such a load is one more way for a stranger to come first.
+
+## Test
+
+Those of apps-3.
+
+## Cost
+
+None.

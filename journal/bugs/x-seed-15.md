@@ -1,0 +1,15 @@
+# x-seed-15: One seed once broke R2
+
+**Status:** open
+
+## How it showed
+
+A developer (a model) saw `zonedb-sim --subjects --focus moves --seed 15` break R2, on a branch from before the commit "Tell gateways of expired empty transactions as a lull". It has passed since.
+
+## Cause
+
+It has not been traced. That commit fixed a cause of the same report in another seed, but it may also just have shifted this one.
+
+## Test
+
+The seed is part of `testing/sim/tests/seeds.rs`.
