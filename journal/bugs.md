@@ -303,7 +303,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [door-6](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock is behind commits calls over HTTP with an expired JWT | fixed |
 | [keys-2](bugs/keys-2-stranger-gets-in-during-a-failover.md) | During a failover, another issuer's user gets into a claimed character | fixed |
 | [gates-1](bugs/gates-1-banned-player-commits-after-the-publish.md) | A player whom a publish bans goes on committing calls for seconds | fixed |
-| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | open |
+| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | part of apps-3 |
 | [kits-10](bugs/kits-10-one-player-gets-guests-dropped.md) | One signed-in player gets a gateway's reading guests disconnected | fixed |
 | [kits-4](bugs/kits-4-scenery-drops-a-players-claim.md) | A tree with a player's key makes a load drop that player's claim | fixed |
 | [ops-1](bugs/ops-1-export-omits-claims.md) | An export omits the claims to keys whose rows are not loaded | fixed |
@@ -868,6 +868,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
 | [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |
 | [x-checker-unmigrated](bugs/x-checker-demands-an-unmigrated-value.md) | The checker demands a value that M2 forbids | partly fixed |
-| [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | fixed |
+| [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | partly fixed |
 | [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md) | After a long outage, two simulated worlds take over 28 s to work off their backlog | open |
 | [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |
+| [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | open |
+| [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | open |
+| [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
