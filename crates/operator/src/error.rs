@@ -37,7 +37,7 @@ pub enum Error {
     RowsRejected { shard: ShardId, why: String },
     #[error(
         "this world has had a job named `{0}` with other rows. If that job is unfinished, put its file back as it was and \
-         run it again. If a publish has changed its table and that does not help, load just the rows that \
+         run it again with the same flags. If a publish has changed its table and that does not help, load just the rows that \
          `zonedb export` lacks. To load these rows as well, give them another name with --job"
     )]
     JobHasOtherRows(String),

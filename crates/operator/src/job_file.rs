@@ -13,9 +13,11 @@ pub struct JobFile {
 }
 
 impl JobFile {
-    /// One of which nothing has been read yet.
-    pub fn new(ignored_migrations: Vec<String>) -> Self {
-        Self { hash: Arc::new(Mutex::new(Context::new(&SHA256))), ignored_migrations }
+    /// One of which nothing has been read yet. With another `dialect`, the same bytes count as another file.
+    pub fn new(dialect: &str, ignored_migrations: Vec<String>) -> Self {
+        let mut hash = Context::new(&SHA256);
+        hash.update(format!("{dialect}\0").as_bytes());
+        Self { hash: Arc::new(Mutex::new(hash)), ignored_migrations }
     }
 
     /// The rows must be read through this.
@@ -23,7 +25,7 @@ impl JobFile {
         Hashing(self.clone(), input)
     }
 
-    /// The hash of all that has been read.
+    /// The hash of the dialect and all that has been read.
     pub(crate) fn hash(&self) -> MutexGuard<'_, Context> {
         self.hash.lock().expect("no holder of this lock panics")
     }

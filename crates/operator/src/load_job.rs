@@ -28,7 +28,7 @@ pub struct CheckedLoad {
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
-    /// What the zone that the job's name picks also holds: the job's file with its cuts, and its tables' migrations.
+    /// What the zone that the job's name picks also holds: the job's file with its cuts and tables, and their migrations.
     file: Option<[HeldJob; 2]>,
     /// A publish has changed the rows' encoding since the job began, so only `file` shows that they are the same.
     is_known_by_file: bool,
@@ -206,10 +206,10 @@ impl Spool {
         self.file.write_all(&bytes).map_err(no_spool)
     }
 
-    /// See [`CheckedLoad::file`]. The same file with the same cuts has the same rows in each part.
+    /// See [`CheckedLoad::file`]. The same file with the same cuts and tables has the same rows in each part.
     fn records_of(&self, name: &str, file: &JobFile, map: &Map) -> [HeldJob; 2] {
         let mut hash = file.hash().clone();
-        hash.update(&codec::encode(&self.cuts));
+        hash.update(&codec::encode(&(&self.cuts, &self.tables)));
         let past = self.tables.iter().flat_map(|table| map.game.schema.exported_past(*table));
         let past = Vec::from_iter(past.filter(|it| !file.ignored_migrations.contains(it)));
         let record = |kind: &str, hash: digest::Digest| {

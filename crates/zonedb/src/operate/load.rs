@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
         let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| args.file.starts_with(it));
         (Box::new(file), args.file.file_name().filter(|_| args.file.is_file() && !is_descriptor))
     };
-    let job_file = JobFile::new(args.ignore_migrations.clone());
+    let job_file = JobFile::new(&args.dialect.fingerprint(), args.ignore_migrations.clone());
     let input = job_file.reader(input);
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;

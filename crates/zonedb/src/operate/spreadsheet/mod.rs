@@ -62,6 +62,16 @@ fn encoding(label: &str) -> Result<&'static Encoding> {
 }
 
 impl Dialect {
+    /// The flags that can give a cell another value. Worlds store a hash of this text, so its form must stay.
+    pub fn fingerprint(&self) -> String {
+        let mark = match self.decimal {
+            None => "",
+            Some(Mark::Point) => " point",
+            Some(Mark::Comma) => " comma",
+        };
+        format!("{}{mark}", self.encoding.unwrap_or(encoding_rs::UTF_8).name())
+    }
+
     /// Gives the file in UTF-8 without a byte-order mark. Bytes that are not UTF-8 stay, for their line to be refused.
     pub fn decode<R: Read>(&self, input: R) -> impl BufRead + use<R> {
         let encoding = self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);

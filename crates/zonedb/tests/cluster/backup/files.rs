@@ -293,7 +293,7 @@ async fn finish_after_a_migration(padding: usize) {
     let tree = |id: u64| json!({ "id": id, "pad": "z".repeat(padding) });
     let line = |id| format!("{}\n", json!({ "table": "tree", "row": tree(id) }));
     let (text, file) =
-        (String::from_iter((1..=1500).rev().map(line)), zonedb_operator::JobFile::new(Vec::new()));
+        (String::from_iter((1..=1500).rev().map(line)), zonedb_operator::JobFile::new("UTF-8", Vec::new()));
     std::io::read_to_string(file.reader(text.as_bytes())).unwrap();
     let schema = &cluster.operator.latest_map().await.unwrap().game.schema;
     let parsed = |id| zonedb_protocol::json::new_row(schema, "tree", tree(id).as_object().unwrap().clone());
@@ -325,6 +325,26 @@ async fn an_interrupted_load_is_finished_after_a_migration_once_the_operator_say
 #[should_panic(expected = "with other rows")]
 async fn an_interrupted_load_of_larger_rows_is_finished_after_a_migration() {
     finish_after_a_migration(200).await;
+}
+
+/// Bug seals-1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_read_in_another_way_counts_as_other_rows() {
+    let game = "export const shop = table({ id: t.key(), price: t.float(), name: t.string() });
+        export const inn = table({ id: t.key(), price: t.float(), name: t.string() });";
+    let cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, game, &[]).await);
+    std::fs::write(cluster.folder().join("shop.csv"), b"id;price;name\n1;1,250;caf\xe9\n").unwrap();
+    let load = async |[table, mark, encoding]: [&str; 3]| {
+        cluster.cli(&["load", "shop.csv", "--table", table, "--decimal", mark, "--encoding", encoding]).await
+    };
+    stdout(load(["shop", "comma", "cp1252"]).await);
+    for other in [["shop", "point", "cp1252"], ["inn", "comma", "cp1252"], ["shop", "comma", "cp1251"]] {
+        let refusal = stderr_of_failure(load(other).await);
+        assert!(refusal.contains("with other rows"), "{other:?}: {refusal}");
+    }
+    stdout(publish(&cluster, &format!("{game} export const grow = migrate(shop, () => ({{}}));"), &[]).await);
+    assert_eq!(stdout(load(["shop", "comma", "windows-1252"]).await), "Loaded 0 rows.\n");
 }
 
 /// Bugs stores-3 and stores-4.
