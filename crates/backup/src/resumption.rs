@@ -3,6 +3,7 @@
 use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
+use std::collections::BTreeSet;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
 use zonedb_format::backup::{LogEnds, Survey};
 use zonedb_format::map::Map;
@@ -84,7 +85,9 @@ impl Resumption {
 /// The timeline that the surveys name, and where it comes from.
 pub(crate) fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
     let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()))?;
-    let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
+    // A node without replicas, such as a retired one, keeps its address on the map of a copy that has left it behind.
+    let holders = BTreeSet::from_iter(map.groups().flat_map(|(_, placement)| placement.nodes()));
+    let addresses = holders.iter().filter_map(|id| map.nodes.get(id)).map(|it| it.address.clone()).collect();
     let (starts, log_ends) = (best.starts.clone(), LogEnds::clone(&best.log_ends));
     Some((best.timeline?, Lineage { starts, addresses, log_ends }))
 }

@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::timelines::{add_row, expire, live, newest_rows};
+use zonedb_format::map::{Holds, Map, Member};
+use zonedb_model::{NodeId, ReplicaId};
 
 /// A store that takes no object while it has so many.
 struct Full<'a>(&'a MemoryStore, usize, Error);
@@ -113,6 +115,38 @@ fn nothing_makes_a_copy_at_other_addresses_shorten_the_worlds_retention() {
         Location::open(&Full::of(&rig), Some(twin)).unwrap().expire_earlier(5 * SECOND).unwrap();
         assert!(rig.verify().unwrap().moments.starts_with(&moments));
     }
+}
+
+/// Backs up a copy that lacks the world's node 2, which stays on its map, and checks that the world loses no moment.
+fn copy_without_second_node(prepare: impl Fn(&mut Map)) {
+    let mut rig = Rig::new();
+    rig.map.nodes.insert(NodeId(2), Member::new("left behind", "", Holds::Both));
+    prepare(&mut rig.map);
+    rig.start_world(60);
+    rig.backup().record_keep(3600 * SECOND).unwrap();
+    rig.run(30);
+    let moments = rig.verify().unwrap().moments;
+    rig.map.nodes.get_mut(&NodeId(1)).unwrap().address = "elsewhere".into();
+    rig.start_world(60);
+    rig.backup().record_keep(60 * SECOND).unwrap();
+    rig.run(20);
+    expire(&rig, 5).unwrap();
+    assert!(rig.verify().unwrap().moments.starts_with(&moments), "the world's moments have expired");
+}
+
+/// Bug seals-2.
+#[test]
+fn a_node_without_replicas_does_not_put_a_copy_at_the_worlds_addresses() {
+    for draining in [true, false] {
+        copy_without_second_node(|map| map.nodes.get_mut(&NodeId(2)).unwrap().draining = draining);
+    }
+}
+
+/// seals-2 is open for a copy that goes on without a node that has replicas, as after `zonedb stop-waiting`.
+#[test]
+#[should_panic(expected = "the world's moments have expired")]
+fn an_absent_node_with_replicas_does_not_put_a_copy_at_the_worlds_addresses() {
+    copy_without_second_node(|map| map.directory.replicas.push((ReplicaId(2), NodeId(2))));
 }
 
 /// Bugs stores-2 and stores-10.

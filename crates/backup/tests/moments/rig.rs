@@ -98,8 +98,8 @@ impl Rig {
 
     pub fn of(shards: Vec<Shard>) -> Self {
         let world = World { history: HistoryId(1), grid: GRID, replicas: 1, retention: 60 * SECOND };
-        let placement =
-            Placement { replicas: Vec::new(), leaving: Vec::new(), newest: ReplicaId(1), writer: NODE };
+        let replicas = vec![(ReplicaId(1), NODE)];
+        let placement = Placement { replicas, leaving: Vec::new(), newest: ReplicaId(1), writer: NODE };
         let map = Map {
             version: 1,
             ticks_from: Some(Timestamp(7)),
