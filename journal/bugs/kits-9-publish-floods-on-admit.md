@@ -1,6 +1,6 @@
 # kits-9: A publish gets cheap calls refused if `onAdmit` takes a few milliseconds
 
-**Status:** fixed
+**Status:** open
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A gateway asked for all the verdicts at once, and each player's calls waited beh
 
 ## Fix
 
-A gateway's thread asks each zone for four verdicts at a time. One that takes over a second makes way. A publish that adds the hook or moves it still asks for all at once.
+There is none. We had a gateway's thread ask each zone for four verdicts at a time. That ended nearly all refusals, but let banned players commit calls for seconds ([gates-1](gates-1-banned-player-commits-after-the-publish.md), [laps-2](laps-2-banned-player-calls-other-rows.md)). Holding their calls back froze crowds ([laps-3](laps-3-publish-holds-a-crowds-calls.md)). Those bugs are worse than this one, so the pacing is undone.
 
 ## Test
 
-`a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all` in `crates/gateway/tests/gateway/presence.rs`.
+`a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all` in `crates/gateway/tests/gateway/presence.rs` is expected to fail. It shows the flood of verdicts, and not the refusals, so a fix at the node would need another test.
 
 ## Cost
 
-A ban by a changed hook reaches a zone's players at four a commit on each gateway thread, so it can take seconds in a crowd. Their calls wait meanwhile ([gates-1](gates-1-banned-player-commits-after-the-publish.md)).
+None.

@@ -56,10 +56,6 @@ impl Clients {
         self.slots.get_mut(client.slot as usize)?.get_mut().filter(|connection| connection.client == client)
     }
 
-    pub fn peek(&self, client: ClientId) -> Option<&Connection> {
-        self.slots.get(client.slot as usize)?.get().filter(|connection| connection.client == client)
-    }
-
     /// Announces a call.
     #[inline]
     pub fn prefetch_caller(&self, id: ConnectionId) {

@@ -13,7 +13,6 @@ use crate::feeds::Feeds;
 use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
-use crate::readmissions::Readmissions;
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::signing_record::{Guest, SigningRecord};
@@ -27,7 +26,7 @@ use zonedb_format::request::{Ask, Relay, Relayed};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::schema::Schema;
-use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, RowId, SessionId, rare};
+use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, SessionId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 use zonedb_views::stream::{TokenKeys, Workbench};
 use zonedb_views::work::cost_of_feed;
@@ -52,7 +51,6 @@ pub struct Gateway {
     drafts: FastMap<ClientId, usize>,
     draft_bytes: usize,
     presences: Presences,
-    readmissions: Readmissions,
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
     service_calls: ServiceCalls,
@@ -74,7 +72,6 @@ impl Gateway {
             drafts: FastMap::default(),
             draft_bytes: 0,
             presences: Presences::new(now),
-            readmissions: Readmissions::default(),
             kicks: FastMap::default(),
             service_calls: ServiceCalls::default(),
             key_claims: KeyClaims::default(),
@@ -198,9 +195,9 @@ impl Gateway {
         let (game, is_listed, hooks) = gist(map);
         // While the gateway was off the map, its players' leases may have run out.
         let is_back = is_listed && !was_listed;
-        let announces = hooks.is_some() && (hooks != old_hooks || is_back);
         // Only a shard knows whether a publish has changed `onAdmit`, so every publish asks for a new verdict.
-        let readmits = hooks.filter(|(_, admits)| *admits && game != old_game);
+        let announces =
+            hooks.is_some_and(|(_, admits)| hooks != old_hooks || is_back || admits && game != old_game);
         // A game that this gateway never heard of may have had no hooks.
         let may_owe_hook = hooks.is_some() && game > old_game + 1;
         let has_moved_hooks = hooks.map(|(table, _)| table) != old_hooks.map(|(table, _)| table);
@@ -219,20 +216,14 @@ impl Gateway {
         if schema.is_none() && !announces {
             return;
         }
-        let mut readmissions = std::mem::take(&mut self.readmissions);
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
                 connection.update_access(cx, has_moved_hooks);
                 if let Some(schema) = schema.as_ref().filter(|_| connection.is_welcomed()) {
                     connection.on_new_game(cx, schema);
                 }
-                if announces || readmits.is_some() && (may_owe_hook || !connection.is_welcomed()) {
+                if announces {
                     connection.announce(cx, services);
-                } else if let Some((table, _)) = readmits {
-                    if connection.await_readmission() {
-                        readmissions
-                            .add(services.router.likely_shard(RowId::new(table, connection.caller)), client);
-                    }
                 } else if may_owe_hook {
                     connection.announce_again(cx, services);
                 }
@@ -240,19 +231,6 @@ impl Gateway {
                     connection.excuse_past(cx.now);
                 }
                 Ok(())
-            });
-        }
-        self.readmissions = readmissions;
-        self.ask_for_verdicts();
-    }
-
-    fn ask_for_verdicts(&mut self) {
-        let awaits_verdict =
-            |client| self.clients.peek(client).is_some_and(|it| it.unconfirmed_row().is_some());
-        let holds_calls = |client| self.clients.peek(client).is_some_and(|it| it.holds_calls());
-        for (client, is_stuck) in self.readmissions.take_due(self.cx.now, awaits_verdict, holds_calls) {
-            self.with(client, |connection, cx, services| {
-                Ok(connection.ask_for_readmission(cx, services, is_stuck)?)
             });
         }
     }
@@ -537,7 +515,6 @@ impl Gateway {
         }
         let next_frames = self.make_frames(version);
         self.hand_out_answers();
-        self.ask_for_verdicts();
         let services = self.services.as_mut().expect("it has a map");
         let next_closing = services.feeds.ask_for_closings(&mut self.cx, &mut services.router);
         let due = [services.router.next_pause(), has_chores.then_some(now), next_frames, next_closing];

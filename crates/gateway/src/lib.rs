@@ -27,7 +27,6 @@ mod kicks;
 mod metrics;
 mod presences;
 mod rates;
-mod readmissions;
 mod router;
 mod scheduler;
 mod service_calls;

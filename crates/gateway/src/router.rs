@@ -304,11 +304,6 @@ impl Router {
         self.declined.contains_key(&client)
     }
 
-    /// Where a row was last seen, or else its home.
-    pub fn likely_shard(&self, row: RowId) -> ShardId {
-        self.routes.get(&row).map_or(self.grid.home(row.key()), |route| route.shard)
-    }
-
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
         let new = Route::new(shard, now);
         let Route { answered, led_on, led_before_answer, .. } = *self.routes.get(&row).unwrap_or(&new);

@@ -8,7 +8,7 @@
 //! An edge could show that word again after a kick, so it lasts less long than gateways remember kicks, and is renewed.
 
 use super::{Connection, Farewell};
-use crate::context::{Context, Services};
+use crate::context::Context;
 use crate::effects::{Admitted, Effect};
 use crate::kicks::ADMISSION_LASTS;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use zonedb_format::registry::Fingerprint;
 use zonedb_format::request::Outcome;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Key, Moment, SessionId, Stamp, TableId, Timestamp, codec, rare};
-use zonedb_protocol::{Call, Error, ErrorCode};
+use zonedb_model::{Key, SessionId, Stamp, TableId, Timestamp, codec, rare};
+use zonedb_protocol::{Error, ErrorCode};
 use zonedb_views::stream::TokenKeys;
 
 /// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
@@ -27,8 +27,6 @@ use zonedb_views::stream::TokenKeys;
 const VERDICT_WAIT: Duration = Duration::from_millis(50);
 /// How often an edge is given a new record of the admission.
 const ATTEST_EVERY: Duration = Duration::from_secs(10);
-/// A connection whose held calls take more bytes than this asks for its verdict out of turn.
-const HELD_BYTES_MAX: usize = 32 << 10;
 
 /// Whom a record of an admission is for. It names the subject, so it also proves that the subject has claimed the key.
 pub type Holder = (Key, Option<Fingerprint>, SessionId);
@@ -63,15 +61,6 @@ pub struct Access {
     attested: Option<Timestamp>,
     /// The latest kick that came before that answer.
     early_kick: Option<Box<Kick>>,
-    /// It is set from a publish until the new verdict has been asked for.
-    held: Option<Box<HeldCalls>>,
-}
-
-#[derive(Default)]
-struct HeldCalls {
-    /// Each with the time when it came.
-    calls: Vec<(Call, Moment)>,
-    bytes: usize,
 }
 
 impl Access {
@@ -87,7 +76,6 @@ impl Access {
             earlier: None,
             attested: None,
             early_kick: None,
-            held: None,
         }
     }
 
@@ -118,49 +106,6 @@ impl Connection {
         if !rules.has_admit_hook && self.access.early_kick.is_none() {
             self.access.admitted.get_or_insert(Stamp(0));
         }
-    }
-
-    /// Holds its calls back until `ask_for_readmission`. Returns false if it does so already.
-    pub fn await_readmission(&mut self) -> bool {
-        let is_new = self.access.held.is_none();
-        self.access.held.get_or_insert_default();
-        is_new
-    }
-
-    pub fn holds_calls(&self) -> bool {
-        self.access.held.as_ref().is_some_and(|it| !it.calls.is_empty())
-    }
-
-    /// Asks for the verdict that it has waited to ask for, and starts the held calls behind that. If its zone
-    /// `is_stuck`, their wait counts towards their refusal.
-    pub fn ask_for_readmission(
-        &mut self,
-        cx: &mut Context,
-        services: &mut Services,
-        is_stuck: bool,
-    ) -> Result<(), Error> {
-        let Some(held) = self.access.held.take() else { return Ok(()) };
-        self.announce(cx, services);
-        for (call, came) in held.calls {
-            let before = services.router.latest();
-            self.call(cx, services, call)?;
-            if is_stuck {
-                services.router.count_wait(before, cx.now - came);
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn call_after_readmission(
-        &mut self,
-        cx: &mut Context,
-        services: &mut Services,
-        call: Call,
-    ) -> Result<(), Error> {
-        let Some(held) = &mut self.access.held else { return self.call(cx, services, call) };
-        held.bytes += size_of::<Call>() + codec::encode(&call).len();
-        held.calls.push((call, cx.now));
-        if held.bytes > HELD_BYTES_MAX { self.ask_for_readmission(cx, services, false) } else { Ok(()) }
     }
 
     fn holder(&self) -> Holder {

@@ -154,7 +154,7 @@ impl Connection {
         let Some(message) = self.hold_for_hand_over(cx, services, message)? else { return Ok(()) };
         services.feeds.work.add(Step::Message, 1);
         match message {
-            ClientMessage::Call(call) => return self.call_after_readmission(cx, services, call),
+            ClientMessage::Call(call) => return self.call(cx, services, call),
             ClientMessage::Subscribe(subscription) => return self.subscribe(cx, services, subscription),
             ClientMessage::Hello(_) => {
                 return Err(Error::new(ErrorCode::Protocol, "a connection says hello only once"));

@@ -415,8 +415,9 @@ fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_a
     assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
 }
 
-/// The bug kits-9.
+/// The open bug kits-9.
 #[test]
+#[should_panic(expected = "left: [40, 0]")]
 fn a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all() {
     let mut rig = with_admitted_player();
     (100..139).for_each(|player| _ = rig.connect(player, None));
@@ -474,6 +475,57 @@ fn a_call_that_waits_for_the_verdicts_of_a_stopped_zone_is_refused_within_two_se
             ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. }
         ))
     );
+}
+
+/// A game with `onAdmit` is published for 600 players. Its one call goes to another row than the caller's.
+fn with_a_crowd_after_a_publish() -> (Rig, Vec<ConnectionId>, Call) {
+    let mut rig = with_admitted_player();
+    let crowd = Vec::from_iter((2..=600).map(|player| rig.connect(player, None)));
+    rig.pass(Duration::from_secs(1), |_| Ok(done()));
+    rig.latency = Duration::from_millis(30);
+    let rob = CallDef { name: "rob".into(), table: TableId(1), key: None, params: Vec::new() };
+    rig.publish(Schema { calls: vec![rob], ..guarded(0) });
+    let call =
+        Call { number: 1, name: "rob".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+    (rig, crowd, call)
+}
+
+/// The bug laps-2. Of the last two players, only the one who is not banned gets its call through.
+#[test]
+fn an_idle_player_whom_a_publish_bans_cannot_call_another_row_later() {
+    let (mut rig, crowd, call) = with_a_crowd_after_a_publish();
+    let mut calls = 0;
+    let mut serve = |ask: &Ask| {
+        calls += usize::from(matches!(ask, Ask::Call(_)));
+        let is_banned = ask.arrival().is_some_and(|it| it.needs_admission && it.row.key() == Key(600));
+        let outcome = Outcome::Rejected("banned".into());
+        Ok(if is_banned {
+            Answer::Done { shard: ShardId(0), position: Position(2), outcome }
+        } else {
+            done()
+        })
+    };
+    let told = rig.pass(Duration::from_millis(300), &mut serve);
+    for &id in crowd.iter().rev().take(2) {
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call.clone()));
+    }
+    rig.pass(Duration::from_millis(300), &mut serve);
+    assert_eq!((calls, goodbye(&told)), (1, Some(ErrorCode::Forbidden)));
+}
+
+/// The bug laps-3.
+#[test]
+fn a_publish_does_not_hold_the_calls_of_a_crowd() {
+    let (mut rig, crowd, call) = with_a_crowd_after_a_publish();
+    for &id in &crowd {
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call.clone()));
+    }
+    let mut calls = 0;
+    rig.pass(Duration::from_millis(500), |ask| {
+        calls += usize::from(matches!(ask, Ask::Call(_)));
+        Ok(done())
+    });
+    assert_eq!(calls, crowd.len());
 }
 
 #[test]
