@@ -88,6 +88,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-12](bugs/stores-12-cleared-letters-die-in-a-socket.md) | `dead-letters --clear` still deletes unread letters if its output is a socket | fixed |
 | [stores-2](bugs/stores-2-refused-writes-let-a-copy-expire-the-world.md) | Five seconds of refused writes made a copy's agent delete the world's moments | fixed |
 | [stores-5](bugs/stores-5-last-release-cannot-read-the-marks.md) | The last release could not read the new marks | fixed |
+| [seals-2](bugs/seals-2-retired-node-hides-a-move.md) | One retired node let a copy at other addresses delete the world's whole backup | partly fixed |
+| [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | open |
+| [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | open |
 
 ## Wrong answers
 
@@ -250,6 +253,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-3](bugs/stores-3-restored-world-misreads-a-reused-name.md) | A restored world read later exports in a name's old meaning | fixed |
 | [stores-4](bugs/stores-4-staging-players-number-moves-the-counter.md) | A staging player's number made the live world generate the staging world's keys | fixed |
 | [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
+| [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
+| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | open |
+| [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | open |
 
 ## Security
 
@@ -310,6 +316,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ops-13](bugs/ops-13-a-players-number-uses-up-a-new-zones-keys.md) | A number that a player put in a column of keys used up a new zone's keys | fixed |
 | [stores-1](bugs/stores-1-release-frees-another-loads-keys.md) | Releasing one file's keys gives away the characters of another file's load | fixed |
 | [stores-8](bugs/stores-8-original-issuer-misses-players.md) | A flag for the issuer of old keys gives away a player who has no row under its own key | fixed |
+| [laps-2](bugs/laps-2-banned-player-calls-other-rows.md) | A player whom a publish bans still commits calls to other rows seconds later | fixed |
 
 ## Hangs and slow recovery
 
@@ -420,6 +427,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-1](bugs/waits-1-failed-row-freezes-another-redefined-query.md) | One failed row freezes a client's chat, if the publish redefines all its queries or the client is reset | fixed |
 | [waits-2](bugs/waits-2-aimed-subscription-blocks-later-ones.md) | A subscription that a column aims into a stopped zone holds up every later one | fixed |
 | [waits-6](bugs/waits-6-moving-a-lagging-feed-wedges-the-gateway.md) | Moving a lagging feed wedges the gateway, which then sends all its clients away | fixed |
+| [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | open |
+| [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | open |
 
 ## Other broken promises
 
@@ -543,7 +552,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
 | [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | open |
 | [kits-6](bugs/kits-6-good-token-is-called-bad.md) | A good token gets `bad_token` if a publish has ended all its queries | fixed |
-| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
+| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | open |
 | [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
 | [ledger-4](bugs/ledger-4-search-expires-a-quiet-token.md) | Another client's subscription expires a quiet token | fixed |
 | [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | fixed |
@@ -557,6 +566,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-5](bugs/waits-5-repeated-answer-puts-off-refusals.md) | Answers that a stopped zone repeats put off the refusal of new calls | fixed |
 | [waits-7](bugs/waits-7-harmless-cycle-is-refused.md) | A publish is refused for a cycle of files that has only one way in | fixed |
 | [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | open |
+| [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
+| [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | open |
+| [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | open |
+| [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | open |
+| [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | open |
 
 ## The project's own checks
 

@@ -1,0 +1,17 @@
+# laps-4: A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work
+
+**Status:** open
+
+## How it showed
+
+An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+
+- **Class:** PROMISE. **Takes:** about 80 players who each send 7 MB to a slow handler, as in access-505, whose entry now says "about a thousand".
+- **Promise:** `limits.md` says only that other zones "set the rest aside", and `crowding.rs` that this "refuses nobody there". Its limit for a zone with 256 MiB set aside can be read to cover this. "Quotas keep one player from stopping a zone."
+- **Seen:** nothing slow runs in the middle zone. A bystander there sends 360 kB to a third, healthy zone. Its first such call is refused ("too many messages or gifts of this player's earlier calls"), its exchange ends as `failed`, and its timer has not fired after 20 s. With 50 players all three work.
+- **Cause:** `crowds_further` (`txn/crowding.rs`) goes by all of `delayed.bytes`, with what waits for another zone. Only `asks_to_be_spared` leaves that out. By reading, 37 more players do the same to each further zone, and add 256 MiB to each of its replicas.
+- **ce8433c9:** no. There the 40th sender is refused, and all of the bystander's work runs. It is a regression of d1d5043c.
+
+## Test
+
+`testing/known-bugs/laps/4_crowd_spreads_to_a_healthy_zone.py` is expected to fail.

@@ -1,0 +1,17 @@
+# seals-7: Commands talk to a replaced node's old process again, so the runbook's check never passes
+
+**Status:** open
+
+## How it showed
+
+An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+
+- **Class:** HANG. **Takes:** one fault: a node is cut off from the other nodes only, and is replaced.
+- **Promise:** "Replace a machine": "You need not be sure that the old machine is dead". Its step 2 waits for `status --check` before step 3 takes the old address out of `join`.
+- **Seen:** the cluster is whole, and calls commit. `load` fails after 30 s with "the directory has no writer: start a majority of its nodes". No `status --check` of five passes. With the new address in `join`, the check does.
+- **Cause:** 1c1af2f3 keeps a command at a seed that it has not seen the node leave, which a new command never has. The journal admits that, but has disks-12 as fixed, and neither "Known issues" nor the runbook says so. Swapping steps 2 and 3 would avoid it.
+- **ce8433c9:** the scene cannot be set, since its gateway has disks-12. With 8b28c4a7 the load passes, so that is a regression of 1c1af2f3. The check failed there too.
+
+## Test
+
+`testing/known-bugs/seals/7_commands_keep_to_a_replaced_process.py` is expected to fail.
