@@ -889,4 +889,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | open |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | open |
-| [x-manual-limits](bugs/x-manual-limits.md) | Two promises are narrower than one page stated them | a stated limit |
+| [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | open |

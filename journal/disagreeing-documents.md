@@ -6,9 +6,9 @@ An independent reader (a model) listed fourteen places where two documents of re
 |---|---|---|
 | One lost disk heals by itself | It does. A second fault meanwhile can need an operator | `repair.md` says so. The wait is the open bug replication-2790 |
 | `stop-waiting` never loses calls | It loses calls only together with a disk that has gone back unnoticed | The fault model of disks says so |
-| One connection, whatever fails | L4 has exceptions | The README links to them, and L4 has the edge that is cut off. Those of hooks are the known issues hooks-14 and checks-5 |
-| Exactly one follow-up runs | Limits make it wait, and only `--break-handlers` removes it, with a dead letter | The guarantees say so. The wait is the open bug logic-204 |
-| Answers are kept for ten minutes | A row keeps a session's last 1,024, and the protocol allows no more under way | C5 says so |
+| One connection, whatever fails | L4 has exceptions | The README links to them, and x-manual-limits has the edge that is cut off. Those of hooks are the known issues hooks-14 and checks-5 |
+| Exactly one follow-up runs | Limits make it wait, and only `--break-handlers` removes it, with a dead letter | That is in x-manual-limits. The wait is the open bug logic-204 |
+| Answers are kept for ten minutes | A row keeps a session's last 1,024, and the protocol allows no more under way | That is in x-manual-limits |
 | Every gap of a backup is reported | Holes of up to 10 s were not | The bug record-5 is fixed |
 | No call fails in a restart | Calls can fail on nodes that are short of CPU | That is the bug calls-2900 |
 | A change shows within 100 ms | The measured figures are higher | The sentence links to them. The shortfall is the known issue x-scale |

@@ -1,15 +1,19 @@
-# x-manual-limits: Two promises are narrower than one page stated them
+# x-manual-limits: The engine falls short of five guarantees as they are worded
 
-**Status:** a stated limit
+**Status:** open
 
 ## How it showed
 
-An independent reader (a model) found [documents that disagreed](../disagreeing-documents.md) on C5 and L4.
+An independent reader (a model) found [documents that disagreed](../disagreeing-documents.md) on C5, C11 and L4. Independent testers of the newest fixes (models) found the exceptions to S1 and S6.
 
 ## Cause
 
-A row keeps only a session's last 1,024 answers, which bounds its memory. An edge that is cut off from most nodes asks its clients to move, because it cannot serve them. The guarantees now state both.
+- C5: a row keeps only a session's last 1,024 answers, which bounds its memory. The protocol allows no more under way.
+- C11: others' rows can make a follow-up wait at a limit, and one that `--break-handlers` removes becomes a dead letter.
+- L4: an edge that is cut off from most nodes asks its clients to move.
+- S1: until an upgrade from release 0.3 is finalized, a frame may stop short of transactions that change none of its results.
+- S6: an unchanged query's result that waits for a migration can be dropped, and then misses its events.
 
 ## Test
 
-Neither has a test that is expected to fail.
+None has a test that is expected to fail.
