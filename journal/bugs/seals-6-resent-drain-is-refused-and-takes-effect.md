@@ -1,6 +1,6 @@
 # seals-6: A drain is still refused although it takes effect, once the command has sent it again
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,6 +12,14 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 - **Cause:** `Operator::direct` resends after 3 s, and `is_proposed` belongs to one `OpenOrder`. The new order is judged when `PROPOSAL_LOST_AFTER` has passed, while the first edit is still in the log. The planner must remember the proposed drain itself, or the command must call a refusal after an unanswered attempt doubtful.
 - **ce8433c9:** no. It came with the fix of leads-16, and dad3f80e is incomplete.
 
+## Fix
+
+The planner refuses no order, of any kind, while its last proposal may yet be applied. It settles the question by proposing that version again, with no edits if need be, since only one proposal of a version is applied. This replaces the exception for a proposed drain.
+
 ## Test
 
-`testing/known-bugs/seals/6_resent_drain_is_refused_and_takes_effect.py` is expected to fail.
+`an_order_that_is_sent_again_is_refused_only_once_its_first_proposal_cannot_take_effect`, in `crates/directory/tests/plans/orders.rs`.
+
+## Cost
+
+A refusal waits for the directory's commit. If that takes longer than the command waits, the command says that the change may still take effect.

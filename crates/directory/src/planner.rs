@@ -90,6 +90,8 @@ struct OpenOrder {
     first_judged: Option<Moment>,
     /// Its edit has been proposed, and may yet commit.
     is_proposed: bool,
+    /// It is kept only for its answer.
+    is_refused: bool,
 }
 
 impl Planner {
@@ -165,7 +167,14 @@ impl Planner {
     pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
         self.orders.retain(|earlier| (earlier.from, earlier.ticket) != (from, ticket));
         if self.orders.len() < ORDERS_MAX {
-            self.orders.push(OpenOrder { from, ticket, order, first_judged: None, is_proposed: false });
+            self.orders.push(OpenOrder {
+                from,
+                ticket,
+                order,
+                first_judged: None,
+                is_proposed: false,
+                is_refused: false,
+            });
         }
     }
 
@@ -196,7 +205,8 @@ impl Planner {
             edits.extend(self.surveyor.plan(now, map, &self.news));
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
         }
-        if !edits.is_empty() {
+        // A second proposal of one version settles the first, even if it is empty: just one of them is applied.
+        if !edits.is_empty() || self.has_unsettled_proposal(map) && !self.orders.is_empty() {
             edits.extend(Novelty::allowed_at(map.cluster_version).map(Edit::Rehearsal));
             let delta = Delta { history: map.world.history, version: map.version + 1, edits };
             if delta.edits.iter().any(|edit| matches!(edit, Edit::Gateway(_, Some(_)))) {
@@ -212,6 +222,11 @@ impl Planner {
         self.effects.drain(..)
     }
 
+    /// Whether the last proposal may yet be applied.
+    fn has_unsettled_proposal(&self, map: &Map) -> bool {
+        map.version < self.proposed.0
+    }
+
     /// Answers the orders that can be answered, and returns the edits that the others need.
     fn obey(&mut self, now: Moment, map: &Map) -> Vec<Edit> {
         let mut edits = Vec::new();
@@ -219,8 +234,7 @@ impl Planner {
             let (to, ticket) = (open.from, open.ticket);
             let is_old = now - *open.first_judged.get_or_insert(now) >= ORDER_KEPT_FOR;
             let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
-            // An edit that has been proposed may yet commit, so no later silence may refuse its order.
-            let is_down = |node| !open.is_proposed && (!self.news.hears(now, node) || is_lost(node));
+            let is_down = |node| !self.news.hears(now, node) || is_lost(node);
             let verdict = match &open.order {
                 DirectoryOrder::Overview if self.expects_gateway_report(now, map) => {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
@@ -243,6 +257,15 @@ impl Planner {
                 DirectoryOrder::Commands => continue,
             };
             match verdict {
+                // The proposal may be this very order's, or that of an earlier try.
+                Verdict::Answer(Response::Failed(_)) if self.has_unsettled_proposal(map) => {
+                    self.orders.push(OpenOrder { is_refused: true, ..open });
+                    continue;
+                }
+                // Its sender may have given up long ago, so it must ask again.
+                Verdict::Needs(_) | Verdict::NeedsAll(_) if open.is_refused => {
+                    continue;
+                }
                 Verdict::Answer(response) => {
                     self.effects.push(Effect::Respond { to, ticket, response });
                     continue;

@@ -82,6 +82,32 @@ fn a_drain_that_has_taken_effect_is_not_refused_when_it_is_judged_again() {
     assert!(matches!(stage.order(drain()), Response::Done { .. }));
 }
 
+/// Bug seals-6. The first proposal is slow to commit, or is lost.
+#[test]
+fn an_order_that_is_sent_again_is_refused_only_once_its_first_proposal_cannot_take_effect() {
+    for is_lost in [false, true] {
+        let (mut stage, node) = (Stage::new(2, 2, 4), zonedb_model::NodeId);
+        let drain = || DirectoryOrder::DrainAll(vec![node(1)]);
+        stage.settle();
+        stage.uncommitted = Some(Vec::new());
+        stage.planner.on_order(Peer::Operator(1), 1, drain());
+        stage.silent.insert(node(4));
+        stage.run(1);
+        // This takes the place of the first order, whose sender has given up.
+        stage.planner.on_order(Peer::Operator(1), 1, DirectoryOrder::Commands);
+        stage.run(4);
+        stage.planner.on_order(Peer::Operator(1), 2, drain());
+        stage.run(3);
+        for proposal in stage.uncommitted.take().unwrap().iter().filter(|_| !is_lost) {
+            _ = stage.directory.apply(proposal);
+        }
+        stage.run(3);
+        let [(2, response)] = &stage.responses[..] else { panic!("{:?}", stage.responses) };
+        assert_eq!(matches!(response, Response::Failed(_)), is_lost, "{response:?}");
+        assert_eq!(stage.map().nodes[&node(1)].draining, !is_lost);
+    }
+}
+
 #[test]
 fn of_two_publishes_at_once_one_fails_and_one_that_is_sent_again_counts_once() {
     let mut stage = Stage::new(1, 1, 3);

@@ -28,6 +28,8 @@ pub struct Stage {
     pub are_full: bool,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
+    /// While this is `Some`, proposals wait here instead of being applied.
+    pub uncommitted: Option<Vec<Vec<u8>>>,
     /// Every delta that was applied.
     pub deltas: Vec<Delta>,
     pub responses: Vec<(u64, Response)>,
@@ -64,6 +66,7 @@ impl Stage {
             are_full: false,
             slowness: BTreeMap::new(),
             clients: Vec::new(),
+            uncommitted: None,
             deltas: Vec::new(),
             responses: Vec::new(),
             positions: BTreeMap::new(),
@@ -123,6 +126,10 @@ impl Stage {
                 match effect {
                     Effect::Respond { ticket, response, .. } => self.responses.push((ticket, response)),
                     Effect::Propose(command) => {
+                        if let Some(uncommitted) = &mut self.uncommitted {
+                            uncommitted.push(command);
+                            continue;
+                        }
                         let before = self.map().clone();
                         self.deltas.push(self.directory.apply(&command).unwrap());
                         check(&before, self.map());
