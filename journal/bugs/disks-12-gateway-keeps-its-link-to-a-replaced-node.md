@@ -16,7 +16,7 @@ While its way to a node is a link that it dialled at another address than the ma
 
 Closing the links to a former address would have missed a gateway that starts later, with the old process among its seeds. Dropping the old way at once would have cut off a command from a moved node that only a seed leads to.
 
-At first commands changed over too, and a test of staging worlds then failed in 15 of 18 runs: a command whose `--join` named a copy went on to the live nodes, which the copy's map still listed. So a command or agent now changes over only from an address that it has seen the node leave. One that starts later with the old process among its seeds keeps to that process until it stops.
+At first commands changed over too, and a test of staging worlds then failed in 15 of 18 runs: a command whose `--join` named a copy went on to the live nodes, which the copy's map still listed. Keeping commands at their seeds caused [seals-7](seals-7-commands-keep-to-a-replaced-process.md), whose file has the present rule.
 
 ## Test
 

@@ -6,7 +6,10 @@
 //! Bytes that a socket has taken are never sent again, which is why no message comes twice. The newest
 //! connection from a peer becomes the way to it, since the peer may have given up on any older one.
 
+mod foreign;
 mod versions;
+
+pub use foreign::ForeignAddresses;
 
 use crate::faults::Faults;
 use crate::frame::Outbox;
@@ -64,8 +67,12 @@ pub struct Traffic {
 pub struct Net {
     identity: Identity,
     addresses: FastMap<Peer, String>,
+    /// The nodes' addresses on the map, which a node may know to be out of date.
+    listed: Vec<(NodeId, String)>,
     /// Addresses that are never dialled.
     avoided: Vec<String>,
+    /// The addresses whose last answer was to refuse the cluster's secret.
+    with_other_secret: FastSet<String>,
     links: FastMap<LinkId, Link>,
     last_link: LinkId,
     routes: FastMap<Peer, LinkId>,
@@ -73,8 +80,6 @@ pub struct Net {
     pauses: FastMap<Peer, Duration>,
     /// The peers whose last dial found no process, and which have not connected since.
     absent: FastSet<Peer>,
-    /// The addresses that nodes have left since this process first knew them.
-    left_addresses: FastSet<String>,
     /// The seeds that have led to this very process.
     own_seeds: FastSet<Peer>,
     /// Since when it has had no link, and has been told that its release is too new.
@@ -106,14 +111,15 @@ impl Net {
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             identity: Identity::new(config),
+            listed: Vec::new(),
             avoided: Vec::new(),
+            with_other_secret: FastSet::default(),
             addresses: FastMap::default(),
             links: FastMap::default(),
             last_link: 0,
             routes: FastMap::default(),
             pauses: FastMap::default(),
             absent: FastSet::default(),
-            left_addresses: FastSet::default(),
             own_seeds: FastSet::default(),
             too_new_since: None,
             unsupported: Arc::default(),
@@ -150,6 +156,7 @@ impl Net {
         for (&node, member) in &map.nodes {
             self.set_address(node, &member.address);
         }
+        self.listed = map.nodes.iter().map(|(node, member)| (*node, member.address.clone())).collect();
         self.set_history(map.world.history);
         self.raise_cluster_version(map.cluster_version);
     }
@@ -180,9 +187,7 @@ impl Net {
     }
 
     pub fn set_address(&mut self, node: NodeId, address: &str) {
-        if self.addresses.get(&Peer::Node(node)).is_none_or(|known| known != address) {
-            self.left_addresses.extend(self.addresses.insert(Peer::Node(node), address.to_owned()));
-        }
+        address.clone_into(self.addresses.entry(Peer::Node(node)).or_default());
     }
 
     /// For an edge: where a gateway's process listens.
@@ -214,6 +219,9 @@ impl Net {
     pub fn send(&mut self, to: Peer, message: &Message) {
         if self.faults.intercept(to, message) {
             return;
+        }
+        if let (Peer::Operator(_), Message::Pong { .. }) = (to, message) {
+            self.tell_foreign_addresses(to);
         }
         if let Message::Fencing(Fencing::Superseded(_)) = message {
             // It is meant for the older of two processes with one id, and the route may lead to the newer.
@@ -389,9 +397,6 @@ impl Net {
             Peer::Seed(seed) => self.identity.config.seeds.get(usize::from(seed))?.clone(),
             _ => self.addresses.get(&to)?.clone(),
         };
-        if self.avoided.contains(&address) {
-            return None;
-        }
         // A second connection would stay for good: the peer would answer on it, and we would send on the first.
         let is_there = |link: &Link| match to {
             Peer::Seed(_) => link.stream.is_some() || matches!(link.peer, Peer::Gateway(_)),
@@ -410,18 +415,19 @@ impl Net {
 
     /// The listed address of a node to which the way is an open link that was dialled elsewhere, as to a seed or to the node's
     /// former address. That may lead to a process which has been replaced, and only nodes can tell.
-    ///
-    /// An operator keeps to a seed unless it has seen the node leave that address. The seed may be a staging copy, whose map
-    /// still lists the live nodes, and which has their admin token. It never has their secret, so a gateway is safe.
     fn bypassed_address(&self, peer: Peer) -> Option<&String> {
         let link = self.links.get(self.routes.get(&peer)?).filter(|link| link.stream.is_some())?;
         let (dialled, listed) = (link.dialled.as_ref()?, self.addresses.get(&peer)?);
-        let may_change_over = match self.identity.config.me {
-            Peer::Node(_) => false,
-            Peer::Operator(_) => self.left_addresses.contains(dialled),
-            _ => true,
-        };
-        (may_change_over && matches!(peer, Peer::Node(_)) && dialled != listed).then_some(listed)
+        let cannot_tell = matches!(peer, Peer::Node(_)) && !matches!(self.identity.config.me, Peer::Node(_));
+        (cannot_tell && dialled != listed).then_some(listed)
+    }
+
+    /// Whether a message might reach a replaced process, because a node's listed address has yet to answer or fail.
+    pub fn is_changing_over(&mut self) -> bool {
+        self.dial_bypassed_addresses();
+        self.routes
+            .keys()
+            .any(|peer| self.bypassed_address(*peer).is_some() && !self.pauses.contains_key(peer))
     }
 
     /// The present way stays in use until the listed address answers, since it may be the map that is out of date.
@@ -438,7 +444,13 @@ impl Net {
     fn begin_dial(&mut self, to: Peer, address: String) -> LinkId {
         let (id, identity, pause) = (self.add_link(to), self.identity.clone(), self.pauses.get(&to).copied());
         self.links.entry(id).and_modify(|link| link.dialled = Some(address.clone()));
+        let is_avoided = self.avoided.contains(&address);
         self.dials.spawn(async move {
+            if is_avoided {
+                // Meanwhile the messages wait for the peer to be reached in another way.
+                tokio::time::sleep(REDIAL_REFUSED_AFTER).await;
+                return (id, Err(io::Error::other("its listed address is not dialled").into()));
+            }
             if let Some(pause) = pause {
                 tokio::time::sleep(pause).await;
             }
@@ -449,11 +461,12 @@ impl Net {
 
     fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
         let wanted = self.links[&id].peer;
+        let address = self.links[&id].dialled.clone().expect("it was dialled");
         match result.and_then(|greeted| self.check_cluster(greeted)) {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
-                let bypassed = self.bypassed_address(greeted.peer);
-                if bypassed.is_some() && bypassed == self.links[&id].dialled.as_ref() {
+                self.with_other_secret.remove(&address);
+                if self.bypassed_address(greeted.peer) == Some(&address) {
                     self.routes.insert(greeted.peer, id);
                 }
                 // A seed may lead to a node whose address on the map is dead.
@@ -471,6 +484,9 @@ impl Net {
                 self.pauses.insert(wanted, pause);
                 if let (Failure::Myself, Peer::Seed(_)) = (&failure, wanted) {
                     self.own_seeds.insert(wanted);
+                }
+                if let Failure::Refused(Refusal::Secret) = failure {
+                    self.with_other_secret.insert(address);
                 }
                 if failure.shows_absence() {
                     self.absent.insert(wanted);

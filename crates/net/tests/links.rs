@@ -391,12 +391,13 @@ async fn a_peer_is_absent_from_a_refused_redial_until_it_connects_again() {
 }
 
 /// Whether messages reach the process at a node's listed address within `limit`, while another that is a seed goes on answering.
-async fn changes_over(me: Peer, knew_the_former: bool, limit: Duration) -> bool {
+async fn changes_over(me: Peer, knew_the_former: bool, is_foreign: bool, limit: Duration) -> bool {
     let ((mut old, former), (mut new, listed)) = (node(config(ONE)).await, node(config(ONE)).await);
     let mut asker = Net::new(Config { seeds: vec![former.clone()], ..config(me) });
     if knew_the_former {
         asker.set_address(NodeId(1), &former);
     }
+    asker.avoid(is_foreign.then_some(&*listed).into_iter());
     asker.send(Peer::Seed(0), &Message::Ping(None));
     let (mut ticks, mut events) =
         (tokio::time::interval(Duration::from_millis(20)), [(); 3].map(|()| Vec::new()));
@@ -420,13 +421,15 @@ async fn changes_over(me: Peer, knew_the_former: bool, limit: Duration) -> bool 
 /// Bug disks-12.
 #[tokio::test]
 async fn messages_go_to_the_process_at_a_nodes_listed_address_although_an_older_one_still_answers() {
-    for (me, knew_the_former) in [(GATEWAY, true), (GATEWAY, false), (Peer::Operator(1), true)] {
-        assert!(changes_over(me, knew_the_former, PATIENCE).await);
+    for (me, knew_the_former) in
+        [(GATEWAY, true), (GATEWAY, false), (Peer::Operator(1), true), (Peer::Operator(1), false)]
+    {
+        assert!(changes_over(me, knew_the_former, false, PATIENCE).await);
     }
 }
 
-/// The seed may be a staging copy, whose map still lists the live node.
+/// The seed is a staging copy, whose map still lists the live node.
 #[tokio::test]
-async fn an_operator_keeps_to_a_seed_that_no_map_has_listed() {
-    assert!(!changes_over(Peer::Operator(1), false, Duration::from_secs(3)).await);
+async fn an_operator_keeps_to_a_seed_whose_listed_address_is_foreign() {
+    assert!(!changes_over(Peer::Operator(1), false, true, Duration::from_secs(3)).await);
 }

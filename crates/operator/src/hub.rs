@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use zonedb_format::fencing::Fencing;
 use zonedb_format::map::Map;
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Answer, Ask, Decline, Request};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, NodeId, ShardId};
-use zonedb_net::{Config, Event, Net, Refusal};
+use zonedb_net::{Config, Event, ForeignAddresses, Net, Refusal};
 
 /// Askers wait when this many messages are unsent.
 const OUTGOING_MAX: usize = 256;
@@ -22,6 +23,9 @@ const FIND_WITHIN: Duration = Duration::from_secs(10);
 const ASK_WITHIN: Duration = Duration::from_secs(2);
 /// Of the seeds, and of the nodes on the map, this many are asked for the map at a time.
 const ASKED_AT_ONCE: usize = 3;
+/// How long messages wait to learn whether a node that a seed leads to also answers at its listed address.
+const CHANGE_OVER_WITHIN: Duration = Duration::from_millis(500);
+const CHECK_CHANGE_OVER_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub struct Hub {
@@ -48,10 +52,17 @@ struct Known {
 
 impl Hub {
     pub fn start(config: Config) -> Self {
-        let seeds = config.seeds.as_slice().into();
+        let seeds: Arc<[String]> = config.seeds.as_slice().into();
         let (outgoing, inbox) = mpsc::channel(OUTGOING_MAX);
         let (news, known) = watch::channel(Known::default());
-        let task = Task { net: Net::new(config), news, map: None, waiting: FastMap::default() };
+        let task = Task {
+            net: Net::new(config),
+            seeds: seeds.clone(),
+            foreign: ForeignAddresses::default(),
+            news,
+            map: None,
+            waiting: FastMap::default(),
+        };
         tokio::spawn(task.run(inbox));
         Self { seeds, outgoing, known, last_ticket: Arc::default() }
     }
@@ -157,6 +168,8 @@ impl Hub {
 
 struct Task {
     net: Net,
+    seeds: Arc<[String]>,
+    foreign: ForeignAddresses,
     news: watch::Sender<Known>,
     map: Option<Map>,
     waiting: FastMap<u64, (Peer, oneshot::Sender<Message>)>,
@@ -166,9 +179,13 @@ impl Task {
     async fn run(mut self, mut inbox: mpsc::Receiver<Outgoing>) {
         let (mut outgoing, mut events) = (Vec::new(), Vec::new());
         let mut prunings = tokio::time::interval(FIND_WITHIN);
+        let mut changing_since: Option<Instant> = None;
         loop {
+            changing_since = self.net.is_changing_over().then(|| changing_since.unwrap_or_else(Instant::now));
+            let holds = changing_since.is_some_and(|since| since.elapsed() < CHANGE_OVER_WITHIN);
             tokio::select! {
-                count = inbox.recv_many(&mut outgoing, OUTGOING_MAX) => if count == 0 { return },
+                count = inbox.recv_many(&mut outgoing, OUTGOING_MAX), if !holds => if count == 0 { return },
+                () = sleep(CHECK_CHANGE_OVER_EVERY), if holds => {}
                 () = self.net.receive(&mut events) => {}
                 _ = prunings.tick() => self.waiting.retain(|_, (_, asker)| !asker.is_closed()),
             }
@@ -193,11 +210,20 @@ impl Task {
         }
     }
 
+    /// The seeds are dialled whatever a node says, since the operator has named them.
+    fn avoid_foreign_addresses(&mut self) {
+        let foreign = self.foreign.on_map(self.map.as_ref().map_or(0, |map| map.version));
+        self.net.avoid(foreign.filter(|it| !self.seeds.contains(it)).map(String::as_str));
+    }
+
     fn on_message(&mut self, from: Peer, message: Message) {
         let ticket = match message {
             Message::Reply(ref reply) => reply.ticket,
             Message::Response { ticket, .. } => ticket,
+            Message::Fencing(Fencing::Vacated(list)) => return self.foreign.on_list(from, list),
             Message::Pong { map_version, .. } => {
+                self.foreign.on_pong(from, map_version);
+                self.avoid_foreign_addresses();
                 let have = self.map.as_ref().map_or(0, |map| map.version);
                 if map_version > have {
                     self.net.send(from, &Message::MapWanted { have });
@@ -214,7 +240,7 @@ impl Task {
                     self.net.set_map(map);
                     self.news.send_modify(|known| known.map = Some(Arc::new(map.clone())));
                 }
-                return;
+                return self.avoid_foreign_addresses();
             }
             _ => return,
         };

@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use zonedb_format::Peer;
 use zonedb_format::backup::BackupReport;
-use zonedb_format::map::{Group, Map};
+use zonedb_format::map::{Group, Map, Member};
 use zonedb_format::operator::{
     DirectoryOrder, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
@@ -273,7 +273,20 @@ impl Operator {
 
     /// Does not wait for nodes that are known to be `silent`.
     pub async fn status_without(&self, silent: &[NodeId]) -> Result<Status> {
-        let mut map = self.map().await?;
+        let asked_by = self.map().await?;
+        let status = self.ask_for_status(asked_by.clone(), silent).await?;
+        // The first map may have come from a process that has been replaced, which then reported in its replacement's stead.
+        let has_moved = |(node, member): (&NodeId, &Member)| {
+            status.map.nodes.get(node).is_some_and(|it| it.address != member.address)
+        };
+        if asked_by.nodes.iter().any(has_moved) {
+            self.ask_for_status(status.map.clone(), silent).await
+        } else {
+            Ok(status)
+        }
+    }
+
+    async fn ask_for_status(&self, mut map: Arc<Map>, silent: &[NodeId]) -> Result<Status> {
         self.hub.greet_seeds().await;
         let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));

@@ -447,3 +447,24 @@ async fn a_staging_folder_that_was_filled_from_empty_is_refused_the_live_secret(
     committed.extend(walk(&client, 6..=10).await);
     assert_eq!(logged(&live, &committed).await, committed);
 }
+
+/// Bug seals-5. The copy goes on without its third node, so its map lists the live one for good.
+#[tokio::test]
+async fn a_command_that_is_pointed_at_a_copy_never_reaches_a_live_node() {
+    for copied in [3, 2] {
+        let (live, _client) = one_zone().await;
+        let mut copies = copy_all(&live);
+        copies.truncate(copied);
+        for copy in &mut copies {
+            start_for_staging(copy).await;
+        }
+        let timelines = async |operator: &Operator| {
+            let surveys = operator.survey(None, Duration::from_secs(2)).await.ok()?;
+            Some(Vec::from_iter(surveys.into_iter().filter_map(|it| it.timeline)))
+        };
+        let operator = Operator::new(addresses(&copies[..1]), ADMIN_TOKEN);
+        let reached = eventually("the copy's first map", async || timelines(&operator).await).await;
+        let original = eventually("the live timeline", async || timelines(&live.operator).await?.pop()).await;
+        assert!(!reached.contains(&original), "with {copied} nodes copied, a live node answered");
+    }
+}
