@@ -89,7 +89,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-2](bugs/stores-2-refused-writes-let-a-copy-expire-the-world.md) | Five seconds of refused writes made a copy's agent delete the world's moments | fixed |
 | [stores-5](bugs/stores-5-last-release-cannot-read-the-marks.md) | The last release could not read the new marks | fixed |
 | [seals-2](bugs/seals-2-retired-node-hides-a-move.md) | One retired node let a copy at other addresses delete the world's whole backup | partly fixed |
-| [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | open |
+| [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | fixed |
 | [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | open |
 
 ## Wrong answers
@@ -255,7 +255,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
 | [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
 | [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | open |
-| [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | open |
+| [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
 
 ## Security
 
@@ -428,7 +428,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-2](bugs/waits-2-aimed-subscription-blocks-later-ones.md) | A subscription that a column aims into a stopped zone holds up every later one | fixed |
 | [waits-6](bugs/waits-6-moving-a-lagging-feed-wedges-the-gateway.md) | Moving a lagging feed wedges the gateway, which then sends all its clients away | fixed |
 | [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | open |
-| [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | open |
+| [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | fixed |
 
 ## Other broken promises
 
