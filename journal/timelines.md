@@ -61,3 +61,15 @@ Two agents' clocks may differ, so an overlap counts only beyond the length of a 
 ## The rule for a continuation
 
 A timeline **continues** an earlier one if it descends from it, began with every transaction that is stored of it, and overlaps with it by no more than 10 s, or three intervals if that is longer. Such timelines read as one backup and share one `--keep`.
+
+## Whose timeline it is
+
+Reading as one backup does not give the right to delete. Each timeline records the data folders of its running nodes, each by its inode, its time of birth and the address that the node itself gives. Those are the facts by which a node knows that it needs `zonedb adopt`.
+An agent deletes from an earlier timeline only if that has a folder in common with its own, directly or through the timelines between them. A record that is missing, lost or late leaves the timeline alone.
+
+| Option | Why not |
+|---|---|
+| Spare a timeline whose map has no address in common | It deleted unless it saw a difference. A retired node ([seals-2](bugs/seals-2-retired-node-hides-a-move.md)), an absent one and a late map ([seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md)) each hid that |
+| Expire every timeline that is continued, by its own `--keep` | A copy that outlasts that period deletes the last moments of a world that is stopped |
+| Keep each timeline's last moment for good | Every restart would add a snapshot of the world |
+| Keep the last moments of a fixed number of timelines | A copy that restarts often enough deletes the world's |

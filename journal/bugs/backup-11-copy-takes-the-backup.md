@@ -90,10 +90,12 @@ Everything above is deleted, with its tests: the origin, the comparison and the 
 That ends the open cases, but for a copy that lacks nothing while its original never stores again, which [the guarantees](../../docs/guarantees.md#backups) state as the fault model.
 The tests are in `crates/backup/tests/moments/timelines.rs`, and `the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_original` runs on real processes.
 
-## A whole copy expires less
+## A whole copy expires nothing
 
-No reader can tell a whole copy from a restart, but that is no reason to delete on the copy's terms. Each timeline now records the longest `--keep` of its agents, and later timelines' agents honour it, unless their own is shortened or the store is full.
-If two timelines have no address in common, as with every copy that is made by the documented steps, the earlier one's last base never expires. The tests are in `crates/backup/tests/moments/retention.rs`.
-Never expiring an earlier timeline was rejected, since each restart would keep a week of objects for good. The cost is one base for each move of all nodes, until an operator deletes it.
+No reader can tell a whole copy from a restart, but that is no reason to delete on the copy's terms. An agent deletes only from timelines that have run on [its own world's data folders](../timelines.md#whose-timeline-it-is). Those are kept for the longest `--keep` of their own agents, unless the present one is shortened or the store is full.
+The tests are in `crates/backup/tests/moments/retention.rs`, and `a_whole_copy_expires_its_own_earlier_timeline_and_never_the_worlds` runs on real processes.
 
-**Still open:** a whole copy at the world's own addresses expires the world's moments once it has run for the world's whole `--keep`, while the world has stored nothing. Its own `--keep` applies there if that is shortened, the store is full, or release 0.3 wrote the backup. A clone of running machines is as before.
+The cost is that a move of all folders at once leaves up to one `--keep` of objects until an operator deletes them. So does each timeline that ended before the upgrade from release 0.3 was finalized, since nodes name no folder until then. The agent warns of both, and makes one more survey each minute.
+
+**Still open:** clones of whole disks, at the world's own addresses, have the world's inodes too. Every byte that they and the store can read is what a restart would give, and a restart must expire its past. So their agent expires the world's moments once it has run for the world's whole `--keep` while the world has stored nothing, or sooner if its own is shortened or the store is full.
+`a_whole_copy_never_expires_the_worlds_last_moment` is expected to fail. A clone of running machines is as before.

@@ -1,6 +1,6 @@
 # seals-2: One retired node let a copy at other addresses delete the world's whole backup
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,14 +12,12 @@ A timeline's lineage listed every node on the map, where a drained one stays for
 
 ## Fix
 
-A lineage lists only the nodes that have replicas. The world's may be older and list more, because it is enough that the copy's lacks the address.
-
-It is open for a copy that goes on without a node that still has replicas, as after `zonedb stop-waiting`. The map does not show that the node is absent, and a survey does not name its node. Listing only the nodes that have answered should end that, and has not been tried.
+Listing only the nodes with replicas left a copy that goes on without one of those, as after `zonedb stop-waiting`. So the maps are no longer compared. An agent deletes only from timelines that have run on [its own world's data folders](../timelines.md#whose-timeline-it-is), and only a running node names a folder.
 
 ## Test
 
-`a_node_without_replicas_does_not_put_a_copy_at_the_worlds_addresses`, in `crates/backup/tests/moments/retention.rs`. The rig's map now lists its node's replicas, which it had left out. `an_absent_node_with_replicas_does_not_put_a_copy_at_the_worlds_addresses` shows what is open, and is expected to fail.
+`a_node_without_replicas_does_not_put_a_copy_at_the_worlds_addresses`, in `crates/backup/tests/moments/retention.rs`. The rig's map now lists its node's replicas, which it had left out. `an_absent_node_with_replicas_does_not_put_a_copy_at_the_worlds_addresses` is beside it.
 
 ## Cost
 
-A world that has retired a node and then moves as a whole keeps its last moments before the move until an operator deletes them, as other worlds do. Stored lineages are not rewritten, so a copy's timeline that began before this fix still counts as a restart in place. So does a copy that takes a retired address which the world's older lineage lists.
+See [backup-11](backup-11-copy-takes-the-backup.md#a-whole-copy-expires-nothing).

@@ -1,17 +1,24 @@
 # seals-9: A copy at other addresses deletes the world's whole backup if its agent starts with its nodes
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+An independent tester of the newest fixes (a model) started a copy's agent together with its nodes, at other addresses and with the world's location. In 5 of 12 tries the world's timeline, kept for 7 days and a minute old, was deleted. That took a shortened `--keep`, or a backup of release 0.3.
 
-- **Class:** LOST. **Takes:** a copy that backs up to the world's location, with all its services started at once. No fault.
-- **Promise:** as seals-2.
-- **Seen:** in 5 of 12 tries the world's timeline, kept for 7 days and a minute old, was gone entirely. It took a shortened `--keep` in the copy, or (`--last`) a backup that release 0.3 wrote. The script tries six times.
-- **Cause:** the logical clock starts before the map has the nodes' new addresses. `Resumption::find` writes the lineage once, from that map, so the copy's timeline lists the live addresses for good, and `has_moved` is false.
-- **ce8433c9:** yes, by stores-2, without the race. 72035427 is incomplete.
+## Cause
+
+The retention took two timelines for one world's if their maps had an address in common. A copy's logical clock starts before its map has the new addresses.
+
+## Fix
+
+That comparison is deleted. An agent deletes only from timelines that have run on [its own world's data folders](../timelines.md#whose-timeline-it-is).
+The addresses by which a fork's timelines are listed had the same fault, and could have led an operator to delete the wrong one. They now come from the nodes while the map is behind.
 
 ## Test
 
-`testing/known-bugs/seals/9_early_agent_lets_a_copy_expire_the_world.py` is expected to fail.
+`a_whole_copy_deletes_nothing_of_the_worlds_whatever_its_retention_and_however_full_the_store` and `a_copy_whose_map_is_behind_is_listed_under_its_own_addresses`, in `crates/backup/tests/moments/retention.rs`.
+
+## Cost
+
+See [backup-11](backup-11-copy-takes-the-backup.md#a-whole-copy-expires-nothing).

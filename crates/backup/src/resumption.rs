@@ -1,5 +1,6 @@
 //! Beginning a timeline in a store, or finding where to continue it.
 
+use crate::ownership::folders_in;
 use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
@@ -53,6 +54,7 @@ impl Resumption {
             }
             store.put(objects::LINEAGE, lineage.encode(cluster))?;
         }
+        backup.record_folders(surveys)?;
         let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
         let empty = Catalog { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 };
         let mut catalog = backup.catalog()?.unwrap_or(empty);
@@ -85,9 +87,13 @@ impl Resumption {
 /// The timeline that the surveys name, and where it comes from.
 pub(crate) fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
     let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()))?;
-    // A node without replicas, such as a retired one, keeps its address on the map of a copy that has left it behind.
     let holders = BTreeSet::from_iter(map.groups().flat_map(|(_, placement)| placement.nodes()));
-    let addresses = holders.iter().filter_map(|id| map.nodes.get(id)).map(|it| it.address.clone()).collect();
+    let heard = || folders_in(surveys, best.timeline).map(|it| it.address.clone());
+    // For a moment after a copy has started, its map still has the original's addresses.
+    let addresses = match heard().all(|address| map.nodes.values().any(|it| it.address == address)) {
+        true => holders.iter().filter_map(|id| map.nodes.get(id)).map(|it| it.address.clone()).collect(),
+        false => heard().collect(),
+    };
     let (starts, log_ends) = (best.starts.clone(), LogEnds::clone(&best.log_ends));
     Some((best.timeline?, Lineage { starts, addresses, log_ends }))
 }

@@ -1,16 +1,16 @@
 //! Deleting what has expired.
 //!
-//! A whole copy of a world looks like its restart, so an agent cannot be sure that an earlier timeline is its own world's. It
-//! therefore keeps that timeline for as long as that one's agents would have. If every node's address has changed since, as
-//! in most copies, nothing shortens that, and it also keeps the last moments for good.
+//! An agent deletes only from [its own world's timelines](crate::ownership). It keeps an earlier one for as long as that
+//! one's agents would have, unless the operator has since shortened the retention or the store is full.
 
 use crate::dependencies::succeeded;
 use crate::location::{Timeline, fork};
+use crate::ownership::{folders_in, own_timelines};
 use crate::resumption::lineage_of;
 use crate::{Backup, Location, Result, Store};
 use std::time::Duration;
 use zonedb_format::backup::Survey;
-use zonedb_format::backup::objects::{self, CLUSTER, KEEP, Lineage, OLDEST, number_in, segment_name};
+use zonedb_format::backup::objects::{self, CLUSTER, KEEP, OLDEST, folder_name, number_in, segment_name};
 use zonedb_format::map::Map;
 
 impl Backup<'_> {
@@ -75,36 +75,30 @@ impl Backup<'_> {
 }
 
 impl Location<'_> {
-    /// Deletes what the earlier timelines have beyond the last `keep` of the time that the whole chain covers. It fails,
+    /// Deletes what the world's earlier timelines have beyond the last `keep` of the time that they all cover. It fails,
     /// and deletes nothing, if the history forks, because the other world may need them.
     pub fn expire_earlier(&mut self, keep: Duration) -> Result<()> {
         if !self.chain[0].follows_all(&self.others) {
             return Err(fork(self.chain.iter().chain(&self.others))?);
         }
-        let moves = Vec::from_iter(self.chain.windows(2).map(|it| has_moved(&it[1].lineage, &it[0].lineage)));
+        let own = self.own_timelines()?;
         let (chosen, earlier) = self.chain.split_first_mut().expect("one has been chosen");
         let was_shortened = chosen.backup.longest_keep()? > keep;
         let is_restorable = || {
             chosen.newest().map_or(Ok(false), |newest| succeeded(chosen.backup.read_dependencies(&newest)))
         };
-        let (mut covered, mut is_before_move, mut is_last_before_move) = (chosen.covered(), false, false);
-        for (timeline, has_moved) in earlier.iter_mut().zip(moves) {
+        let mut covered = chosen.covered();
+        for timeline in earlier.iter_mut().filter(|it| own.contains(&it.backup.timeline())) {
             let backup = &mut timeline.backup;
-            is_before_move |= has_moved;
             let keep = match backup.longest_keep()? {
-                _ if backup.has_expired() => keep,
-                // An earlier release has not recorded its retention.
-                Duration::ZERO if is_before_move => Duration::MAX,
-                own if own > keep && (is_before_move || !was_shortened && !is_full(self.store)?) => own,
+                its if its > keep && !backup.has_expired() && !was_shortened && !is_full(self.store)? => its,
                 _ => keep,
             };
-            is_last_before_move |= has_moved;
-            if covered < keep || is_last_before_move {
+            if covered < keep {
                 backup.prune(keep.saturating_sub(covered))?;
             } else if backup.has_expired() || is_restorable()? {
                 backup.expire_before(backup.last.unwrap_or_default() + 1)?;
             }
-            is_last_before_move &= timeline.newest().is_none();
             covered += timeline.covered();
         }
         Ok(())
@@ -112,15 +106,17 @@ impl Location<'_> {
 }
 
 /// For a store that is too full for an agent to start in: cuts the surveys' timeline down to its last `keep`, and the
-/// earlier ones too unless the history forks or the nodes have moved.
+/// world's earlier ones too unless the history forks.
 pub fn make_room(store: &dyn Store, map: &Map, surveys: &[Survey], keep: Duration) -> Result<()> {
     let (Some((id, mut lineage)), true) = (lineage_of(map, surveys), is_full(store)?) else { return Ok(()) };
     let mut all = Timeline::all(store)?;
     Timeline::complete(&mut lineage, &all);
+    all.sort_by_key(|it| it.distance_to(&lineage));
+    let own = own_timelines(&all, folders_in(surveys, Some(id)).map(folder_name).collect())?;
     all.retain(|it| !it.backup.has_expired() && it.backup.cluster() == map.world.history);
     let is_one = all.iter().all(|it| it.backup.timeline() == id || it.distance_to(&lineage).is_some());
-    for Timeline { backup, lineage: its, .. } in &mut all {
-        if backup.timeline() == id || is_one && !has_moved(its, &lineage) {
+    for Timeline { backup, .. } in &mut all {
+        if backup.timeline() == id || is_one && own.contains(&backup.timeline()) {
             backup.prune(keep)?;
         }
     }
@@ -130,8 +126,4 @@ pub fn make_room(store: &dyn Store, map: &Map, surveys: &[Survey], keep: Duratio
 /// Whether the store refuses a write for lack of room.
 fn is_full(store: &dyn Store) -> Result<bool> {
     Ok(store.get(CLUSTER)?.is_some_and(|object| store.put(CLUSTER, object).is_err_and(|it| it.is_full())))
-}
-
-fn has_moved(earlier: &Lineage, later: &Lineage) -> bool {
-    !earlier.addresses.is_empty() && !earlier.addresses.iter().any(|it| later.addresses.contains(it))
 }

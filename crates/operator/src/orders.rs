@@ -56,8 +56,8 @@ impl Operator {
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
         let survey = |(_, answer)| match answer {
             Some(Response::Backup(BackupResponse::Survey(survey))) => Some(survey),
-            Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends))) => {
-                Some(Survey { log_ends: log_ends.into(), ..*survey })
+            Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends, folder))) => {
+                Some(Survey { log_ends: log_ends.into(), folder: Some(folder), ..*survey })
             }
             _ => None,
         };

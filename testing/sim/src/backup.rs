@@ -101,8 +101,11 @@ impl Sim {
     fn start_agent(&mut self) {
         let Some(map) = self.newest_map().cloned() else { return };
         let cores = self.nodes.iter().filter_map(|node| node.core.as_ref());
-        let surveys =
-            Vec::from_iter(cores.map(|core| Survey { log_ends: core.log_ends().into(), ..core.survey() }));
+        let surveys = Vec::from_iter(cores.map(|core| Survey {
+            log_ends: core.log_ends().into(),
+            folder: Some(core.data_folder().into()),
+            ..core.survey()
+        }));
         let found = Resumption::find(&self.backup.store, &map, &surveys, &mut self.backup.inspection);
         let Some(resumption) = found.expect("the backup is of this world") else { return };
         let (usual, dice) = (Settings::default(), &mut self.dice);

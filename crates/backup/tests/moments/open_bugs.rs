@@ -33,7 +33,7 @@ fn the_other_zones_are_backed_up_while_one_has_no_writer() {
     assert!(outage(20, [1, 0]).0, "the healthy zone has a gap");
 }
 
-/// backup-11 is open for a whole copy at the world's own addresses, which is just what a restart is.
+/// backup-11 is open for a clone of whole disks at the world's own addresses, which is just what a restart is.
 #[test]
 #[should_panic(expected = "the world's moments have expired")]
 fn a_whole_copy_never_expires_the_worlds_last_moment() {

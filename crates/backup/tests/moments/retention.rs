@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::timelines::{add_row, expire, live, newest_rows};
+use zonedb_format::backup::DataFolder;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_model::{NodeId, ReplicaId};
 
@@ -58,14 +59,15 @@ fn the_last_moment_before_all_nodes_changed_their_addresses_never_expires() {
         Backup::open(&rig.store, timeline).unwrap().record_keep(5 * SECOND).unwrap();
     }
     rig.run(30);
-    rig.map.nodes.values_mut().for_each(|node| node.address = "elsewhere".into());
+    let moments = rig.verify().unwrap().moments;
+    rig.move_node();
     for n in 1..3 {
         rig.start_world(60);
         add_row(&mut rig, n);
         rig.run(20);
         expire(&rig, 5).unwrap();
         assert_eq!(newest_rows(&rig, original), [row]);
-        assert!(rig.verify().unwrap().moments.len() < 20);
+        assert!(rig.verify().unwrap().moments.strip_prefix(&moments[..]).unwrap().len() < 20);
     }
 }
 
@@ -108,7 +110,7 @@ fn nothing_makes_a_copy_at_other_addresses_shorten_the_worlds_retention() {
         rig.backup().record_keep(keep * SECOND).unwrap();
         rig.run(30);
         let moments = rig.verify().unwrap().moments;
-        rig.map.nodes.values_mut().for_each(|node| node.address = "elsewhere".into());
+        rig.move_node();
         let twin = rig.start_world(60);
         rig.backup().record_keep(60 * SECOND).unwrap();
         rig.run(20);
@@ -126,7 +128,7 @@ fn copy_without_second_node(prepare: impl Fn(&mut Map)) {
     rig.backup().record_keep(3600 * SECOND).unwrap();
     rig.run(30);
     let moments = rig.verify().unwrap().moments;
-    rig.map.nodes.get_mut(&NodeId(1)).unwrap().address = "elsewhere".into();
+    rig.move_node();
     rig.start_world(60);
     rig.backup().record_keep(60 * SECOND).unwrap();
     rig.run(20);
@@ -142,9 +144,8 @@ fn a_node_without_replicas_does_not_put_a_copy_at_the_worlds_addresses() {
     }
 }
 
-/// seals-2 is open for a copy that goes on without a node that has replicas, as after `zonedb stop-waiting`.
+/// Bug seals-2. The copy goes on without a node that has replicas, as after `zonedb stop-waiting`.
 #[test]
-#[should_panic(expected = "the world's moments have expired")]
 fn an_absent_node_with_replicas_does_not_put_a_copy_at_the_worlds_addresses() {
     copy_without_second_node(|map| map.directory.replicas.push((ReplicaId(2), NodeId(2))));
 }
@@ -161,4 +162,59 @@ fn a_store_that_refuses_writes_for_another_reason_than_room_loses_nothing() {
     assert!(Location::open(&store, Some(later)).unwrap().expire_earlier(5 * SECOND).is_err());
     zonedb_backup::make_room(&store, &rig.map, &[rig.survey()], 5 * SECOND).unwrap();
     assert_eq!(rig.store.objects().len(), store.1);
+}
+
+fn folder(address: &str, number: u64) -> Option<DataFolder> {
+    Some(DataFolder { address: address.into(), number })
+}
+
+/// Bugs backup-11 and seals-9. The copy's map has the world's addresses, and its agent also hears the world's node.
+#[test]
+fn a_whole_copy_deletes_nothing_of_the_worlds_whatever_its_retention_and_however_full_the_store() {
+    let here = folder("", 1);
+    for (ours, theirs) in
+        [(&here, folder("", 2)), (&here, folder("elsewhere", 1)), (&None, folder("", 2)), (&None, None)]
+    {
+        let mut rig = Rig::new();
+        rig.folder.clone_from(ours);
+        let original = rig.start_world(0);
+        rig.backup().record_keep(5 * SECOND).unwrap();
+        rig.run(30);
+        let (objects, worlds) = (rig.store.objects().clone(), rig.survey());
+        rig.folder = theirs;
+        let twin = rig.start_world(60);
+        let surveys = [worlds, rig.survey()];
+        rig.backup().record_folders(&surveys).unwrap();
+        rig.backup().record_keep(60 * SECOND).unwrap();
+        rig.run(20);
+        zonedb_backup::make_room(&Full::of(&rig), &rig.map, &surveys, SECOND).unwrap();
+        expire(&rig, 1).unwrap();
+        assert!(objects.keys().all(|name| rig.store.objects().contains_key(name)), "{:?}", rig.folder);
+        assert!(Location::open(&rig.store, Some(twin)).unwrap().left_alone().unwrap().contains(&original));
+    }
+}
+
+/// Bug seals-9. An operator goes by these addresses when deleting a timeline.
+#[test]
+fn a_copy_whose_map_is_behind_is_listed_under_its_own_addresses() {
+    let (mut rig, ..) = live();
+    rig.go_back(0, 0);
+    rig.folder = folder("elsewhere", 2);
+    rig.start_world(60);
+    rig.run(5);
+    assert!(refusal(&rig, Target::Latest).ends_with("taken from elsewhere"));
+}
+
+#[test]
+fn a_world_that_replaces_its_folders_while_it_runs_expires_all_its_earlier_timelines() {
+    let (mut rig, original, _) = live();
+    for number in 2..5 {
+        rig.folder = folder("", number);
+        rig.backup().record_folders(&[rig.survey()]).unwrap();
+        rig.start_world(0);
+        rig.run(10);
+    }
+    expire(&rig, 5).unwrap();
+    assert!(Location::open(&rig.store, Some(original)).is_err());
+    assert_eq!(rig.location().unwrap().left_alone().unwrap(), []);
 }

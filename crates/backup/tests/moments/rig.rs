@@ -7,8 +7,8 @@ use zonedb_backup::{
     Store, Target, Upload, Verified,
 };
 use zonedb_format::backup::{
-    BackupOrder, BackupResponse, LogEnds, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart,
-    Tip,
+    BackupOrder, BackupResponse, DataFolder, LogEnds, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey,
+    TimelineStart, Tip,
 };
 use zonedb_format::log::Batch;
 use zonedb_format::map::{Holds, Map, MapUpdate, Member, Placement, World};
@@ -86,6 +86,8 @@ pub struct Rig {
     /// What the directory has recorded. The first timeline has the id 0, so that its objects have short names.
     pub starts: Vec<TimelineStart>,
     log_ends: LogEnds,
+    /// The node's. It names none at the first cluster version.
+    pub folder: Option<DataFolder>,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -117,8 +119,13 @@ impl Rig {
         let settings = Settings { snapshot_every: 5 * SECOND, ..Settings::default() };
         let starts =
             vec![TimelineStart { id: TimelineId::NONE, parent: TimelineId(u64::MAX), floor: Stamp(0) }];
-        let surveys =
-            [Survey { timeline: Some(TimelineId::NONE), starts: starts.clone(), ..Survey::default() }];
+        let folder = DataFolder { address: String::new(), number: 1 };
+        let surveys = [Survey {
+            timeline: Some(TimelineId::NONE),
+            starts: starts.clone(),
+            folder: Some(folder.clone().into()),
+            ..Survey::default()
+        }];
         let resumption =
             Resumption::find(&store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
         let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
@@ -139,6 +146,7 @@ impl Rig {
             trimmed: Position(0),
             starts,
             log_ends: LogEnds::new(),
+            folder: Some(folder),
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -150,6 +158,12 @@ impl Rig {
     pub fn restart(&mut self, seconds: u32) {
         (self.now, self.wall) = (self.now + seconds * SECOND, self.wall + seconds * SECOND);
         self.resume(&mut Inspection::default());
+    }
+
+    /// The node runs at another address from now on, and the map says so.
+    pub fn move_node(&mut self) {
+        self.map.nodes.get_mut(&NODE).unwrap().address = "elsewhere".into();
+        self.folder.as_mut().unwrap().address = "elsewhere".into();
     }
 
     fn timeline(&self) -> TimelineId {
@@ -393,6 +407,7 @@ impl Rig {
             timeline: Some(self.timeline()),
             starts: self.starts.clone(),
             log_ends: self.log_ends.clone().into(),
+            folder: self.folder.clone().map(Box::new),
         }
     }
 

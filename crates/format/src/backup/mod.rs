@@ -58,8 +58,8 @@ pub enum BackupResponse {
     Staged(u64),
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
-    /// The node's replicas, and [`Survey::log_ends`].
-    SurveyWithEnds(Box<Survey>, LogEnds),
+    /// The node's replicas, [`Survey::log_ends`] and [`Survey::folder`].
+    SurveyWithEnds(Box<Survey>, LogEnds, Box<DataFolder>),
 }
 
 /// One start of the logical clock. The directory records it before the clock runs.
@@ -115,6 +115,18 @@ pub struct Survey {
     /// Those of `starts`. They are large, so only [`BackupResponse::SurveyWithEnds`] carries them.
     #[serde(skip)]
     pub log_ends: Box<LogEnds>,
+    /// Where the node runs. Only [`BackupResponse::SurveyWithEnds`] carries it.
+    #[serde(skip)]
+    pub folder: Option<Box<DataFolder>>,
+}
+
+/// A node's data folder in its place. It is the same after a restart, and differs wherever `zonedb adopt` is called for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataFolder {
+    /// The node's own word for its address, which the map may not have yet.
+    pub address: String,
+    /// It is made from the folder's inode and time of birth.
+    pub number: u64,
 }
 
 /// One replica in a [`Survey`].

@@ -4,7 +4,8 @@ use super::Node;
 use super::routing::group_of;
 use crate::machine::Machine;
 use zonedb_format::backup::{
-    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
+    BackupOrder, BackupReport, BackupResponse, BackupStatus, DataFolder, LogEnds, LogPage, SnapshotPage,
+    Survey,
 };
 use zonedb_format::command::Command;
 use zonedb_format::operator::Response;
@@ -15,10 +16,17 @@ use zonedb_model::Moment;
 const PIECES_AN_ANSWER: usize = 4;
 
 /// What a node knows of backups.
-#[derive(Default)]
 pub struct Backup {
     /// What the agent last said, and when.
     heard: Option<(Moment, BackupStatus)>,
+    /// See [`DataFolder::number`].
+    folder: u64,
+}
+
+impl Backup {
+    pub fn new(folder: u64) -> Self {
+        Self { heard: None, folder }
+    }
 }
 
 impl Node {
@@ -40,9 +48,11 @@ impl Node {
         }
         Response::Backup(match order {
             BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),
-            BackupOrder::SurveyWithEnds(_) => {
-                BackupResponse::SurveyWithEnds(self.survey().into(), self.log_ends())
-            }
+            BackupOrder::SurveyWithEnds(_) => BackupResponse::SurveyWithEnds(
+                self.survey().into(),
+                self.log_ends(),
+                self.data_folder().into(),
+            ),
             BackupOrder::ReadCommands(timeline, _)
             | BackupOrder::ReadLogs(timeline, _)
             | BackupOrder::ReadSnapshot { timeline, .. }
@@ -87,6 +97,11 @@ impl Node {
             Some(Machine::Directory(Some(directory))) => directory.log_ends().clone(),
             _ => LogEnds::new(),
         }
+    }
+
+    /// Where it runs, for [`Survey::folder`].
+    pub fn data_folder(&self) -> DataFolder {
+        DataFolder { address: self.context.config.address.clone(), number: self.backup.folder }
     }
 
     /// What it would answer a backup agent now.

@@ -108,7 +108,7 @@ impl Node {
             games: games::GameLoader::new(load),
             identity,
             addresses: addresses::Addresses::default(),
-            backup: backup::Backup::default(),
+            backup: backup::Backup::new(recovered.folder),
             staging: staging::Staging::default(),
             roll_call,
             slowness: grey::Slowness::default(),

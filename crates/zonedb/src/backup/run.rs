@@ -144,8 +144,9 @@ async fn keep_going(
                 let inputs = Inputs { switches, maps: maps.clone(), missing };
                 let period = upkeep_period(args.keep, UPKEEP_EVERY);
                 let receipts = witness::keep_receipts(&operator, &store, &place, timeline, period, found);
-                let witnessing =
-                    async { tokio::join!(receipts, witness::settle_doubts(&operator, &store, timeline)).0 };
+                let doubts = witness::settle_doubts(&operator, &store, timeline);
+                let folders = witness::follow_folders(&operator, &store, timeline, period);
+                let witnessing = async { tokio::join!(receipts, doubts, folders).0 };
                 let ended = tokio::select! {
                     ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor, inputs) => ended,
                     never = witnessing => match never {},

@@ -1,13 +1,14 @@
-//! What only the running world can say of a stored backup: which timelines it should have, and which of them it continues.
+//! What only the running world can say of a stored backup: which timelines it should have, continues and owns.
 
 use super::blocking;
+use super::driver::SURVEY_WITHIN;
 use anyhow::Context;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use zonedb_backup::{Location, Loss, Receipt, Store};
+use zonedb_backup::{Backup, Location, Loss, Receipt, Store};
 use zonedb_model::TimelineId;
 use zonedb_operator::Operator;
 
@@ -67,6 +68,34 @@ pub async fn keep_receipts(
         let compared =
             compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
         pause = if compared.is_ok() { longest } else { longest.min(longer(pause)) };
+    }
+}
+
+/// Records the data folders of the nodes that join the timeline, and names the timelines that will never expire.
+pub async fn follow_folders(
+    operator: &Operator,
+    store: &Arc<dyn Store>,
+    timeline: TimelineId,
+    period: Duration,
+) {
+    let mut has_warned = false;
+    loop {
+        sleep(period).await;
+        let (store, surveys) =
+            (store.clone(), operator.survey(None, SURVEY_WITHIN).await.unwrap_or_default());
+        let record = move || {
+            Backup::open(&*store, timeline)?.record_folders(&surveys)?;
+            if has_warned { Ok(Vec::new()) } else { Location::open(&*store, Some(timeline))?.left_alone() }
+        };
+        // The status already says so if the store is in trouble.
+        let Ok(left_alone) = blocking(record).await else { continue };
+        for id in left_alone {
+            tracing::warn!(
+                "timeline {id} never expires, because it is not known to come from this world's data folders: delete it \
+                 once no world needs it"
+            );
+        }
+        has_warned = true;
     }
 }
 

@@ -234,7 +234,9 @@ async fn exported_rows(store: &Store, flags: &[&str]) -> usize {
 /// Kills the node, and starts it from a copy of its folder, which may be old.
 fn start_from(cluster: &mut Cluster, copy: &Path) {
     let node = &mut cluster.nodes[0];
-    node.kill();
+    if node.is_running() {
+        node.kill();
+    }
     node.set("--data", copy.display());
     node.data = copy.into();
     crate::adopting::adopt(node);
@@ -360,6 +362,29 @@ async fn an_agent_that_waits_for_the_world_serves_the_age_and_tells_the_status_w
     let says_why =
         async || status_text(&cluster).await.contains("waiting for the nodes' logical clock").then_some(());
     eventually("the status", says_why).await;
+}
+
+/// Bug backup-11. The copy lacks no transaction, and has the world's addresses and retention.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_copy_expires_its_own_earlier_timeline_and_never_the_worlds() {
+    let (mut cluster, store) = (Cluster::start(one_node()).await, Store::in_folder());
+    let (copy, mut agent) = (store.folder.path().join("copy"), store.agent(&cluster));
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    agent.set("--keep", "1s");
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    let original = store.timelines().remove(0);
+    cluster.nodes[0].kill();
+    crate::disks::copy_folder(&cluster.nodes[0].data, &copy);
+    start_from(&mut cluster, &copy);
+    backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+    let twin = store.timelines().into_iter().find(|it| *it != original).unwrap();
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    eventually("the copy's timeline to expire", async || twin.join("oldest").exists().then_some(())).await;
+    backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+    let original = original.file_name().unwrap().display().to_string();
+    assert_eq!(exported_rows(&store, &["--timeline", &original]).await, 1);
 }
 
 /// A standby agent takes over in the same way.
