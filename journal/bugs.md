@@ -88,9 +88,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-12](bugs/stores-12-cleared-letters-die-in-a-socket.md) | `dead-letters --clear` still deletes unread letters if its output is a socket | fixed |
 | [stores-2](bugs/stores-2-refused-writes-let-a-copy-expire-the-world.md) | Five seconds of refused writes made a copy's agent delete the world's moments | fixed |
 | [stores-5](bugs/stores-5-last-release-cannot-read-the-marks.md) | The last release could not read the new marks | fixed |
-| [seals-2](bugs/seals-2-retired-node-hides-a-move.md) | One retired node let a copy at other addresses delete the world's whole backup | partly fixed |
+| [seals-2](bugs/seals-2-retired-node-hides-a-move.md) | One retired node let a copy at other addresses delete the world's whole backup | fixed |
 | [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | fixed |
-| [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | open |
+| [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | fixed |
 
 ## Wrong answers
 
