@@ -36,8 +36,10 @@ pub enum Input {
     Admitted(ConnectionId, Admission),
     /// This call has been refused, but may have run at an earlier gateway. Answer it again, with its first answer if it has one.
     Inquire(ConnectionId, zonedb_protocol::Call),
-    /// Make no frames for this client.
+    /// Make no frames for this client, because its edge has said that it can take none.
     Blocked(ConnectionId),
+    /// Make no frames for this client, because its edge has yet to take the last ones.
+    AwaitsLink(ConnectionId),
     /// Frames for this client may go on.
     Drained(ConnectionId),
     /// The client has left, or the gateway has ended its connection.
@@ -115,18 +117,32 @@ struct Client {
     /// The bytes of its frames so far, and the total that its edge allows.
     sent_bytes: u64,
     credit: u64,
-    is_blocked: bool,
+    flow: Flow,
     is_signed_in: bool,
     /// Whom its `Welcome` has named.
     player: Option<Key>,
 }
 
+/// What a gateway was last told of a client's frames.
+#[derive(Clone, Copy, PartialEq)]
+enum Flow {
+    Open,
+    Blocked,
+    AwaitsLink,
+}
+
 impl Client {
     /// Tells the gateway if this client's frames must stop, or may go on.
     fn note_blocking(&mut self, id: ConnectionId, channel: &Channel, inputs: &mut VecDeque<Input>) {
-        let is_blocked = self.sent_bytes >= self.credit || channel.sender.holds_frame(self.route);
-        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
-            inputs.push_back(if is_blocked { Input::Blocked(id) } else { Input::Drained(id) });
+        let (flow, input) = if self.credit == 0 {
+            (Flow::Blocked, Input::Blocked(id))
+        } else if self.sent_bytes >= self.credit || channel.sender.holds_frame(self.route) {
+            (Flow::AwaitsLink, Input::AwaitsLink(id))
+        } else {
+            (Flow::Open, Input::Drained(id))
+        };
+        if std::mem::replace(&mut self.flow, flow) != flow {
+            inputs.push_back(input);
         }
     }
 }
@@ -440,7 +456,7 @@ impl EdgeLinks {
             route,
             sent_bytes: 0,
             credit,
-            is_blocked: false,
+            flow: Flow::Open,
             is_signed_in,
             player: None,
         });

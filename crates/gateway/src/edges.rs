@@ -1,13 +1,20 @@
 //! What a gateway knows of the edges through which its clients come.
 
+use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 use zonedb_format::map::Share;
 use zonedb_format::versions::Release;
-use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
+use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, SessionId};
 
 /// The most queued turns that pass an edge's full window in a row.
 const PASSES_MAX: u32 = 8;
+/// A crowd becomes late all at once, and only part of it need go. So an edge's clients are shed at this rate.
+const SHED_A_SECOND: u32 = 200;
+const SHED_AT_ONCE: usize = 20;
+/// After shedding a client, a gateway takes none like it for this long.
+const SHEDDING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Edges {
@@ -33,6 +40,8 @@ struct Room {
     waiting_with_long: Option<VecDeque<ClientId>>,
     /// How many queued turns may pass the full window. Each waiting client that is served earns the queue one.
     passes: u32,
+    /// For signed-in players and for guests: when one was last shed, and how many more may be.
+    shedding: [Option<(Moment, Allowance)>; 2],
 }
 
 impl Edges {
@@ -43,6 +52,23 @@ impl Edges {
     /// Every gateway counts as usable until the edge has said otherwise.
     pub fn can_use(&self, edge: EdgeId, gateway: GatewayId) -> bool {
         self.usable.get(&edge).is_none_or(|usable| usable.binary_search(&gateway).is_ok())
+    }
+
+    /// Whether a late client of this edge is to be shed now. That takes another gateway which the edge can use.
+    pub fn shed(&mut self, now: Moment, me: GatewayId, edge: EdgeId, is_guest: bool) -> bool {
+        if self.usable.get(&edge).is_none_or(|usable| usable.iter().all(|gateway| *gateway == me)) {
+            return false;
+        }
+        let shedding = &mut self.rooms.entry(edge).or_default().shedding[usize::from(is_guest)];
+        let (last, allowance) = shedding.get_or_insert((now, Allowance::new(SHED_A_SECOND, SHED_AT_ONCE)));
+        *last = now;
+        allowance.take(now)
+    }
+
+    /// Whether such a newcomer must be turned away. A slow edge keeps out no other's clients, and guests keep out only guests.
+    pub fn is_shedding(&self, now: Moment, edge: EdgeId, is_guest: bool) -> bool {
+        let shedding = self.rooms.get(&edge).and_then(|room| room.shedding[usize::from(is_guest)].as_ref());
+        shedding.is_some_and(|(last, _)| now - *last < SHEDDING_LASTS)
     }
 
     pub fn set_spread(&mut self, edge: EdgeId, gateways: Vec<GatewayId>) {

@@ -58,8 +58,8 @@ pub struct Gateway {
     signing_record: SigningRecord,
     next_upkeep: Moment,
     next_report: Moment,
-    /// The part of the clients that `tend_between_turns` came to last.
-    tended_part: usize,
+    /// How many parts of the clients have been due in `tend_between_turns`.
+    tended_parts: usize,
     stopping_since: Option<Moment>,
 }
 
@@ -78,7 +78,7 @@ impl Gateway {
             signing_record: SigningRecord::default(),
             next_upkeep: now,
             next_report: now,
-            tended_part: 0,
+            tended_parts: 0,
             stopping_since: None,
         }
     }
@@ -354,6 +354,9 @@ impl Gateway {
             let why = "this gateway has too many players' leaving still to record";
             return self.close(id, Farewell::HandOver(Err(Error::new(ErrorCode::Overloaded, why))));
         }
+        if self.cx.edges.is_shedding(self.cx.now, admitted.edge, admitted.is_guest) {
+            return self.close(id, Farewell::HandOver(Err(zonedb_edge::gateway_overloaded())));
+        }
         // With an older game it would fail, for good, subscriptions and calls that are in fact right.
         let map = self.cx.map();
         let known = hello.known.filter(|known| known.history == self.cx.history());
@@ -445,8 +448,12 @@ impl Gateway {
 
     /// The socket did not take all that it was told. It gets no frames until `on_drained`, but still gets answers.
     pub fn on_blocked(&mut self, id: ConnectionId) {
+        self.block(id, false);
+    }
+
+    fn block(&mut self, id: ConnectionId, awaits_link: bool) {
         if let Some(connection) = self.clients.named(id) {
-            connection.is_blocked = true;
+            (connection.is_blocked, connection.awaits_link) = (true, awaits_link);
         }
     }
 
@@ -473,6 +480,7 @@ impl Gateway {
             }
             Input::Inquire(id, call) => self.on_inquiry(now, id, call),
             Input::Blocked(id) => self.on_blocked(id),
+            Input::AwaitsLink(id) => self.block(id, true),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {
                 self.key_claims.forget(id);

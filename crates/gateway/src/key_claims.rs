@@ -191,6 +191,7 @@ impl KeyClaims {
         | Input::Admitted(id, _)
         | Input::Inquire(id, _)
         | Input::Blocked(id)
+        | Input::AwaitsLink(id)
         | Input::Drained(id)) = &input
         else {
             return Some(input);

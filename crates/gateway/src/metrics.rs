@@ -26,6 +26,8 @@ pub struct Metrics {
     pub holds: u64,
     pub resumes: u64,
     pub resets: u64,
+    /// Streams that were reset or shed because the gateway could not keep up with them.
+    pub late_streams: u64,
     pub redirects: u64,
     /// Connections that the game's `onAdmit` hook refused.
     pub refused_connections: u64,
@@ -54,7 +56,7 @@ impl AddAssign<&Self> for Metrics {
         add! {
             connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
-            feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos
+            feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams
         }
     }
 }

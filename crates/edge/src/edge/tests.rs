@@ -415,7 +415,7 @@ fn a_client_whose_frame_waits_for_the_link_gets_no_other_until_it_has_gone() {
         links.tell(id, ServerMessage::Stalled(Vec::new()));
     }
     links.tell(id, ServerMessage::Frame(Frame::default()));
-    assert!(matches!(links.next_input(), Some(Input::Blocked(blocked)) if blocked == id));
+    assert!(matches!(links.next_input(), Some(Input::AwaitsLink(blocked)) if blocked == id));
     rig.run(Duration::from_millis(100));
     assert_eq!(rig.drained, [id]);
 }

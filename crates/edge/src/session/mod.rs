@@ -53,6 +53,11 @@ pub fn key_unconfirmed() -> Error {
     Error::new(ErrorCode::Unavailable, "this gateway cannot reach the zone that says whose this key is")
 }
 
+/// Why a gateway sheds a client whose stream it cannot keep up with, and turns newcomers away meanwhile.
+pub fn gateway_overloaded() -> Error {
+    Error::new(ErrorCode::Overloaded, "this gateway cannot keep up with its clients' streams")
+}
+
 /// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
 pub fn household(address: IpAddr) -> IpAddr {
     match address.to_canonical() {

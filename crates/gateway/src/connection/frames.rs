@@ -114,7 +114,7 @@ impl Connection {
 
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
     pub fn on_drained(&mut self) {
-        self.is_blocked = false;
+        (self.is_blocked, self.awaits_link) = (false, false);
         self.wants_turn |= std::mem::take(&mut self.pace.is_owed_turn) || self.stream.draft_bytes().is_some();
     }
 
@@ -190,10 +190,15 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether it waits for the gateway's thread or for its edge's link.
+    pub(super) fn is_owed_time(&self) -> bool {
+        self.wants_turn || self.is_postponed || self.awaits_link
+    }
+
     /// A client is not late while it waits for its own socket, a shard or only a snapshot: refusing its calls would not help.
     fn note_whether_served(&mut self, cx: &Context, feeds: &Feeds) {
         let lacks_only_snapshots = || self.stream.is_starting() && self.stream.oldest_unsent(feeds).is_none();
-        if !(self.wants_turn || self.is_postponed) || lacks_only_snapshots() {
+        if !self.is_owed_time() || lacks_only_snapshots() {
             self.standing.note_served(cx.now, &cx.config);
         }
     }

@@ -4,6 +4,7 @@ mod admission;
 mod calls;
 mod frames;
 mod greeting;
+mod lateness;
 mod steering;
 mod subscriptions;
 
@@ -57,8 +58,10 @@ pub struct Connection {
     edge: EdgeId,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
-    /// Its socket is full.
+    /// Its last frames have yet to reach its socket, so it gets no more.
     pub is_blocked: bool,
+    /// What holds those up is its edge or the link to it, and not the socket.
+    pub awaits_link: bool,
     /// It has work that should not wait for the sweep.
     pub wants_turn: bool,
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
@@ -84,6 +87,7 @@ pub struct Connection {
     /// When it last added one. An earlier connection's lease in that table may have been closed at any time until then.
     leased_at: Moment,
     searches_under_way: usize,
+    lateness: lateness::Lateness,
 }
 
 impl Connection {
@@ -120,6 +124,7 @@ impl Connection {
             session: hello.session,
             number: hello.connection,
             is_blocked: false,
+            awaits_link: false,
             wants_turn: false,
             is_guest: admitted.is_guest,
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
@@ -138,6 +143,7 @@ impl Connection {
             steering: steering::Steering::new(hello.redirected),
             standing,
             searches_under_way: 0,
+            lateness: lateness::Lateness::catching_up(cx.now),
         }
     }
 

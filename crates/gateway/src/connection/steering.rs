@@ -195,8 +195,8 @@ impl Connection {
         Err(farewell)
     }
 
-    /// Hands over a client that has had no quiet moment, whatever the state of its stream. Its edge has all that the next
-    /// gateway needs. Otherwise a gateway would shed nobody just when it has too much to do.
+    /// Hands over a client that has had no quiet moment. Otherwise a gateway would keep everybody just when it has too much
+    /// to do. One with a costly backlog first catches up or is cut here, since each move would give it more time to lose.
     #[inline]
     pub fn leave_if_overdue(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         let is_overdue = self.steering.due.is_some_and(|due| due + OVERDUE_AFTER <= cx.now);
@@ -205,6 +205,7 @@ impl Connection {
         }
         let is_free = !self.is_blocked
             && !services.router.is_declining(self.client)
+            && !self.has_costly_backlog(cx, &services.feeds)
             && !self.depends_on_these_mirrors(&services.feeds, cx.now);
         let Some(farewell) = self.destination(cx).filter(|_| is_free) else {
             return Ok(self.release_held(cx, services)?);

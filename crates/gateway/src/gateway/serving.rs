@@ -11,7 +11,7 @@ use zonedb_views::work::Step;
 
 /// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
 const LANE_WORK_MAX: Duration = Duration::from_millis(8);
-/// In long rounds, each client is tended once in this many upkeeps. Its answers then save its edge a heartbeat.
+/// Each client is tended once in this many upkeeps. In long rounds, its answers then save its edge a heartbeat.
 const TENDED_PARTS: usize = 7;
 
 impl Gateway {
@@ -53,19 +53,23 @@ impl Gateway {
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
     }
 
-    /// Tells some clients their answers and hands over those that belong elsewhere, if their turns are too far apart for that.
+    /// Cuts the late streams among some of the clients. If turns are far apart, it also tells those clients their answers,
+    /// and hands over the ones that belong elsewhere.
     ///
     /// Neighbours go on handing clients to a late gateway. If it passed them on only in their turns, it would gather the
     /// more of a moving crowd the later it was.
     pub(super) fn tend_between_turns(&mut self) {
-        if self.cx.scheduler.round(self.cx.now)
-            <= self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
-        {
-            return;
-        }
-        self.tended_part = (self.tended_part + 1) % TENDED_PARTS;
-        for client in self.clients.part(self.tended_part, TENDED_PARTS) {
-            self.with(client, Connection::between_turns);
+        let has_long_rounds = self.cx.scheduler.round(self.cx.now)
+            > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32;
+        // The parts go by the clock, since a late gateway's upkeeps are late too.
+        let due = (self.cx.now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
+        let parts = (std::mem::replace(&mut self.tended_parts, due)..due).take(TENDED_PARTS);
+        let clients = parts.flat_map(|part| self.clients.part(part % TENDED_PARTS, TENDED_PARTS));
+        for client in clients.collect::<Vec<_>>() {
+            self.with(client, |connection, cx, services| {
+                connection.cut_if_late(cx, services)?;
+                if has_long_rounds { connection.between_turns(cx, services) } else { Ok(()) }
+            });
         }
     }
 

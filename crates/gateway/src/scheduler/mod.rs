@@ -8,7 +8,7 @@
 //!
 //! The lines that have work share the thread by fair queuing, first between the two classes and then within each. A sweep
 //! that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
-//! not enough, a client whose frames are late may make only one call for each frame. That bounds the work of a round however
+//! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
 mod load;
@@ -29,9 +29,9 @@ use zonedb_model::{Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
-/// A client may be this many calls ahead of its frames, since players' calls come unevenly.
+/// A late client may make this many calls for each frame, which is more than an ordinary player makes in a second.
 const CALLS_AHEAD_MAX: f32 = 4.0;
-/// A frame that is later than this earns its client fewer calls, in proportion. So costly calls cannot make rounds endless.
+/// A frame that is later than this earns its client fewer calls, by the cube of that. So costly calls cannot make rounds endless.
 const VERY_LATE_AFTER: Duration = Duration::from_secs(1);
 /// A connection that gets no changes lengthens the tick by this part of what another does. It still has its turn.
 const IDLE_CONNECTION_WEIGHT: f64 = 0.1;
@@ -69,7 +69,7 @@ pub struct Standing {
     pub is_queued: bool,
     /// When the gateway last owed it no work.
     served_at: Moment,
-    /// The calls that its last frame has earned it: one, unless that frame was very late.
+    /// The calls that its last frame has earned it.
     earned: f32,
     /// The calls that it has made beyond those that it has earned.
     calls_ahead: f32,
@@ -90,17 +90,21 @@ impl Standing {
         now - (self.served_at + config.longest_tick)
     }
 
+    /// Whether it has had to wait far longer than a tick for the gateway.
+    pub fn is_overdue(&self, now: Moment, config: &Config) -> bool {
+        self.lateness(now, config) > VERY_LATE_AFTER
+    }
+
     /// Notes that the client is up to date, or waits for something other than the gateway's time.
     pub fn note_served(&mut self, now: Moment, config: &Config) {
-        let lateness = self.lateness(now, config);
-        self.earned =
-            if lateness > VERY_LATE_AFTER { VERY_LATE_AFTER.div_duration_f32(lateness) } else { 1.0 };
+        let times_late = self.lateness(now, config).div_duration_f32(VERY_LATE_AFTER).max(1.0);
+        self.earned = CALLS_AHEAD_MAX / times_late.powi(3);
         (self.served_at, self.calls_ahead) = (now, (self.calls_ahead - self.earned).max(0.0));
     }
 
     /// Whether it has earned a call, or has had a frame so lately that it may call freely.
     fn may_call(&self, now: Moment, config: &Config) -> bool {
-        let free_span = (config.longest_tick + LATE_AFTER).as_secs_f32() * self.earned;
+        let free_span = (config.longest_tick + LATE_AFTER).as_secs_f32() * self.earned.min(1.0);
         self.calls_ahead + 1.0 <= CALLS_AHEAD_MAX || (now - self.served_at).as_secs_f32() <= free_span
     }
 }
@@ -383,7 +387,7 @@ impl Scheduler {
     /// Otherwise the clients that are prompt would keep most of the thread, and their calls would leave the rest ever
     /// further behind. Like a longer turn, this is done only while there are calls to refuse.
     pub fn is_starved_in_queue(&self, now: Moment, standing: &Standing, config: &Config) -> bool {
-        !standing.is_heavy && standing.lateness(now, config) > VERY_LATE_AFTER && self.has_many_calls(now)
+        !standing.is_heavy && standing.is_overdue(now, config) && self.has_many_calls(now)
     }
 
     fn has_many_calls(&self, now: Moment) -> bool {

@@ -1,6 +1,8 @@
 //! A crowd that walks about on a gateway which has little or no time to spare. The clock advances by the work that the
 //! gateway counts, so the tests do not depend on the machine.
 
+mod overload;
+
 use crate::isolation::row;
 use crate::rig::{EDGE, Rig};
 use std::time::Duration;
@@ -98,6 +100,10 @@ struct Crowd {
     lone_answers: u64,
     /// The longest that a bystander's step has waited for its frame.
     bystanders_delay: Duration,
+    /// How often streams were reset, in a test that allows it.
+    resets: Option<u64>,
+    /// The clients that were sent elsewhere.
+    handed_over: Vec<(ConnectionId, Result<GatewayId, zonedb_protocol::Error>)>,
 }
 
 impl Crowd {
@@ -148,6 +154,8 @@ impl Crowd {
             calls: 0,
             refusals: 0,
             bystanders_delay: Duration::ZERO,
+            resets: None,
+            handed_over: Vec::new(),
             steps: vec![Vec::new(); PLAYERS as usize],
         };
         for _ in 0..connected {
@@ -248,7 +256,9 @@ impl Crowd {
                     self.rig.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
                 }
                 Effect::Tell(client, ServerMessage::Frame(frame)) => {
-                    assert!(frame.reset.is_none());
+                    if frame.reset.is_some() {
+                        *self.resets.as_mut().expect("no stream is reset") += 1;
+                    }
                     let seen = &mut self.seen[client.0 as usize];
                     *seen = frame.frontier.get(ZONE).unwrap_or(*seen);
                     for step in self.steps[client.0 as usize].extract_if(.., |step| step <= seen) {
@@ -265,6 +275,7 @@ impl Crowd {
                     self.longest_answer =
                         self.longest_answer.max(self.rig.now - self.called[client.0 as usize]);
                 }
+                Effect::HandOver { id, to, .. } => self.handed_over.push((id, to)),
                 _ => {}
             }
         }

@@ -15,6 +15,7 @@
 
 mod advance;
 mod area;
+mod backlog;
 mod band;
 mod binding;
 mod closing;
@@ -48,6 +49,7 @@ mod wants;
 mod workbench;
 
 pub use advance::{Outcome, Progress};
+pub use backlog::Backlog;
 pub use closing::Closing;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};

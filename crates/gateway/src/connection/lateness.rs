@@ -1,0 +1,96 @@
+//! Cuts a stream that its gateway cannot keep up with, so that every overload ends.
+//!
+//! A stream is *late* once it has lost five seconds while it waited for the gateway's thread or for its edge's link. One
+//! that gains ground is never late, however far behind it is. A late stream is cut in whichever way leaves less work:
+//!
+//! - If it has missed more changes than its shards have rows, it is reset. Its token would only carry that work elsewhere.
+//! - Otherwise its client is *shed*: it goes to another gateway with its token, and misses nothing.
+//!
+//! So an overload leaves at most about one snapshot of work for each client. See `journal/ending-overload.md`.
+
+use super::{Connection, Farewell};
+use crate::context::{Context, Services};
+use crate::feeds::Feeds;
+use std::time::Duration;
+use zonedb_model::{Moment, rare};
+use zonedb_protocol::Reset;
+use zonedb_views::stream::Backlog;
+
+/// The time that a live stream may lose.
+const LIVE_SLACK: Duration = Duration::from_secs(5);
+/// The same, from a resume, a subscription, a stall or a full socket until the stream has caught up.
+const CATCHING_UP_SLACK: Duration = Duration::from_secs(30);
+/// A stream that is less than this behind has caught up.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
+/// If a connection's checks are this far apart, its gateway has been stopped and not busy.
+const PAUSE: Duration = Duration::from_secs(3);
+
+pub struct Lateness {
+    checked_at: Moment,
+    /// The least that the stream has been behind, plus the time for which it has waited for shards since.
+    excused: Duration,
+    /// How much further behind it may fall.
+    slack: Duration,
+}
+
+impl Lateness {
+    /// For a stream that may be behind through no fault of this gateway's.
+    pub fn catching_up(now: Moment) -> Self {
+        Self { checked_at: now, excused: Duration::MAX, slack: CATCHING_UP_SLACK }
+    }
+}
+
+impl Connection {
+    /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
+    pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        if !self.is_late(cx, &services.feeds) {
+            return Ok(());
+        }
+        if self.has_costly_backlog(cx, &services.feeds) {
+            rare!("gateway: a late stream is reset");
+            cx.metrics.late_streams += 1;
+            self.stream.reset(Reset::Expired);
+            (self.lateness.excused, self.lateness.slack) = (Duration::MAX, LIVE_SLACK);
+            self.wants_turn = true;
+        } else if !self.standing.is_heavy && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest) {
+            // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
+            rare!("gateway: a late client is shed");
+            cx.metrics.late_streams += 1;
+            return Err(Farewell::HandOver(Err(zonedb_edge::gateway_overloaded())));
+        }
+        Ok(())
+    }
+
+    /// Whether catching up would take more than one frame, and more work than a snapshot.
+    pub(super) fn has_costly_backlog(&self, cx: &Context, feeds: &Feeds) -> bool {
+        let changes_a_frame = cx.config.limits_of(self.is_guest).changes_a_frame;
+        let is_costly = |Backlog { changes, rows, .. }| changes > rows.max(changes_a_frame);
+        self.stream.backlog(feeds).is_some_and(is_costly)
+    }
+
+    fn is_late(&mut self, cx: &Context, feeds: &Feeds) -> bool {
+        let since_check = cx.now - std::mem::replace(&mut self.lateness.checked_at, cx.now);
+        if self.is_blocked && !self.awaits_link || self.is_stalled() || since_check > PAUSE {
+            self.lateness = Lateness::catching_up(cx.now);
+            return false;
+        }
+        let Some(backlog) = self.stream.backlog(feeds) else {
+            self.lateness.excused = Duration::MAX;
+            return false;
+        };
+        let waited = self.stream.oldest_unsent(feeds).map_or(Duration::ZERO, |mirrored| cx.now - mirrored);
+        // A past that has just been fetched is older than its wait here.
+        let behind = waited.max(backlog.span);
+        let waits_for_gateway = self.is_owed_time() || self.standing.is_overdue(cx.now, &cx.config);
+        let Lateness { excused, slack, .. } = &mut self.lateness;
+        if !waits_for_gateway {
+            *excused = excused.saturating_add(since_check);
+        }
+        *excused = behind.min(*excused);
+        if behind < CAUGHT_UP_WITHIN {
+            *excused = Duration::ZERO;
+            *slack = if self.stream.is_starting() { CATCHING_UP_SLACK } else { LIVE_SLACK };
+        }
+        waits_for_gateway && waited.min(behind - *excused) > *slack
+    }
+}

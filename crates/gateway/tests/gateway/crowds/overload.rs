@@ -1,0 +1,143 @@
+//! Overloads that refusing calls cannot end, and the streams that must not be cut for them.
+
+use super::{Crowd, Kind, PLAYERS, TREES};
+use crate::rig::EDGE;
+use std::time::Duration;
+use zonedb_edge::{Input, gateway_overloaded};
+use zonedb_gateway::ConnectionId;
+use zonedb_model::GatewayId;
+
+const WATCHERS: u64 = 100;
+
+impl Crowd {
+    /// A few players who make no calls, and have caught up.
+    fn of_watchers() -> Self {
+        let mut crowd = Self::partly_connected(Kind::Walkers, WATCHERS, |_| {});
+        crowd.step_every = Duration::from_secs(1_000_000);
+        crowd.play(Duration::from_secs(2), 1);
+        crowd
+    }
+
+    /// The players of other gateways take steps, which this one cannot refuse.
+    fn watch(&mut self, seconds: u64, steps_a_second: u64, slowness: u32) {
+        let (began, mut steps) = (self.rig.now, 0);
+        while self.rig.now - began < Duration::from_secs(seconds) {
+            while steps * 1000 <= steps_a_second * (self.rig.now - began).as_millis() as u64 {
+                self.commit_step((WATCHERS + steps % (PLAYERS - WATCHERS)) as usize);
+                steps += 1;
+            }
+            self.play(Duration::from_millis(10), slowness);
+        }
+    }
+
+    fn hear_from_edge(&mut self, input: Input) {
+        self.rig.gateway.on_edge_input(self.rig.now, input);
+    }
+
+    fn add_gateway(&mut self) {
+        self.hear_from_edge(Input::Usable(EDGE, vec![GatewayId(1), GatewayId(2)]));
+    }
+
+    fn admits_newcomer(&mut self, is_guest: bool) -> bool {
+        self.rig.are_guests = is_guest;
+        let before = self.rig.gateway.metrics().connections;
+        let id = self.rig.connect(PLAYERS, None);
+        let is_admitted = self.rig.gateway.metrics().connections > before;
+        self.rig.gateway.on_disconnect(self.rig.now, id);
+        is_admitted
+    }
+}
+
+/// stress-6 and x-scheduler.
+#[test]
+fn clients_catch_up_soon_after_an_overload_of_the_only_gateway() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.resets = Some(0);
+    crowd.watch(12, 10_000, 600);
+    crowd.play(Duration::from_secs(10), 600);
+    assert_eq!(crowd.longest_delay(), Duration::ZERO);
+    assert!(crowd.resets > Some(0) && crowd.handed_over.is_empty());
+}
+
+/// edges-21. Its next gateway had to fetch and send the same backlog.
+#[test]
+fn a_client_takes_no_costly_backlog_to_the_gateway_of_its_region() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.resets = Some(0);
+    crowd.hear_from_edge(Input::Spread(EDGE, vec![GatewayId(2)]));
+    (0..60_000).for_each(|step| crowd.commit_step((WATCHERS + step % (PLAYERS - WATCHERS)) as usize));
+    crowd.play(Duration::from_secs(10), 600);
+    assert_eq!(crowd.handed_over.len() as u64, WATCHERS);
+    let missed = crowd.head().0 - crowd.seen.iter().min().unwrap().0;
+    assert!(missed <= PLAYERS + TREES, "a client left {missed} changes behind");
+}
+
+#[test]
+fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
+    let mut crowd = Crowd::new();
+    crowd.step_every = Duration::from_secs(1_000_000);
+    crowd.add_gateway();
+    crowd.play(Duration::from_secs(3), 1);
+    let sheds = |_| {
+        crowd.watch(1, 100, 1000);
+        !crowd.handed_over.is_empty()
+    };
+    assert!((0..10).any(sheds));
+    assert!(!crowd.admits_newcomer(false));
+    crowd.watch(40, 100, 1000);
+    assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(gateway_overloaded())));
+    let kept = crowd.rig.gateway.metrics().connections;
+    assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
+}
+
+/// x-scheduler. A client whose frame waited for its edge counted as one that does not read.
+#[test]
+fn a_wait_for_an_edge_makes_a_client_late_and_a_wait_for_its_own_socket_does_not() {
+    let mut crowd = Crowd::of(Kind::Guests);
+    crowd.add_gateway();
+    crowd.play(Duration::from_secs(3), 1);
+    crowd.hear_from_edge(Input::Blocked(ConnectionId(1)));
+    crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(2)));
+    crowd.play(Duration::from_millis(4800), 1);
+    assert_eq!(crowd.handed_over, []);
+    crowd.play(Duration::from_millis(800), 1);
+    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(gateway_overloaded()))]);
+    assert!(crowd.admits_newcomer(false) && !crowd.admits_newcomer(true), "a guest keeps out only guests");
+}
+
+#[test]
+fn a_client_that_gains_ground_is_not_reset_however_long_it_takes() {
+    let mut crowd = Crowd::of_watchers();
+    (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::Blocked(ConnectionId(id))));
+    crowd.watch(45, 1000, 1);
+    (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::Drained(ConnectionId(id))));
+    crowd.watch(35, 1000, 600);
+    assert!(crowd.longest_delay() > Duration::from_secs(10), "{:?}", crowd.longest_delay());
+    crowd.watch(3, 1000, 1);
+    assert!(crowd.longest_delay() < Duration::from_secs(1) && crowd.handed_over.is_empty());
+}
+
+#[test]
+fn a_gateway_that_was_paused_cuts_nobody() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.add_gateway();
+    crowd.commit_step(0);
+    crowd.rig.now = crowd.rig.now + Duration::from_secs(8);
+    crowd.watch(2, 100, 1);
+    assert!(crowd.longest_delay() < Duration::from_secs(1) && crowd.handed_over.is_empty());
+}
+
+/// edges-21.
+#[test]
+fn no_ordinary_call_is_refused_while_frames_are_under_a_second_late() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.least_calls_a_second = 1);
+    crowd.step_every = Duration::from_millis(400);
+    for _ in 0..10 {
+        for (is_congested, millis) in [(true, 900), (false, 10)] {
+            crowd.hear_from_edge(Input::Congested(EDGE, is_congested));
+            crowd.play(Duration::from_millis(millis), 0);
+        }
+    }
+    assert!(crowd.bystanders_delay > Duration::from_millis(800), "{:?}", crowd.bystanders_delay);
+    assert_eq!(crowd.refusals, 0);
+}
