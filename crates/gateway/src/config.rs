@@ -38,6 +38,8 @@ pub struct Config {
     pub lane_connections: usize,
     /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
     pub least_calls_a_second: u32,
+    /// A live stream that has lost this much time to the gateway is cut.
+    pub late_after: Duration,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,
     /// The work to which each identity is entitled in one tick of the sweep. Any more is done in spare time.
@@ -74,6 +76,7 @@ impl Config {
             long_history_bytes: zonedb_format::feed::LONG_HISTORY_BYTES,
             lane_connections: 32,
             least_calls_a_second: 1000,
+            late_after: zonedb_protocol::STREAM_LATE_AFTER,
             slice: Duration::from_micros(250),
             entitlement: Duration::from_micros(50),
             draft_bytes: 128 << 20,

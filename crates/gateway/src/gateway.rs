@@ -751,6 +751,11 @@ impl Gateway {
             && self.stopping_since.is_none()
     }
 
+    /// Whether it turns some newcomers away because it cannot keep up with its clients' streams.
+    pub fn is_shedding(&self) -> bool {
+        self.cx.edges.is_shedding_any(self.cx.now)
+    }
+
     /// Whether every node has answered its reports. Until then it may turn away players of a game that has hooks.
     pub fn is_known_to_nodes(&self) -> bool {
         self.cx.is_known_to_nodes()

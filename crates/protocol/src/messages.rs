@@ -12,6 +12,8 @@ use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, S
 
 /// A gateway sends something at least this often, while the socket takes it.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(450);
+/// A gateway may cut a stream that has fallen this far behind while it waited for that gateway.
+pub const STREAM_LATE_AFTER: Duration = Duration::from_secs(5);
 /// A client sends something at least this often.
 pub const PING_EVERY: Duration = Duration::from_secs(10);
 /// A row remembers this many of a session's outcomes. A client therefore holds a call back while this many calls to

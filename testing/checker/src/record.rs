@@ -55,6 +55,9 @@ pub struct Setting {
     /// For L2 and L3. The longest that a well client may wait for an answer or a change that touches no
     /// outage. `None` if other faults, or the load, could excuse any wait.
     pub patience: Option<Duration>,
+    /// For S4 and S6, in a run in which gateways or edges may have been overloaded: how far behind a connected client must
+    /// be before it may be reset. `None` in a calm run.
+    pub late_after: Option<Duration>,
     /// For L2. The highest peak of any server, and what it may be.
     pub memory_peak_and_limit_bytes: Option<(u64, u64)>,
     /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
@@ -88,6 +91,7 @@ impl Setting {
             due: None,
             outages: Vec::new(),
             patience: None,
+            late_after: None,
             memory_peak_and_limit_bytes: None,
             audited: None,
             carried_rows: None,

@@ -35,7 +35,7 @@ pub struct Violation {
 }
 
 impl Promise {
-    pub(crate) fn broken(self, what: impl Into<String>) -> Violation {
+    pub fn broken(self, what: impl Into<String>) -> Violation {
         Violation { promise: self, client: None, row: None, positions: Vec::new(), what: what.into() }
     }
 }

@@ -52,6 +52,7 @@ impl Sim {
         config.answers_wait = id.is_multiple_of(4);
         config.lane_connections = scenario.cpu.lane_connections;
         config.least_calls_a_second = scenario.cpu.least_calls_a_second;
+        config.late_after = scenario.short_late_after.unwrap_or(config.late_after);
         crate::cpu::shrink_shares(&mut config);
         let thread = |thread| {
             let id = config.id.thread(thread);
@@ -69,6 +70,11 @@ impl Sim {
         };
         let backlog_bytes = if (id >> 2).is_multiple_of(2) { SMALL_BACKLOG_BYTES } else { BACKLOG_BYTES };
         ((0..threads).map(thread).collect(), Some(Box::new(Hub::new(threads, backlog_bytes))))
+    }
+
+    /// How late a stream must be to be cut, unless the run has been too calm for any cut.
+    pub fn late_after(&self) -> Option<Duration> {
+        self.scenario.short_late_after.or(self.has_overloaded_streams.then_some(zonedb_protocol::STREAM_LATE_AFTER))
     }
 
     /// Gives the hub of a running gateway an input, and carries out what follows.
@@ -211,8 +217,12 @@ impl turn::Driver for Driver<'_> {
         core.carry_out(links, |to, message| to_nodes.push((to, message)));
         let work = core.metrics().work_nanos / 1000;
         let uncharged = work - std::mem::replace(work_charged, work);
+        let has_cut = fitness.late_streams > 0;
         self.sim.newest_game = fitness.game_version.max(newest_game);
         self.sim.spend(host, 1 + uncharged);
+        if has_cut && self.sim.late_after().is_none() {
+            self.sim.fail(format!("{host:?} cut a stream for overload in a calm run (S6, L4)"));
+        }
         for (to, mut message) in to_nodes {
             if let Message::GatewayReport(report) = &mut message {
                 report.crowds.iter_mut().for_each(|(_, crowd)| *crowd *= self.sim.scenario.crowd_factor);

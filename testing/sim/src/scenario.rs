@@ -66,6 +66,8 @@ pub enum Focus {
     Clocks,
     /// Gateways are often far too slow for their clients, who flood them with calls. No seed draws this.
     Overload,
+    /// The same, where gateways cut a stream after a fraction of the usual time. No seed draws this.
+    Shedding,
     /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
     NoDetours,
     /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
@@ -128,6 +130,8 @@ pub struct Scenario {
     pub loses_kicks: bool,
     /// Every overload strikes a gateway.
     pub overloads_gateways: bool,
+    /// Gateways cut streams that are only this late.
+    pub short_late_after: Option<Duration>,
     pub loses_detours: bool,
     /// Its servers run two releases.
     pub upgrades: bool,
@@ -217,7 +221,8 @@ impl Scenario {
             spares_zones: focus == Some(Focus::LoneSharedOutage),
             has_stale_copies: focus == Some(Focus::StaleCopies),
             loses_kicks: focus == Some(Focus::LostKicks),
-            overloads_gateways: focus == Some(Focus::Overload),
+            overloads_gateways: matches!(focus, Some(Focus::Overload | Focus::Shedding)),
+            short_late_after: (focus == Some(Focus::Shedding)).then_some(millis(300)),
             loses_detours: focus == Some(Focus::NoDetours),
             upgrades: focus == Some(Focus::Upgrade),
             has_subjects: false,
@@ -295,7 +300,7 @@ impl Scenario {
                     return self.into_churning(dice);
                 }
             }
-            Focus::Overload => {
+            Focus::Overload | Focus::Shedding => {
                 self.faults.push((Kind::Overload, all_faults));
                 self.cpu.least_calls_a_second = 1;
             }

@@ -40,6 +40,7 @@ impl Sim {
             }
             What::Overload(host, times) => {
                 self.process(host).slowed = (until, times);
+                self.has_overloaded_streams |= !matches!(host, Host::Node(_));
                 self.note_trouble(host, until);
             }
             What::Outage { machines } => self.put_out(machines, until),

@@ -822,6 +822,19 @@ fn forbids_reset_ahead_of_changes(
     scene.breaks(Promise::S6)
 }
 
+#[test]
+fn s6_allows_a_reset_within_the_retention_only_to_a_late_client_in_an_overload() {
+    let overload = Some(zonedb_protocol::STREAM_LATE_AFTER);
+    for (late_after, missed, is_allowed) in [(None, 1000, false), (overload, 5000, false), (overload, 1000, true)] {
+        let mut scene = Scene::new(GAME);
+        scene.0.setting.late_after = late_after;
+        scene.subscribe("me");
+        scene.commit(ms(missed), ZONES[0], Change::Insert(player(Key(2), ZONES[0])));
+        scene.snapshot(ms(9000), "me", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::S6), !is_allowed, "{late_after:?}, {missed}");
+    }
+}
+
 /// Bug promises-980.
 #[test]
 fn s6_allows_no_reset_of_a_client_that_is_ahead_of_a_column() {

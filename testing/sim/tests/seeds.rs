@@ -135,6 +135,15 @@ fn clients_that_are_always_moved_between_gateways_pass() {
     }
 }
 
+/// stress-6.
+#[test]
+fn gateways_that_shed_and_reset_late_streams_keep_every_promise() {
+    let summary = all_pass_with(Some(Focus::Shedding), &Vec::from_iter(1..=60));
+    for path in ["gateway: a late client is shed", "gateway: a late stream is reset"] {
+        assert!(summary.rare[path].1 >= 3, "{summary}");
+    }
+}
+
 /// edges-21.
 #[test]
 fn overloaded_gateways_refuse_calls_and_recover() {

@@ -16,12 +16,10 @@ use zonedb_model::{Moment, rare};
 use zonedb_protocol::Reset;
 use zonedb_views::stream::Backlog;
 
-/// The time that a live stream may lose.
-const LIVE_SLACK: Duration = Duration::from_secs(5);
-/// The same, from a resume, a subscription, a stall or a full socket until the stream has caught up.
-const CATCHING_UP_SLACK: Duration = Duration::from_secs(30);
-/// A stream that is less than this behind has caught up.
-const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
+/// From a resume, a subscription, a stall or a full socket until it has caught up, a stream may lose this many times as much.
+const CATCHING_UP_TIMES: u32 = 6;
+/// A stream has caught up once it is behind by less than this part of what makes it late.
+const CAUGHT_UP_ONE_IN: u32 = 5;
 /// If a connection's checks are this far apart, its gateway has been stopped and not busy.
 const PAUSE: Duration = Duration::from_secs(3);
 
@@ -29,14 +27,21 @@ pub struct Lateness {
     checked_at: Moment,
     /// The least that the stream has been behind, plus the time for which it has waited for shards since.
     excused: Duration,
-    /// How much further behind it may fall.
-    slack: Duration,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Live,
+    CatchingUp,
+    /// It has been reset for being late, and has yet to get its snapshots.
+    Reset,
 }
 
 impl Lateness {
     /// For a stream that may be behind through no fault of this gateway's.
     pub fn catching_up(now: Moment) -> Self {
-        Self { checked_at: now, excused: Duration::MAX, slack: CATCHING_UP_SLACK }
+        Self { checked_at: now, excused: Duration::MAX, phase: Phase::CatchingUp }
     }
 }
 
@@ -50,7 +55,7 @@ impl Connection {
             rare!("gateway: a late stream is reset");
             cx.metrics.late_streams += 1;
             self.stream.reset(Reset::Expired);
-            (self.lateness.excused, self.lateness.slack) = (Duration::MAX, LIVE_SLACK);
+            (self.lateness.excused, self.lateness.phase) = (Duration::MAX, Phase::Reset);
             self.wants_turn = true;
         } else if !self.standing.is_heavy && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest) {
             // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
@@ -61,36 +66,39 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether catching up would take more than one frame, and more work than a snapshot.
+    /// Whether catching up from its client's token would take more than one frame, and more work than a snapshot.
     pub(super) fn has_costly_backlog(&self, cx: &Context, feeds: &Feeds) -> bool {
         let changes_a_frame = cx.config.limits_of(self.is_guest).changes_a_frame;
         let is_costly = |Backlog { changes, rows, .. }| changes > rows.max(changes_a_frame);
-        self.stream.backlog(feeds).is_some_and(is_costly)
+        self.stream.backlog(feeds).map_or(self.lateness.phase == Phase::Reset, is_costly)
     }
 
     fn is_late(&mut self, cx: &Context, feeds: &Feeds) -> bool {
         let since_check = cx.now - std::mem::replace(&mut self.lateness.checked_at, cx.now);
-        if self.is_blocked && !self.awaits_link || self.is_stalled() || since_check > PAUSE {
-            self.lateness = Lateness::catching_up(cx.now);
-            return false;
-        }
         let Some(backlog) = self.stream.backlog(feeds) else {
             self.lateness.excused = Duration::MAX;
             return false;
         };
+        if self.is_blocked && !self.awaits_link || self.is_stalled() || since_check > PAUSE {
+            self.lateness = Lateness::catching_up(cx.now);
+            return false;
+        }
         let waited = self.stream.oldest_unsent(feeds).map_or(Duration::ZERO, |mirrored| cx.now - mirrored);
         // A past that has just been fetched is older than its wait here.
         let behind = waited.max(backlog.span);
         let waits_for_gateway = self.is_owed_time() || self.standing.is_overdue(cx.now, &cx.config);
-        let Lateness { excused, slack, .. } = &mut self.lateness;
+        let Lateness { excused, phase, .. } = &mut self.lateness;
         if !waits_for_gateway {
             *excused = excused.saturating_add(since_check);
         }
         *excused = behind.min(*excused);
-        if behind < CAUGHT_UP_WITHIN {
+        if behind < cx.config.late_after / CAUGHT_UP_ONE_IN {
             *excused = Duration::ZERO;
-            *slack = if self.stream.is_starting() { CATCHING_UP_SLACK } else { LIVE_SLACK };
+            *phase = if self.stream.is_starting() { Phase::CatchingUp } else { Phase::Live };
+        } else if *phase == Phase::Reset {
+            *phase = Phase::Live;
         }
-        waits_for_gateway && waited.min(behind - *excused) > *slack
+        let slack = cx.config.late_after * if *phase == Phase::CatchingUp { CATCHING_UP_TIMES } else { 1 };
+        waits_for_gateway && waited.min(behind - *excused) > slack
     }
 }

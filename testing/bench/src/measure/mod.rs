@@ -176,6 +176,9 @@ pub fn judge(recording: &Recording, lookup: Option<&Lookup>) -> Result<Outcome> 
         clients.filter(|client| lookup.is_some() && client.detail > Detail::Calls).collect();
     let deeds = &history.deeds_seen_by(&observers, |caller| callers.diary(caller).is_some());
     recording.tally.violations.iter().for_each(|violation| verdict.add(violation.clone()));
+    if record.setting.late_after.is_none() {
+        crate::part::overload::cuts(&recording.footprints).for_each(|violation| verdict.add(violation));
+    }
     let survey = Survey {
         plan,
         recording,

@@ -52,6 +52,7 @@ pub struct Reading {
     pub link_writes: Option<f64>,
     pub link_bytes: Option<f64>,
     pub client_writes: Option<f64>,
+    pub late_streams: Option<f64>,
     answers: Option<f64>,
     answer_microseconds: Option<f64>,
 }
@@ -78,6 +79,7 @@ impl Reading {
                 name.ends_with("link_sent_bytes_total") || name == "peer_sent_bytes_total"
             }),
             client_writes: sum(|name| name == "gateway_writes_total" || name == "edge_writes_total"),
+            late_streams: sum(|name| name == "gateway_late_streams_total"),
             answers: sum(|name| name == "answers_total"),
             answer_microseconds: sum(|name| name == "answer_microseconds_total"),
         }

@@ -4,6 +4,7 @@ use super::flaws::{Fault, Flaw};
 use super::{drops, joining, progress};
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
+use std::time::Duration;
 use zonedb_model::{Frontier, Position, ShardId};
 use zonedb_protocol::{At, ErrorCode, Reset, SubscriptionId};
 
@@ -227,10 +228,29 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
             None
         }
         Some(Reset::Expired) => {
-            (!may_have_expired(step)).then_some("all that it lacked was within retention")
+            (!may_have_expired(step) && !was_late(step)).then_some("all that it lacked was within retention")
         }
         Some(Reset::BadToken) => Some("it presented no bad token"),
         Some(Reset::Redefined) => Some("none of its queries was redefined"),
+    }
+}
+
+/// Whether the run was an overload, and the client had been connected and behind for long enough to be cut.
+fn was_late(step: &Step) -> bool {
+    step.stream.history.setting.late_after.is_some_and(|age| {
+        step.stream.connected_at + age <= step.now
+            && step.stream.frontier.iter().any(|had| is_next_older(step, had, age))
+    })
+}
+
+/// Whether the transaction after this position was at least so old when the frame came.
+fn is_next_older(step: &Step, (shard, had): (ShardId, Position), age: Duration) -> bool {
+    let history = step.stream.history;
+    let latest = history.setting.wall(step.now) + history.setting.clock_error;
+    let commits = history.timeline(shard).map_or(&[][..], |timeline| &timeline.log.commit_times);
+    match commits.get(commits.partition_point(|(last, _)| *last <= had)) {
+        Some((_, committed)) => *committed + age <= step.now,
+        None => history.time(At { shard, position: had.next() }).is_some_and(|time| time + age <= latest),
     }
 }
 
@@ -238,17 +258,7 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
 /// That includes what a joining shard has after the logical timestamp at which it joins.
 fn may_have_expired(step: &Step) -> bool {
     let history = step.stream.history;
-    let latest = history.setting.wall(step.now) + history.setting.clock_error;
-    let retention = history.setting.retention;
-    let is_old = |(shard, had): (ShardId, Position)| {
-        let commits = history.timeline(shard).map_or(&[][..], |timeline| &timeline.log.commit_times);
-        match commits.get(commits.partition_point(|(last, _)| *last <= had)) {
-            Some((_, committed)) => *committed + retention <= step.now,
-            None => history
-                .time(At { shard, position: had.next() })
-                .is_some_and(|time| time + retention <= latest),
-        }
-    };
+    let is_old = |had| is_next_older(step, had, history.setting.retention);
     let frontier = &step.stream.frontier;
     if !history.covers(frontier) || frontier.iter().any(is_old) {
         return true;

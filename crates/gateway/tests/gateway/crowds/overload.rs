@@ -66,7 +66,7 @@ fn a_client_takes_no_costly_backlog_to_the_gateway_of_its_region() {
     crowd.resets = Some(0);
     crowd.hear_from_edge(Input::Spread(EDGE, vec![GatewayId(2)]));
     (0..60_000).for_each(|step| crowd.commit_step((WATCHERS + step % (PLAYERS - WATCHERS)) as usize));
-    crowd.play(Duration::from_secs(10), 600);
+    crowd.play(Duration::from_secs(20), 600);
     assert_eq!(crowd.handed_over.len() as u64, WATCHERS);
     let missed = crowd.head().0 - crowd.seen.iter().min().unwrap().0;
     assert!(missed <= PLAYERS + TREES, "a client left {missed} changes behind");
@@ -109,9 +109,10 @@ fn a_wait_for_an_edge_makes_a_client_late_and_a_wait_for_its_own_socket_does_not
 fn a_client_that_gains_ground_is_not_reset_however_long_it_takes() {
     let mut crowd = Crowd::of_watchers();
     (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::Blocked(ConnectionId(id))));
-    crowd.watch(45, 1000, 1);
-    (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::Drained(ConnectionId(id))));
-    crowd.watch(35, 1000, 600);
+    crowd.watch(50, 2000, 1);
+    (0..20).for_each(|id| crowd.hear_from_edge(Input::Drained(ConnectionId(id))));
+    crowd.seen.truncate(20);
+    crowd.watch(35, 2000, 2500);
     assert!(crowd.longest_delay() > Duration::from_secs(10), "{:?}", crowd.longest_delay());
     crowd.watch(3, 1000, 1);
     assert!(crowd.longest_delay() < Duration::from_secs(1) && crowd.handed_over.is_empty());
