@@ -9,6 +9,7 @@ use crate::confirmed_time::ConfirmedTime;
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_edge::Reach;
 use zonedb_format::map::{Map, MapUpdate, Placement};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{GatewayId, Moment, NodeId, ShardId, Timestamp};
@@ -36,12 +37,14 @@ pub struct Cluster {
     /// Part of a large message has come since the last round.
     is_receiving: bool,
     pub time: ConfirmedTime,
-    pub checkups: Checkups,
+    checkups: Checkups,
 }
 
 struct Link {
     needed: Moment,
     has_answered: bool,
+    /// Its node knew of no leader at its last checkup.
+    is_stranded: bool,
     silence: Silence,
 }
 
@@ -104,7 +107,7 @@ impl Cluster {
     pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
         let link = self.links.entry(node).or_insert_with(|| {
             effects.send(node, Message::Ping(self.time.at(now)));
-            Link { needed: now, has_answered: false, silence: Silence { unanswered: 1, unheard: 1 } }
+            Link { needed: now, has_answered: false, is_stranded: false, silence: Silence { unanswered: 1, unheard: 1 } }
         });
         link.needed = now;
         link.has_answered && !link.is_silent()
@@ -171,6 +174,23 @@ impl Cluster {
         }
     }
 
+    pub fn on_checked_up(&mut self, node: NodeId, round_trip: Duration, is_stranded: bool) {
+        self.checkups.on_answer(round_trip, is_stranded);
+        self.links.entry(node).and_modify(|link| link.is_stranded = is_stranded);
+    }
+
+    /// How well it reaches the cluster. It is stranded only if no node that answers it knows of a leader (L4).
+    pub fn overall_reach(&self) -> Reach {
+        match self.checkups.reach() {
+            Reach::Stranded if self.may_reach_leader() => Reach::default(),
+            reach => reach,
+        }
+    }
+
+    fn may_reach_leader(&self) -> bool {
+        self.links.values().any(|link| !link.is_silent() && !link.is_stranded)
+    }
+
     pub fn on_link_down(&mut self, node: NodeId) {
         if let Some(link) = self.links.get_mut(&node) {
             link.silence.unheard = link.silence.unheard.max(SILENT_AFTER_PINGS + 1);
@@ -214,6 +234,12 @@ impl Cluster {
         let is_served = was_told_the_time && !answering.is_empty() && !self.checkups.was_last_stranded();
         if !is_getting_map && (!is_served || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
+        }
+        // It is about to call itself stranded, which takes the word of every node that it can reach.
+        if self.checkups.was_last_stranded() && !self.may_reach_leader() {
+            for node in Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())) {
+                self.reach(now, node, effects);
+            }
         }
         if self.map.is_some() {
             self.silence.lengthen();
@@ -263,6 +289,30 @@ mod tests {
             seed
         };
         assert_eq!(std::collections::BTreeSet::from([1, 2, 3].map(first_asked)).len(), 3);
+    }
+
+    /// x-manual-limits. Five such answers in a row made its edges ask their clients to leave.
+    #[test]
+    fn a_gateway_is_stranded_only_if_every_node_that_it_reaches_is() {
+        for stranded in [6, 13] {
+            let mut cx = crate::testing::context();
+            let mut was_stranded = false;
+            for _ in 0..40 {
+                cx.now = cx.now + PING_EVERY;
+                for node in (0..13).map(NodeId) {
+                    cx.cluster.reach(cx.now, node, &mut cx.effects);
+                    cx.cluster.on_pong(cx.now, node, 1, None, &mut cx.effects);
+                }
+                cx.cluster.poll(cx.now, &mut cx.effects);
+                for effect in cx.effects.0.drain(..) {
+                    if let Effect::Send(Peer::Node(node), Message::Checkup { .. }) = effect {
+                        cx.cluster.on_checked_up(node, Duration::ZERO, node.0 < stranded);
+                    }
+                }
+                was_stranded |= cx.cluster.overall_reach() == Reach::Stranded;
+            }
+            assert_eq!(was_stranded, stranded == 13);
+        }
     }
 
     /// An overloaded gateway once took itself for cut off, and its clients' reconnects then kept it overloaded.

@@ -110,7 +110,7 @@ impl Gateway {
                 cx.cluster.on_pong(now, node, map_version, time, &mut cx.effects)
             }
             (Message::CheckedUp { sent, is_stranded, .. }, _) => {
-                cx.cluster.checkups.on_answer(now - Moment(sent), is_stranded)
+                cx.cluster.on_checked_up(node, now - Moment(sent), is_stranded)
             }
             (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => {
                 self.presences.on_ack(cx, node, ack, None)
@@ -718,7 +718,7 @@ impl Gateway {
         if self.map().is_some() {
             edges.set_history(self.cx.history());
         }
-        edges.set_reach(self.cx.cluster.checkups.reach());
+        edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
             if let Effect::Tell(id, _) = effect {

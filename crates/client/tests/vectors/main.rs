@@ -260,6 +260,17 @@ fn connections() -> Scene {
     scene
 }
 
+fn overload() -> Scene {
+    let mut scene = watching("a client that is shed keeps its rows, token and calls, and may be reset later");
+    scene.call("ping", json!({}));
+    for _ in 0..3 {
+        scene.receive(ServerMessage::Goodbye(error(ErrorCode::Overloaded))).wait(0).step("open");
+    }
+    scene.welcome(7).receive(committed(1, Value::Null)).frame(frame(&[(0, 6), (1, 5)], []));
+    scene.frame(Frame { reset: Some(Reset::Expired), ..frame(&[(0, 9), (1, 9)], [snapshot(1, 2)]) });
+    scene
+}
+
 fn accounts() -> [Scene; 3] {
     let mut renewed = watching("a renewed credential: calls wait to hear that it names the same player");
     renewed.call("ping", json!({})).step("closed").credential("renewed").wait(0).step("open");
@@ -448,7 +459,7 @@ fn settling() -> Scene {
 fn the_shared_vectors_are_what_this_client_does() {
     // Scenes are large, and a chain of their arrays would overflow the stack.
     let mut scenes =
-        vec![values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections()];
+        vec![values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections(), overload()];
     scenes.extend([
         births("pending", None),
         births_of_overlapping_calls(),
