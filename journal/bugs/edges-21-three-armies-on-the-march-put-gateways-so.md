@@ -67,3 +67,11 @@ Refusals now come promptly, and a late gateway no longer gathers a marching crow
 
 `three_armies.toml` kept every promise in two runs of two, and 24% and 32% of its calls failed. `action.toml` and `storm_tls.toml` kept them in one run each.
 The bug stays open. The workload meets 3 of its 20 bounds, a view was up to 36 s late, and a rule that moved 29% more clients [broke S5 again](../late-gateways.md#why-the-load-is-uneven).
+
+## Since late streams are cut
+
+A stream that loses five seconds is now reset or shed ([ending-overload.md](../ending-overload.md)). Two more parts of this bug are fixed, with tests in `crates/gateway/tests/gateway/crowds/overload.rs`:
+
+- **A late client that was handed over could go without its own writes,** since its backlog went with it. One with a costly backlog now first catches up or is reset. The test is `a_client_takes_no_costly_backlog_to_the_gateway_of_its_region`.
+- **Ordinary calls were refused once frames were 0.4 s late,** since a frame earned one call. It now earns four until it is a second late, and beyond that fewer by the cube of its lateness.
+  So an overloaded gateway's rounds can settle above a second, where they were shorter. The test is `no_ordinary_call_is_refused_while_frames_are_under_a_second_late`.

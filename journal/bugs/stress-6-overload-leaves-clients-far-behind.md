@@ -1,19 +1,24 @@
 # stress-6: A small script for edges-21
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of gateways and edges under stress (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of gateways and edges under stress (a model) overloaded one gateway thread for 12 s, with 80 watchers of 64 filtered views each. All of them still lacked their own committed write 40 s later (L1).
 
-- **Class:** PROMISE. It is known.
-- **Takes:** an overload of one gateway thread, by 90 clients within their limits.
-- **Promise:** L1, and the brief: "If a client falls too far behind ... the server cuts the stream and sends a fresh snapshot."
-- **Seen** with `6_overload_leaves_clients_far_behind.py`, which takes about a minute. After 12 s of load, all 80 watchers lacked their own committed write 10 s later, in 3 of 3, and still after 40 s. No call was refused, and no reset or `Stalled` came. The control held, in 3 of 3.
-- **Cause** (by reading): `Scheduler::admits_call` goes by the caller's own frames, and the callers here are prompt. `mend` resets a stream only when its past is gone, however much more its backlog costs than a snapshot.
-  The watchers have many filtered views, like the marshals of `three_armies.toml`. The script has no hand-overs.
-- **Fix:** reset a stream whose backlog would take the gateway much longer than its snapshots, and allow that in S6.
+## Cause
+
+A gateway refused only the calls of clients whose own frames were late, and these callers were prompt. It reset a stream only once its past was gone, however much more its backlog cost than a snapshot.
+
+## Fix
+
+A stream that has lost five seconds to its gateway is reset or shed ([ending-overload.md](../ending-overload.md)).
 
 ## Test
 
-`testing/known-bugs/stress/6_overload_leaves_clients_far_behind.py` is expected to fail.
+`clients_catch_up_soon_after_an_overload_of_the_only_gateway` in `crates/gateway/tests/gateway/crowds/overload.rs`, and `zonedb-sim --focus shedding`.
+With the tester's script, every watcher had its write 2 s after the load, in two runs of two.
+
+## Cost
+
+S6 now allows that reset, and the client misses the events in between. Each watcher of the script was reset twice.
