@@ -107,7 +107,12 @@ impl Cluster {
     pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
         let link = self.links.entry(node).or_insert_with(|| {
             effects.send(node, Message::Ping(self.time.at(now)));
-            Link { needed: now, has_answered: false, is_stranded: false, silence: Silence { unanswered: 1, unheard: 1 } }
+            Link {
+                needed: now,
+                has_answered: false,
+                is_stranded: false,
+                silence: Silence { unanswered: 1, unheard: 1 },
+            }
         });
         link.needed = now;
         link.has_answered && !link.is_silent()

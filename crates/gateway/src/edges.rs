@@ -72,7 +72,9 @@ impl Edges {
     }
 
     pub fn is_shedding_any(&self, now: Moment) -> bool {
-        self.rooms.keys().any(|edge| self.is_shedding(now, *edge, false) || self.is_shedding(now, *edge, true))
+        self.rooms
+            .keys()
+            .any(|edge| self.is_shedding(now, *edge, false) || self.is_shedding(now, *edge, true))
     }
 
     pub fn set_spread(&mut self, edge: EdgeId, gateways: Vec<GatewayId>) {

@@ -74,7 +74,9 @@ impl Sim {
 
     /// How late a stream must be to be cut, unless the run has been too calm for any cut.
     pub fn late_after(&self) -> Option<Duration> {
-        self.scenario.short_late_after.or(self.has_overloaded_streams.then_some(zonedb_protocol::STREAM_LATE_AFTER))
+        self.scenario
+            .short_late_after
+            .or(self.has_overloaded_streams.then_some(zonedb_protocol::STREAM_LATE_AFTER))
     }
 
     /// Gives the hub of a running gateway an input, and carries out what follows.

@@ -825,7 +825,9 @@ fn forbids_reset_ahead_of_changes(
 #[test]
 fn s6_allows_a_reset_within_the_retention_only_to_a_late_client_in_an_overload() {
     let overload = Some(zonedb_protocol::STREAM_LATE_AFTER);
-    for (late_after, missed, is_allowed) in [(None, 1000, false), (overload, 5000, false), (overload, 1000, true)] {
+    for (late_after, missed, is_allowed) in
+        [(None, 1000, false), (overload, 5000, false), (overload, 1000, true)]
+    {
         let mut scene = Scene::new(GAME);
         scene.0.setting.late_after = late_after;
         scene.subscribe("me");

@@ -458,8 +458,16 @@ fn settling() -> Scene {
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
     // Scenes are large, and a chain of their arrays would overflow the stack.
-    let mut scenes =
-        vec![values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections(), overload()];
+    let mut scenes = vec![
+        values(),
+        changes(),
+        resets(),
+        calls(true),
+        calls(false),
+        failed_exchange(),
+        connections(),
+        overload(),
+    ];
     scenes.extend([
         births("pending", None),
         births_of_overlapping_calls(),

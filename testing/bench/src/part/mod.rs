@@ -171,7 +171,8 @@ pub async fn play(
     setting.due = Some(zero + plan.duration() + DUE_AFTER);
     setting.outages = outages(&injuries, map.world.replicas.into());
     setting.patience = plan.source.options.patience.map(|seconds| Duration::from_secs(seconds.into()));
-    setting.late_after = (!overload::is_calm(&footprints, &injuries, plan.duration())).then_some(zonedb_protocol::STREAM_LATE_AFTER);
+    setting.late_after = (!overload::is_calm(&footprints, &injuries, plan.duration()))
+        .then_some(zonedb_protocol::STREAM_LATE_AFTER);
     setting.audited = (part.count > 1).then_some(share.audited);
     let (record, source) = (Record { setting, logs, clients: harvest.transcripts }, plan.source.clone());
     Ok(Recording {

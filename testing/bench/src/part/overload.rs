@@ -20,7 +20,8 @@ pub fn is_calm(footprints: &[Footprint], injuries: &[Injury], duration: Duration
     let is_slowed = |server: &Footprint| {
         injuries.iter().any(|injury| injury.machine == server.name && injury.what.starts_with("slow_"))
     };
-    let mut servers = footprints.iter().filter(|it| matches!(it.trade, Trade::Gateway | Trade::Edge)).peekable();
+    let mut servers =
+        footprints.iter().filter(|it| matches!(it.trade, Trade::Gateway | Trade::Edge)).peekable();
     servers.peek().is_some() && !servers.any(|server| is_busy(server) || is_slowed(server))
 }
 
