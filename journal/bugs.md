@@ -496,7 +496,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [misc-1](bugs/misc-1-ban-needs-an-audience.md) | The runbook's ban is refused if the gateways have an audience | fixed |
 | [stress-8](bugs/stress-8-readers-dropped-for-idlers.md) | Guests that read nothing get a reading player dropped, every time | fixed |
 | [stress-5](bugs/stress-5-pins-without-a-size.md) | One guest that does not read makes a gateway keep six times the history | fixed |
-| [stress-6](bugs/stress-6-overload-leaves-clients-far-behind.md) | A small script for edges-21 | open |
+| [stress-6](bugs/stress-6-overload-leaves-clients-far-behind.md) | A small script for edges-21 | fixed |
 | [stress-2](bugs/stress-2-wave-of-snapshots-drops-fast-readers.md) | Players who read at full speed are dropped as slow (edges-13 is back) | fixed |
 | [libraries-3](bugs/libraries-3-restore-charges-subscriptions-twice.md) | After a restore, a client's subscriptions count twice against its rate, and those beyond it fail for good | fixed |
 | [libraries-5](bugs/libraries-5-restore-as-documented-stays-offline.md) | The README's recipe for `restore(saved)` leaves the client offline, with old rows that count as ready | fixed |
@@ -540,7 +540,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | fixed |
 | [x-history-lost](bugs/x-history-lost.md) | A zone that has lost transactions stops until the world is restored | open |
 | [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | fixed |
-| [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | open |
+| [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
 | [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
