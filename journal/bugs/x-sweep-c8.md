@@ -1,6 +1,6 @@
 # x-sweep-c8: Four new seeds leave calls unrefused or a node unready
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -11,8 +11,14 @@ A developer (a model) swept 3,000 new seeds, and 200 of each of 24 focuses, with
 
 ## Cause
 
-Neither has been traced. The rule for refusing a call changed in ff2932b8.
+In seed 3000133, a follower repeated two first answers 0.8 s after a client had reconnected. The router took those for progress, since no decline had yet shown that the zone lacked a writer, and so refused the next calls after 2.3 s.
+
+In seed 3000122, the planner is still moving replicas. It moves shard 0 five times in 23 s, and why has not been traced.
+
+## Fix
+
+A replica marks an answer that it only repeats, so the router no longer guesses.
 
 ## Test
 
-Only those seeds show it.
+`a_first_answer_that_a_follower_repeats_late_puts_off_no_refusal`, in `crates/gateway/src/router/tests.rs`. Only its seed shows the unready node.

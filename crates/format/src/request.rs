@@ -350,6 +350,8 @@ pub enum RowsSent {
     /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
     #[default]
     Any,
+    /// As `Any`, from a replica that is not the writer, and only repeats a call's first answer.
+    UnknownToFollower,
 }
 
 /// Sent only once everything that it rests on has committed.

@@ -740,7 +740,7 @@ impl Router {
         if let (Some(route), Ok(Answer::Done { .. })) = (route.find(&mut self.routes, row), &result)
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Close(..) | Ask::Registry(_))
             // Any replica may repeat a first answer, which does not show that a writer is back.
-            && !(route.lacks_writer && sent == RowsSent::Any)
+            && sent != RowsSent::UnknownToFollower
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
             (route.misses, route.lacks_writer, route.led_before_answer) = (0, false, route.led_on.0);

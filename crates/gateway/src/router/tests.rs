@@ -362,6 +362,22 @@ fn a_long_line_of_calls_that_each_cross_a_border_runs_at_the_pace_of_the_crossin
     assert_eq!(moves, 800);
 }
 
+/// Repeats an answer for each call, declines the other requests, and lets 10 ms pass.
+fn answer_as_followers(cx: &mut Context, router: &mut Router) {
+    for effect in std::mem::take(&mut cx.effects.0) {
+        let Effect::Send(_, Message::Request(Request { ticket, shard, ask, .. })) = effect else {
+            continue;
+        };
+        let first = Answer::Done { shard, position: Position(1), outcome: Outcome::Failed("".into()) };
+        let result = if let Ask::Call(_) = ask { Ok(first) } else { Err(Decline::NotWriter(None)) };
+        router.on_reply(cx, Reply { ticket, result, sent: RowsSent::UnknownToFollower });
+    }
+    cx.now = cx.now + Duration::from_millis(10);
+    (1..=3).for_each(|node| cx.cluster.on_pong(cx.now, NodeId(node), 1, None, &mut cx.effects));
+    router.poll(cx);
+    router.upkeep(cx);
+}
+
 /// Bug waits-5.
 #[test]
 fn answers_that_a_stopped_zone_repeats_put_off_no_refusal() {
@@ -370,17 +386,19 @@ fn answers_that_a_stopped_zone_repeats_put_off_no_refusal() {
     while router.dispatches.get(1).is_some() {
         assert!(cx.now - began < Duration::from_secs(2), "it is not refused in time");
         start_call(&mut cx, &mut router, 1);
-        for effect in std::mem::take(&mut cx.effects.0) {
-            let Effect::Send(_, Message::Request(Request { ticket, shard, ask, .. })) = effect else {
-                continue;
-            };
-            let first = Answer::Done { shard, position: Position(1), outcome: Outcome::Failed("".into()) };
-            let result = if let Ask::Call(_) = ask { Ok(first) } else { Err(Decline::NotWriter(None)) };
-            router.on_reply(&mut cx, Reply::new(ticket, result));
-        }
-        cx.now = cx.now + Duration::from_millis(10);
-        (1..=3).for_each(|node| cx.cluster.on_pong(cx.now, NodeId(node), 1, None, &mut cx.effects));
-        router.poll(&mut cx);
-        router.upkeep(&mut cx);
+        answer_as_followers(&mut cx, &mut router);
+    }
+}
+
+/// Bug x-sweep-c8. No decline has shown yet that the zone has stopped.
+#[test]
+fn a_first_answer_that_a_follower_repeats_late_puts_off_no_refusal() {
+    let (mut cx, mut router) = one_request();
+    let began = cx.now;
+    start_call(&mut cx, &mut router, 1);
+    cx.now = cx.now + Duration::from_millis(800);
+    while router.dispatches.get(1).is_some() {
+        assert!(cx.now - began < Duration::from_secs(2), "it is not refused in time");
+        answer_as_followers(&mut cx, &mut router);
     }
 }

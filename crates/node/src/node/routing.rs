@@ -9,7 +9,7 @@ use zonedb_format::members::{GroupMember, NO_REPLICA};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Header, Item, ReplicaMessage};
-use zonedb_format::request::{Ask, Decline, Reply, Request};
+use zonedb_format::request::{Ask, Decline, Reply, Request, RowsSent};
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
 use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
@@ -110,7 +110,9 @@ impl Node {
             if let (Ask::Call(call), Decline::NotWriter(_)) = (&request.ask, &why)
                 && let Some(answer) = replica.shard().and_then(|shard| shard.committed_answer(call))
             {
-                return self.context.send(asker, Message::Reply(Reply::new(request.ticket, Ok(answer))));
+                let reply =
+                    Reply { sent: RowsSent::UnknownToFollower, ..Reply::new(request.ticket, Ok(answer)) };
+                return self.context.send(asker, Message::Reply(reply));
             }
             replica.note_declined();
         }
