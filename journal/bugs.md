@@ -96,6 +96,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [plugs-4](bugs/plugs-4-computed-require-takes-its-fallback.md) | A package's computed `require` took its fallback | fixed |
+| [plugs-3](bugs/plugs-3-raw-template-gains-a-backslash.md) | A tagged template's raw text gained a backslash | fixed |
+| [plugs-2](bugs/plugs-2-linked-files-load-twice.md) | A linked folder's files were loaded twice | fixed |
+| [plugs-1](bugs/plugs-1-enum-gains-its-names-as-values.md) | A string enum gained its own names as values | fixed |
 | [logic-3](bugs/logic-3-older-game-meets-newer-rows.md) | An older game acted on rows that a newer one had written | fixed |
 | [logic-4](bugs/logic-3-older-game-meets-newer-rows.md) | An older game acted on rows that a newer one had written | fixed |
 | [queries-1](bugs/logic-3-older-game-meets-newer-rows.md) | An older game acted on rows that a newer one had written | fixed |

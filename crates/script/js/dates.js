@@ -46,6 +46,7 @@
     const time = args.length > 1 ? UTC(...args) : args.length ? timeOf(args[0]) : now();
     return Reflect.construct(Clock, [time], new.target);
   };
+  Object.defineProperty(globalThis.Date, "length", { value: Clock.length });
   Object.assign(globalThis.Date, { prototype, now, parse, UTC });
 
   for (const name of Object.getOwnPropertyNames(prototype)) {

@@ -6,7 +6,8 @@
 // This is set while a game or a file loads. It is no property of `globalThis`, which gets frozen.
 let __zonedb_keep;
 
-(function sandbox({ random, log, charge, glance, thrown, classOf, allowShadowing, mayMakeFunctions }) {
+(function sandbox(natives) {
+  const { random, log, charge, glance, thrown, abort, classOf, allowShadowing, mayMakeFunctions } = natives;
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -19,6 +20,7 @@ let __zonedb_keep;
       before(this, args);
       return apply(original, this, args);
     };
+    for (const key of ["name", "length"]) defineProperty(owner[name], key, { value: original[key] });
   }
 
   function removeWhatOutlivesACall() {
@@ -236,6 +238,7 @@ let __zonedb_keep;
   // The late files that are loading. Each lists those that it has required, and whether they were still loading then.
   const loading = [];
   globalThis.__zonedb_late = {
+    abort,
     expect: (name, load) =>
       void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
     require(file, once) {

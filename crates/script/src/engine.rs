@@ -174,6 +174,8 @@ impl Engine {
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
         natives.set("mayMakeFunctions", self.program.may_make_functions)?;
+        let abort = |cx: Cx, why: String| -> JsResult<()> { Err(cx.throw(context::uncatchable(&cx, &why)?)) };
+        natives.set("abort", Function::new(self.cx.clone(), abort)?)?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());

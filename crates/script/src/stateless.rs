@@ -13,7 +13,7 @@ use crate::glances;
 use crate::module::{Module, locate};
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{Expression, Statement};
+use oxc::ast::ast::{AssignmentTarget, BindingPattern, Expression, Statement};
 use oxc::parser::Parser;
 use oxc::semantic::{AstNode, NodeId, ScopeId, Semantic, SemanticBuilder};
 use oxc::span::{GetSpan, SourceType, Span};
@@ -37,6 +37,7 @@ pub(crate) fn enforce(name: &str, mut module: Module) -> Result<Module, String> 
         .and_then(|()| report_captures(&semantic, &place, &mut edits))
         .and_then(|()| glances::insert(&semantic, &mut edits))
         .map_err(|(span, reason)| format!("{}: {reason}", place(span)))?;
+    keep_names(&semantic, &mut edits);
     edits.sort_by_key(|(offset, _)| *offset);
     edits.iter().rev().for_each(|(offset, text)| module.insert(*offset, text));
     Ok(module)
@@ -140,6 +141,40 @@ fn binds_this(outer: &AstKind, inner: Span) -> bool {
 /// Has `report` evaluated before an expression is.
 fn before(expression: Span, report: &str, edits: &mut Vec<Edit>) {
     edits.extend([(expression.start, format!("({report},")), (expression.end, ")".into())]);
+}
+
+/// A function takes its name from what it is assigned to, unless an edit has put it inside another expression.
+fn keep_names(semantic: &Semantic, edits: &mut Vec<Edit>) {
+    let wrapped =
+        BTreeSet::from_iter(edits.iter().filter(|(_, text)| text.starts_with('(')).map(|(at, _)| *at));
+    let mut outermost = Vec::new();
+    for node in semantic.nodes().iter() {
+        let bound = |pattern: &BindingPattern| pattern.get_identifier_name().map(|it| it.to_string());
+        let (name, value) = match node.kind() {
+            AstKind::VariableDeclarator(it) => (bound(&it.id), it.init.as_ref()),
+            AstKind::FormalParameter(it) => (bound(&it.pattern), it.initializer.as_deref()),
+            AstKind::AssignmentPattern(it) => (bound(&it.left), Some(&it.right)),
+            AstKind::PropertyDefinition(it) => (it.key.static_name().map(String::from), it.value.as_ref()),
+            AstKind::ObjectProperty(it) => (it.key.static_name().map(String::from), Some(&it.value)),
+            AstKind::AssignmentExpression(it)
+                if let AssignmentTarget::AssignmentTargetIdentifier(variable) = &it.left =>
+            {
+                (Some(variable.name.to_string()), Some(&it.right))
+            }
+            _ => continue,
+        };
+        if let (Some(name), Some(value)) = (name, value)
+            && matches!(value, Expression::ArrowFunctionExpression(_))
+            && wrapped.contains(&value.span().start)
+        {
+            let name = serde_json::Value::from(name);
+            let naming =
+                format!("((f) => ({{}}).constructor.defineProperty(f, 'name', {{ value: {name} }}))(");
+            outermost.push((value.span().start, naming));
+            outermost.push((value.span().end, ")".into()));
+        }
+    }
+    edits.splice(..0, outermost);
 }
 
 #[derive(Default)]

@@ -20,6 +20,10 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
     if name.ends_with(".json") {
         return json_module(name, text);
     }
+    translate(name, text, false)
+}
+
+fn translate(name: &str, text: &str, is_protected: bool) -> Result<Module, String> {
     let allocator = Allocator::default();
     let parsed = Parser::new(&allocator, text, source_type(name)).parse();
     report(name, text, parsed.diagnostics.errors().next())?;
@@ -29,6 +33,9 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
         SemanticBuilder::new_compiler().with_build_nodes(true).with_enum_eval(true).build(&program);
     report(name, text, analysed.diagnostics.errors().next())?;
     report(name, text, typescript::unsupported(&analysed.semantic).as_ref())?;
+    if !is_protected && let Some(protected) = typescript::protected(&analysed.semantic) {
+        return translate(name, &protected, true);
+    }
     let scoping = analysed.semantic.into_scoping();
     let transformer = Transformer::new(&allocator, Path::new(name), &TransformOptions::default());
     // Its warnings count too, since each says that the output differs from what TypeScript defines.
@@ -42,7 +49,7 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
     });
     let mut marks: Vec<_> = marks.collect();
     marks.dedup_by_key(|mark| mark.source_line);
-    Ok(Module { code: printed.code, marks })
+    Ok(Module { code: printed.code.replace(typescript::PLACEHOLDER, ""), marks })
 }
 
 pub(crate) fn source_type(name: &str) -> SourceType {

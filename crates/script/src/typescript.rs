@@ -1,15 +1,18 @@
 //! Finds the TypeScript that the compiler would turn into something else than the language defines, with no warning.
 
 use oxc::ast::AstKind;
-use oxc::ast::ast::{BinaryOperator, Expression, TSEnumDeclaration};
+use oxc::ast::ast::{TSEnumDeclaration, TSEnumMember};
 use oxc::diagnostics::OxcDiagnostic;
 use oxc::semantic::{Semantic, SymbolFlags, SymbolId};
-use zonedb_model::FastSet;
+use oxc::span::{GetSpan, Span};
+
+/// It keeps the printer from escaping `</script` in a template's raw text, and must be removed from the output.
+pub(crate) const PLACEHOLDER: &str = "__zonedb_placeholder";
 
 pub(crate) fn unsupported(semantic: &Semantic) -> Option<OxcDiagnostic> {
     let mut enums = semantic.nodes().iter().filter_map(|node| node.kind().as_ts_enum_declaration());
     let namespace = semantic.scoping().symbol_ids().find_map(|symbol| second_block(semantic, symbol));
-    namespace.or_else(|| enums.find_map(|declared| computed_string(semantic, declared)))
+    namespace.or_else(|| enums.find_map(|declared| member_with_its_enums_name(semantic, declared)))
 }
 
 /// The blocks of a namespace would not see each other's exports.
@@ -24,40 +27,52 @@ fn second_block(semantic: &Semantic, symbol: SymbolId) -> Option<OxcDiagnostic> 
     Some(error.with_help("Put them in one block, or in a file of their own").with_label(second.span))
 }
 
-/// A string that is made from a variable would be taken for a number, and be added to the enum's names.
-fn computed_string<'a>(
-    semantic: &Semantic<'a>,
-    declared: &'a TSEnumDeclaration<'a>,
-) -> Option<OxcDiagnostic> {
+/// The initializers of an enum's members whose values the compiler cannot work out.
+fn computed_values(semantic: &Semantic, declared: &TSEnumDeclaration) -> Vec<Span> {
     let scoping = semantic.scoping();
-    let member = declared.body.members.iter().find(|member| {
+    let is_computed = |member: &&TSEnumMember| {
         let symbol = scoping.get_binding(declared.body.scope_id(), member.id.static_name().as_str().into());
         symbol.and_then(|symbol| scoping.get_enum_member_value(symbol)).is_none()
-            && member.initializer.as_ref().is_some_and(|value| is_string(semantic, value))
-    })?;
-    let error = OxcDiagnostic::error("a string in an enum cannot be made from a variable");
-    Some(error.with_help("Write it out, or use an object").with_label(member.span))
+    };
+    let computed = declared.body.members.iter().filter(is_computed);
+    computed.filter_map(|member| Some(member.initializer.as_ref()?.span())).collect()
 }
 
-/// Whether this file shows that an expression gives a string.
-fn is_string<'a>(semantic: &Semantic<'a>, expression: &'a Expression<'a>) -> bool {
-    let (mut pending, mut followed) = (vec![expression], FastSet::default());
-    while let Some(expression) = pending.pop() {
-        match expression.get_inner_expression() {
-            Expression::StringLiteral(_) | Expression::TemplateLiteral(_) => return true,
-            Expression::BinaryExpression(sum) if sum.operator == BinaryOperator::Addition => {
-                pending.extend([&sum.left, &sum.right]);
+/// A computed value would take that name for the enum itself.
+fn member_with_its_enums_name(semantic: &Semantic, declared: &TSEnumDeclaration) -> Option<OxcDiagnostic> {
+    let member =
+        declared.body.members.iter().find(|it| it.id.static_name().as_str() == declared.id.name.as_str())?;
+    computed_values(semantic, declared).first()?;
+    let error = OxcDiagnostic::error("a member cannot have its enum's name if any value is computed");
+    Some(error.with_help("Rename it, or use an object").with_label(member.span))
+}
+
+/// The source with what must be inserted for the compiler to keep its meaning, if anything must.
+pub(crate) fn protected(semantic: &Semantic) -> Option<String> {
+    // The compiler takes a computed value for a number, and so would add a string to the enum's names.
+    const NUMBER_ONLY: &str = "((value) => { if (typeof value === 'number') return value; \
+        throw new TypeError('a string in an enum cannot be made from a variable. Write it out, or use an object'); })(";
+    let (text, mut edits) = (semantic.source_text(), Vec::new());
+    for node in semantic.nodes().iter() {
+        match node.kind() {
+            AstKind::TSEnumDeclaration(declared) if !declared.declare => {
+                for value in computed_values(semantic, declared) {
+                    edits.extend([(value.start as usize, NUMBER_ONLY), (value.end as usize, ")")]);
+                }
             }
-            Expression::Identifier(variable) => {
-                if let Some(symbol) = semantic.scoping().get_reference(variable.reference_id()).symbol_id()
-                    && followed.insert(symbol)
-                    && let AstKind::VariableDeclarator(constant) = semantic.symbol_declaration(symbol).kind()
-                {
-                    pending.extend(&constant.init);
+            AstKind::TaggedTemplateExpression(tagged) => {
+                for span in tagged.quasi.quasis.iter().map(|part| part.span) {
+                    let slashes = text[span].match_indices("</").map(|(at, _)| span.start as usize + at + 1);
+                    edits.extend(slashes.map(|at| (at, PLACEHOLDER)));
                 }
             }
             _ => {}
         }
     }
-    false
+    edits.sort_by_key(|(at, _)| *at);
+    let (mut protected, mut copied) = (String::new(), 0);
+    for (at, inserted) in &edits {
+        protected.extend([&text[std::mem::replace(&mut copied, *at)..*at], inserted]);
+    }
+    (!edits.is_empty()).then(|| protected + &text[copied..])
 }

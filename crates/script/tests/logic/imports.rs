@@ -12,7 +12,10 @@ fn compile(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Ga
     for (name, text) in [("game/index.ts", index.as_str())].iter().chain(files) {
         let path = root.path().join(name);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        std::fs::write(path, text).unwrap();
+        match text.strip_prefix("link to ") {
+            Some(target) => std::os::unix::fs::symlink(target, path).unwrap(),
+            None => std::fs::write(path, text).unwrap(),
+        }
     }
     zonedb_script::compile(
         &Sources::read(&root.path().join("game")).map_err(|error| error.to_string())?,
@@ -346,5 +349,46 @@ fn a_cycle_of_files_that_only_functions_require_must_have_one_way_in() {
     assert_eq!(go("exports.other = () => require('./axe');"), Ok(Value::Int(20)));
     for file in ["armor", "boots"] {
         assert_says(go(&format!("exports.other = () => require('./{file}');")), &["weapon.js", "cycle"]);
+    }
+}
+
+/// Bug plugs-2.
+#[test]
+fn a_file_is_one_module_by_any_link_and_imports_from_where_it_really_is() {
+    let files = [
+        ("game/shared", "link to ../common/shared"),
+        ("game/balance.ts", "export const fee = 50;"),
+        ("common/balance.ts", "export const fee = 2;"),
+        ("common/shared/items.ts", "export { fee } from '../balance'; export const SWORD = {};"),
+        ("common/shared/index.ts", "export const BOW = {};"),
+        (
+            "common/prices.ts",
+            "import { SWORD } from './shared/items'; import { BOW } from './shared'; export default [SWORD, BOW];",
+        ),
+    ];
+    let imports = "import { SWORD, fee } from './shared/items'; import { BOW } from './shared'; \
+        import all from '../common/prices';";
+    let found = run(imports, "String([all.indexOf(SWORD), all.indexOf(BOW), fee])", &files);
+    assert_eq!(found, Ok(Value::Text("0,1,2".into())));
+}
+
+/// Bug plugs-4.
+#[test]
+fn a_package_cannot_catch_the_require_of_a_file_that_was_never_looked_for() {
+    let price = |name: &str, is_at_load: bool| {
+        let index = format!(
+            "const price = () => {{ try {{ return require({name}); }} catch {{ return 0; }} }};
+            if (!module.parent) throw new Error('the demo has run');
+            const first = {is_at_load} ? price() : undefined; module.exports = () => first ?? price();"
+        );
+        let files =
+            [("node_modules/p/index.js", &*index), ("node_modules/p/gold.js", "module.exports = 100;")];
+        run("import price from 'p';", "price()", &files)
+    };
+    for is_at_load in [true, false] {
+        assert_eq!(price("'./gold'", is_at_load), Ok(Value::Int(100)));
+        assert_eq!(price("'./absent'", is_at_load), Ok(Value::Int(0)));
+        assert_eq!(price("'cry' + 'pto'", is_at_load), Ok(Value::Int(0)));
+        assert_says(price("'./' + 'gold'", is_at_load), &["./gold", "written out"]);
     }
 }

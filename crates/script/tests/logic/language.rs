@@ -58,7 +58,7 @@ fn an_offset_after_a_time_is_read_and_a_second_time_or_year_is_refused() {
     }
 }
 
-/// Bug outside-7.
+/// Bugs outside-7 and plugs-1.
 #[test]
 fn typescript_that_would_be_compiled_wrongly_is_refused() {
     let refused = [
@@ -73,6 +73,8 @@ fn typescript_that_would_be_compiled_wrongly_is_refused() {
         ),
         ("const prefix = 'p'; enum E { A = prefix + 'a' }", "made from a variable"),
         ("const prefix = 'p'; enum E { A = prefix }", "made from a variable"),
+        ("namespace All { export enum I { A = 'a' } } enum E { A = All.I.A }", "made from a variable"),
+        ("enum E { E = 1, C = 'ab'.length + E }", "its enum's name"),
     ];
     for (text, cause) in refused {
         assert_says(compile(text, None), &["index.ts:2", cause]);
@@ -123,5 +125,23 @@ fn a_class_head_keeps_no_state_in_the_this_around_it() {
             "const make = {maker}; export const f = call(hero, {{}}, () => {{ make(); }});"
         ));
         assert_says(world.call("f", []), &["frozen"]);
+    }
+}
+
+/// Bug plugs-3.
+#[test]
+fn compiling_and_metering_change_no_raw_text_name_or_length() {
+    let cases = [
+        (r"return String.raw`</script>${1}</SCRIPT><\/script>`;", r"</script>1</SCRIPT><\/script>"),
+        ("return [[].slice.name, [].slice.length, Date.length];", "slice,2,7"),
+        ("return new (class { hit = () => this; })().hit.name;", "hit"),
+        (
+            "function f(a = () => [this, a]) { let b; const c = () => arguments; b ??= () => this;
+                return [a, b, c, { d: () => this }.d, () => this].map((it) => it.name); } return f();",
+            "a,b,c,d,",
+        ),
+    ];
+    for (body, expected) in cases {
+        assert_gives("", body, expected);
     }
 }

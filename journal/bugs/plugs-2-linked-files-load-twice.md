@@ -1,0 +1,23 @@
+# plugs-2: A linked folder's files were loaded twice
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester of clients and game code (a model) found it on real processes. A file that was imported both through a symbolic link and directly became two modules, so a price of 100 was stored as 0. Its `..` also led to the wrong folder.
+
+## Cause
+
+A TypeScript file was named by its written path, and any other by its real one.
+
+## Fix
+
+Every imported file is named by its real path. The entry keeps its name, and its imports start from the game's folder even if it is a link.
+
+## Test
+
+`a_file_is_one_module_by_any_link_and_imports_from_where_it_really_is`, in `crates/script/tests/logic`.
+
+## Cost
+
+Errors name a linked file by its real path.
