@@ -265,6 +265,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [tally-2](bugs/tally-2-banned-player-commits-to-its-own-row.md) | A player whom a publish banned committed calls for seconds | fixed |
 | [edges-4, access-18](bugs/edges-4-kick-misses-an-uncounted-session.md) | A kick misses a session that leaves out `connection` | fixed |
 | [hooks-7](bugs/hooks-7-kick-never-arrives.md) | A kicked player plays on for ever if its gateway cannot reach one node | fixed |
 | [hooks-8](bugs/hooks-8-kick-after-hooks-move.md) | A publish that moves the hooks can make connected players immune to kicks | fixed |

@@ -23,4 +23,4 @@ We also tried to ask for more verdicts at once while they came promptly, with an
 
 ## Cost
 
-kits-9 is open again.
+kits-9 was open again until [tally-2](tally-2-banned-player-commits-to-its-own-row.md) was fixed.

@@ -20,4 +20,4 @@ The pacing and the held calls are removed. A publish asks for all verdicts at on
 
 ## Cost
 
-kits-9 is open again. As before the pacing, a call to another row can still commit between the publish and the arrival of the verdict, which takes longer if the hook or the player's zone is slow.
+None. Calls before a slow verdict were left, which [tally-2](tally-2-banned-player-commits-to-its-own-row.md) ended.

@@ -227,6 +227,9 @@ impl Gateway {
                 } else if may_owe_hook {
                     connection.announce_again(cx, services);
                 }
+                if schema.is_some() {
+                    services.router.set_awaited_verdict(client, connection.row_to_be_judged());
+                }
                 if hooks != old_hooks {
                     connection.excuse_past(cx.now);
                 }
@@ -659,6 +662,9 @@ impl Gateway {
             let is_refused = is_presence && finished.is_surely_rejected();
             self.with(client, |connection, cx, services| {
                 connection.on_finished(cx, finished)?;
+                if is_presence && connection.row_to_be_judged().is_none() {
+                    services.router.set_awaited_verdict(client, None);
+                }
                 connection.welcome_if_due(cx, services)?;
                 connection.leave_if_overdue(cx, services)
             });
@@ -701,6 +707,9 @@ impl Gateway {
         self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
         connection.note_interrupted(&self.cx);
         connection.give_back_calls(&self.cx);
+        if let Some(services) = &mut self.services {
+            services.router.refuse_held_calls(&mut self.cx, connection.client);
+        }
         for presence in connection.departures(&self.cx) {
             let is_confirmed = connection.unconfirmed_row() != Some(presence.row);
             self.presences.leave(id, Departure { news: (connection.client, presence), is_confirmed });

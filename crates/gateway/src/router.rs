@@ -23,6 +23,7 @@ mod routes;
 mod search;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 
 use crate::client_id::ClientId;
 use crate::context::Context;
@@ -91,6 +92,7 @@ pub struct Router {
     backoffs: FastMap<(ClientId, RowId), Backoff>,
     /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
     declined: FastMap<ClientId, Moment>,
+    awaited_verdicts: FastMap<ClientId, verdicts::AwaitedVerdict>,
     routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
@@ -267,6 +269,7 @@ impl Router {
             tails,
             backoffs: FastMap::default(),
             declined: FastMap::default(),
+            awaited_verdicts: FastMap::default(),
             routes,
             pauses,
             next_forgetting: Moment(0),
@@ -496,6 +499,9 @@ impl Router {
     }
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
+        if self.awaits_verdict(serial) {
+            return self.pause(cx.now, serial);
+        }
         let dispatch = self.dispatches.get_mut(serial).expect("the dispatch is under way");
         let row = dispatch.row;
         let route = match dispatch.route.find(&mut self.routes, row) {
@@ -593,6 +599,11 @@ impl Router {
                 return self.finish(cx, serial, Err(refusal));
             }
             Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
+            // A crowd's verdicts take turns after a publish, and the calls that wait for one are not stuck.
+            Decline::Early if matches!(&dispatch.ask, Ask::Presence(news) if news.admitted.is_some()) => {
+                route.into_iter().for_each(|route| route.answered = cx.now);
+                is_news = false;
+            }
             Decline::Early | Decline::NotConcluded => is_news = false,
             Decline::NotWriter(writer) if cx.cluster.writer(shard) == node => {
                 let writer = writer.filter(|writer| *writer != node && !cx.cluster.is_silent(*writer));

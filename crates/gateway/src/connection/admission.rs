@@ -18,7 +18,7 @@ use zonedb_format::registry::Fingerprint;
 use zonedb_format::request::Outcome;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Key, SessionId, Stamp, TableId, Timestamp, codec, rare};
+use zonedb_model::{Key, RowId, SessionId, Stamp, TableId, Timestamp, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
 use zonedb_views::stream::TokenKeys;
 
@@ -106,6 +106,11 @@ impl Connection {
         if !rules.has_admit_hook && self.access.early_kick.is_none() {
             self.access.admitted.get_or_insert(Stamp(0));
         }
+    }
+
+    /// The player's row, while the verdict on a connection that has been let in is asked for again.
+    pub fn row_to_be_judged(&self) -> Option<RowId> {
+        self.arrival.as_ref().filter(|news| news.needs_admission && self.is_welcomed()).map(|news| news.row)
     }
 
     fn holder(&self) -> Holder {

@@ -415,24 +415,41 @@ fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_a
     assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
 }
 
-/// The open bug kits-9.
+/// Bugs kits-9, tally-2 and laps-2. The hook is throttled for a while, and then bans the caller or admits it.
 #[test]
-#[should_panic(expected = "left: [40, 0]")]
-fn a_publish_asks_a_zone_for_a_few_verdicts_at_a_time_until_it_has_them_all() {
-    let mut rig = with_admitted_player();
-    (100..139).for_each(|player| _ = rig.connect(player, None));
-    rig.pass(Duration::from_secs(1), |_| Ok(done()));
-    rig.latency = Duration::from_millis(50);
-    rig.publish(guarded(0));
-    let asked = [40, 600].map(|millis| {
-        let mut count = 0;
-        rig.pass(Duration::from_millis(millis), |ask| {
-            count += usize::from(matches!(ask, Ask::Presence(news) if news.needs_admission));
-            Ok(done())
+fn a_call_waits_for_the_verdict_of_a_published_hook_unless_only_the_players_own_zone_is_stopped() {
+    let (own, other) = (TableId(0), TableId(1));
+    for (table, delay, millis, is_banned, runs) in [
+        (own, Decline::Early, 4000, false, [0, 1]),
+        (own, Decline::Early, 4000, true, [0, 0]),
+        (other, Decline::Early, 1000, false, [0, 1]),
+        (other, Decline::Overloaded, 1000, true, [0, 0]),
+        (other, Decline::NotWriter(None), 1000, false, [1, 0]),
+    ] {
+        let (mut rig, calls) = (with_admitted_player(), std::cell::Cell::new(0));
+        let act = CallDef { name: "act".into(), table, key: None, params: Vec::new() };
+        rig.publish(Schema { calls: vec![act], ..guarded(0) });
+        let call = Call {
+            number: 1,
+            name: "act".into(),
+            args: Cells::default(),
+            settled_below: 1,
+            born: Timestamp(0),
+        };
+        rig.gateway.on_client(rig.now, ConnectionId(1), ClientMessage::Call(call));
+        let outcome = Outcome::Rejected("banned".into());
+        let ban = Answer::Done { shard: ShardId(0), position: Position(2), outcome };
+        let phases = [(millis, Err(delay.clone())), (2000, Ok(if is_banned { ban } else { done() }))];
+        let ran = phases.map(|(millis, verdict)| {
+            rig.pass(Duration::from_millis(millis), |ask| {
+                let Ask::Call(_) = ask else { return verdict.clone() };
+                calls.set(calls.get() + 1);
+                Ok(done())
+            });
+            calls.take()
         });
-        count
-    });
-    assert_eq!(asked, [4, 36]);
+        assert_eq!(ran, runs, "{table:?}, {delay:?}, {is_banned}");
+    }
 }
 
 /// A game with `onAdmit` is published for 600 players, and the last of them calls at once. An answer takes 30 ms.
