@@ -557,7 +557,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
 | [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | open |
 | [kits-6](bugs/kits-6-good-token-is-called-bad.md) | A good token gets `bad_token` if a publish has ended all its queries | fixed |
-| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | open |
+| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
 | [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
 | [ledger-4](bugs/ledger-4-search-expires-a-quiet-token.md) | Another client's subscription expires a quiet token | fixed |
 | [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | fixed |
