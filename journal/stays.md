@@ -16,7 +16,7 @@ and rows that were moved along fired no timers ([calls-1981](bugs/calls-1981-mes
 | Pause a row that has lapped a follower twice, within a share of the zone's time | Chosen |
 
 A missed row is ordinary, but a follower that passes the same zone three times is not catching up. So no ordinary row ever stays. `crates/shard/src/writer/stays.rs` has the rule.
-A stay lasts for one lap and 20 ms, which any follower needs at most. A zone begins the next only after four times as long again, and all its rows share them. So even a tick of the whole zone can be made to wait.
+A stay lasts for as long as the follower was behind and 120 ms, and at most for a lap or a second. A follower gains on its row at every stay, so neither a long lap nor a long lag needs a long one. A zone begins the next only after four times as long again, and all its rows share them. So even a tick of the whole zone can be made to wait.
 
 ## The result
 
@@ -26,4 +26,4 @@ Before, 12 of the 40 messages and 12 of the 40 gifts had arrived by the end, and
 ## The cost
 
 While followers keep coming, the logic that would move such a row waits for up to a fifth of the time in each zone. If that is a tick, its other rows wait with it.
-A lap of over a second starts no stay. That takes commits of half a second, or a round of dozens of zones without a rest in any.
+Each zone decides alone, so a row can stay once in every zone of its lap although its followers caught up in the first.

@@ -1,6 +1,6 @@
 # laps-4: A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,6 +12,19 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 - **Cause:** `crowds_further` (`txn/crowding.rs`) goes by all of `delayed.bytes`, with what waits for another zone. Only `asks_to_be_spared` leaves that out. By reading, 37 more players do the same to each further zone, and add 256 MiB to each of its replicas.
 - **ce8433c9:** no. There the 40th sender is refused, and all of the bystander's work runs. It is a regression of d1d5043c.
 
+## Cause
+
+One count served for two things: the messages that wait to run in a zone, and those that it holds back from another. Three more rules went by that count: a caller's quota, the room for a message that arrives, and the room for one that is held back.
+
+## Fix
+
+A zone has two rooms of the same size (`Room`, in `writer/quotas.rs`), and each rule names the one that it means. A new writer sorts the stored messages by where their rows are, so no format changes.
+While the second room is full, only runs that send over 256 KiB towards a crowded zone are refused or wait.
+
 ## Test
 
-`testing/known-bugs/laps/4_crowd_spreads_to_a_healthy_zone.py` is expected to fail.
+`what_a_zone_holds_back_for_a_crowded_one_hinders_no_work_for_other_zones`, in `crates/shard/tests/shard/crowds.rs`.
+
+## Cost
+
+A zone that is crowded itself and holds messages back too can have 1 GiB set aside, not 512 MiB.

@@ -1,6 +1,6 @@
 # waits-8: A detained player's `onDisconnect` is late if it moves the player
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,8 +12,15 @@ A run that moves its own row waits while that row is beyond its rate of large mo
 
 ## Fix
 
-One attempt let `onDisconnect` move the row at once, and detained it where it arrived. It was undone, because it exempts the hook from a quota at which every other step waits, and so failed `every_kind_of_step_waits_at_every_other_quota_and_completes_once_there_is_room`. A large player could then have made a move every ten seconds, whatever its rate.
+The wait was a false charge. A zone now keeps two debts for a key: for all its large moves, and for those of its own calls and runs. A run that moves its own row waits only for the second.
+If it is others who have used up the rate, the row moves and is detained where it arrives, as it is when they move it.
+
+An earlier attempt exempted `onDisconnect` from the rate. It was undone, since a large player could then have made a move every ten seconds.
 
 ## Test
 
-`testing/known-bugs/waits/8_detained_player_stays_online_if_its_hook_moves_it.py` is expected to fail, and so is `a_detained_player_goes_offline_on_time_although_its_hook_moves_it` in `crates/shard/tests/shard/withheld.rs`.
+`a_detained_player_goes_offline_on_time_although_its_hook_moves_it`, in `crates/shard/tests/shard/withheld.rs`.
+
+## Cost
+
+A player who is also moved by others can use a second burst of 64 MiB by its hooks, and is then detained for that much longer. A timer that moves such a row gets it detained, where the timer used to wait.

@@ -265,11 +265,15 @@ pub const LONGEST_DELAY: Duration = Duration::from_micros(u64::MAX);
 /// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.
 pub const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 
-/// A timer that arrives so long after its time follows its row. See `writer::stays` for this and the next four.
+/// A timer that arrives so long after its time follows its row. See `writer::stays` for this and the next six.
 pub const FOLLOWING_TIMER_DELAY_MIN: Duration = Duration::from_millis(500);
 /// A follower is forgotten unless it comes round again within this time.
-pub const LAP_MAX: Duration = Duration::from_secs(1);
-/// A stay lasts for one lap and this.
+pub const LAP_MAX: Duration = Duration::from_secs(3600);
+/// A follower may be this much further behind its row in the next lap.
+pub const LAG_MARGIN: Duration = Duration::from_millis(100);
+/// One stay makes up for no greater lag. A follower that is further behind needs several.
+pub const STAY_MAX: Duration = Duration::from_secs(1);
+/// A stay lasts for its follower's lag and this.
 pub const STAY_MARGIN: Duration = Duration::from_millis(20);
 /// A zone's stays take at most one part in so many of its time.
 pub const STAY_SPACING: u32 = 5;

@@ -18,10 +18,6 @@ pub struct Delayed {
 }
 
 impl Delayed {
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn bytes_of(&self, payer: Payer) -> usize {
         self.queues.get(&payer).map_or(0, |(_, bytes)| *bytes)
     }

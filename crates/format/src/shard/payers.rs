@@ -21,9 +21,19 @@ pub enum QuotaViolation {
     Owner(RowId),
     /// This zone's usual room for messages that are set aside is full. It takes cluster version 2.
     Crowded(zonedb_model::ShardId),
+    /// A crowded zone has set aside too many of the messages that this row pays for. It takes cluster version 2.
+    MessagesOfRow(RowId),
 }
 
 impl Payer {
+    /// What is said of it once too many of its messages have been set aside.
+    pub fn violation(self) -> QuotaViolation {
+        match self {
+            Self::Caller(caller) => QuotaViolation::Messages(caller),
+            Self::Row(row) => QuotaViolation::MessagesOfRow(row),
+        }
+    }
+
     pub fn of_row_message(row_message: &RowMessage) -> Self {
         // A run for the whole zone serves all its players, so each pays for what it is sent.
         let row = if row_message.from.is_zone() { row_message.to } else { row_message.from };

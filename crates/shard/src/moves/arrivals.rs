@@ -8,6 +8,7 @@ use crate::txn::transaction::Transaction;
 use crate::writer::stays::Follower;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use zonedb_format::log::{Cause, Change};
 use zonedb_format::shard::mail::{Content, DeferredTask, Origin};
 use zonedb_format::shard::row_metadata::{Pointer, RowMetadata};
@@ -75,7 +76,7 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
         take_over(tx, row_metadata);
         for timer in row_metadata.timers.iter().take_while(|it| tx.wall - it.due > FOLLOWING_TIMER_DELAY_MIN)
         {
-            tx.writer.stays.on_missed((id, row_metadata.trail.hops), Follower::Timer(timer.due), tx.wall);
+            tx.writer.stays.on_missed((id, row_metadata.trail.hops), Follower::Timer(timer.due), Duration::ZERO, tx.wall);
         }
         tx.writer.stays.on_arrived(id, tx.wall);
         let full = owner_of(cells).filter(|owner| tx.writer.has_been_given_too_much(tx.state, *owner));

@@ -15,6 +15,7 @@
 //!
 //! A row is also withheld if another row's run, or its zone's, has moved it beyond its rate of large moves. To hold that run
 //! back would punish everybody whom it serves. So the row moves, and is *detained* on arrival until its move is paid for.
+//! So it does by a run of its own, if it is others who have used up its rate.
 
 use crate::state::State;
 use crate::txn::context::Context;
@@ -22,6 +23,7 @@ use crate::txn::effects::Effects;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::move_budgets::Mover;
 use zonedb_format::log::{Cause, Change, Expected};
 use zonedb_format::shard::mail::Content;
 use zonedb_format::shard::system_change::SystemChange;
@@ -80,7 +82,7 @@ pub fn purge(tx: &mut Transaction, context: &Context, owner: RowId, rows: &[RowI
 /// Lets the rows go on whose moves are paid for. A new writer knows of no debts, so it releases them all.
 pub fn release_detained(state: &mut State, writer: &mut Writer, wall: Timestamp) {
     let detained = state.system_state.detained.keys().copied();
-    let paid: Vec<_> = detained.filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), wall)).collect();
+    let paid: Vec<_> = detained.filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), Mover::Anybody, wall)).collect();
     for (row, to) in paid {
         let mut release = Transaction::new(state, writer, wall);
         release.note(SystemChange::Detained((row, to), None));

@@ -16,6 +16,7 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::writer::Writer;
+use crate::writer::stays::is_turn_of_timer;
 use crate::writer::waits::Step;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, RowMessage};
@@ -181,13 +182,6 @@ pub fn fire_timer_before(
         rare!("shard: a timer goes before a message");
         firing::fire_timer(Transaction::new(state, writer, context.wall), context, row);
     }
-}
-
-/// Whether a timer goes before a message after so many journeys. This is the Thue-Morse sequence. The count's own parity
-/// would never change for a row that makes two journeys at each move, as a row transfer to an owner who is away from home does.
-/// With either one or two journeys at each move, the answer is never the same three times running.
-fn is_turn_of_timer(hops: u64) -> bool {
-    hops.count_ones().is_multiple_of(2)
 }
 
 /// The row whose timer is the first that is due.

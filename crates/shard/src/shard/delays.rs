@@ -58,9 +58,10 @@ fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer:
     else {
         return false;
     };
-    if state.route(row_message.addressee()).is_some_and(|via| writer.must_spare(via, payer, context.wall)) {
+    if writer.holds_back(state, &row_message, context.wall) {
         return false;
     }
+    writer.lines_aside.remove(&row_message);
     let mut transaction = Transaction::new(state, writer, context.wall);
     transaction.resumed = Some(row_message.id);
     transaction.note(SystemChange::Resumed(payer));

@@ -1,12 +1,15 @@
 //! Keeps a few callers from taking all of a zone's room for messages that are set aside, which would close its borders.
 //!
-//! A zone is *crowded* once its usual room is full. It has as much again in reserve, of which each caller gets only a
-//! *ration*. A run in that zone may not send more at once. Any other zone sets aside what a caller sends that way beyond its
-//! ration, so that the queue between the zones holds nothing that would have to wait in it. That refuses nobody there.
+//! A zone is *crowded* once its usual room is full. It has as much again in reserve, of which each payer gets only a
+//! *ration*. A run in that zone may not send more at once. Any other zone sets aside what a payer sends that way beyond its
+//! ration, so that the queue between the zones holds nothing that would have to wait in it. It has a second room for that.
+//! Once that is full too, its runs may not send more than a ration to crowded zones, and all else goes on.
 
+use crate::state::State;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::quotas::Room;
 use std::sync::Arc;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::parked::weight;
@@ -20,21 +23,36 @@ impl Writer {
     }
 
     /// Whether this payer may send nothing more to that shard for now.
-    pub fn must_spare(&self, via: ShardId, payer: Payer, wall: Timestamp) -> bool {
-        let Payer::Caller(caller) = payer else { return false };
+    fn must_spare(&self, via: ShardId, payer: Payer, wall: Timestamp) -> bool {
         self.is_crowded(via)
             && (self.payers.sent_to_crowded(payer, wall) >= self.limits.ration_bytes()
-                || self.payers.quota_violations.contains(&QuotaViolation::Messages(caller)))
+                || self.payers.quota_violations.contains(&payer.violation()))
+    }
+
+    /// Whether a payer's oldest message must stay set aside, for the sake of the zone to which it goes next. What has been
+    /// held back takes at most half of the queue, or it would close the border as soon as the crowd had thinned.
+    pub fn holds_back(&self, state: &State, oldest: &RowMessage, wall: Timestamp) -> bool {
+        state.route(oldest.addressee()).is_some_and(|via| {
+            self.must_spare(via, Payer::of_row_message(oldest), wall)
+                || self.lines_aside.is_outbound(oldest)
+                    && state.queued_bytes(via) > self.limits.queue_bytes / 2
+                    && !self.detours.is_stopped(via)
+        })
     }
 }
 
 impl Transaction<'_> {
-    /// Whether this zone is crowded, and the plan sends more than a ration.
+    /// Whether the plan sends more than a ration from a crowded zone, or to such zones without room to hold it back.
     #[inline]
     pub fn crowds_further(&self, plan: &Plan) -> bool {
-        let limits = &self.writer.limits;
-        self.state.system_state.delayed.bytes >= limits.runaway_bytes()
-            && plan.effects.row_messages.iter().map(weight).sum::<usize>() > limits.ration_bytes()
+        let (state, writer, sent) = (&*self.state, &*self.writer, &plan.effects.row_messages);
+        let (usual, ration) = (writer.limits.runaway_bytes(), writer.limits.ration_bytes());
+        let to_crowded = sent.iter().filter(|it| writer.is_crowded(state.first_hop(it.to, self.wall)));
+        state.system_state.delayed.bytes >= usual
+            && sent.iter().map(weight).sum::<usize>() > ration
+            && (writer.is_crowded_itself(state)
+                || writer.bytes_aside(state, Room::Outbound) >= usual
+                    && to_crowded.map(weight).sum::<usize>() > ration)
     }
 
     /// Sets aside a message that is on its way, if `via` must be spared or its payer's earlier ones wait here for that.
@@ -45,10 +63,9 @@ impl Transaction<'_> {
         }
         let (payer, writer) = (Payer::of_row_message(row_message), &mut *self.writer);
         let waits = self.resumed != Some(row_message.id)
-            && (writer.lines_aside.by_payer.get(&payer).is_some_and(|line| line.has_outbound)
-                || writer.must_spare(via, payer, self.wall) && writer.room_aside(self.state) > 0);
+            && (writer.lines_aside.outbound_bytes_of(payer) > 0
+                || writer.must_spare(via, payer, self.wall) && writer.room_aside(self.state, Room::Outbound) > 0);
         if waits {
-            writer.lines_aside.join(payer).has_outbound = true;
             self.set_aside(row_message);
         } else if writer.is_crowded(via) {
             writer.payers.count_sent_to_crowded(payer, weight(row_message), self.wall);
@@ -57,7 +74,7 @@ impl Transaction<'_> {
     }
 
     pub fn set_aside(&mut self, row_message: &RowMessage) {
-        self.writer.lines_aside.join(Payer::of_row_message(row_message));
+        self.writer.lines_aside.add(self.state, row_message);
         self.note(SystemChange::Delayed(Arc::new(row_message.clone())));
         self.record_held(row_message);
     }

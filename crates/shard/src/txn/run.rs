@@ -9,6 +9,7 @@ use crate::txn::effects::{Effects, Scene};
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
+use crate::writer::move_budgets::Mover;
 use std::time::Duration;
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::sessions::value_bytes;
@@ -175,8 +176,9 @@ impl<'a> Transaction<'a> {
     ) -> Result<Plan, String> {
         // A call's moves are charged to its caller.
         let moves = if let Entry::Call(_) = entry { Vec::new() } else { self.large_moves(&effects) };
+        let has_spent_all = || self.writer.move_budgets.is_used_up(scene.row.key(), Mover::Itself, self.wall);
         // An owned row cannot be detained, because its owner may move or be deleted meanwhile.
-        if moves.iter().any(|it| it.is_beyond_rate && (it.row == scene.row || it.is_owned)) {
+        if moves.iter().any(|it| it.is_beyond_rate && (it.is_owned || it.row == scene.row && has_spent_all())) {
             let reason = "it moves a row that owns much and has lately left this zone too often".into();
             return stop_at(met, Obstacle::Quota, reason);
         }
@@ -198,11 +200,12 @@ impl<'a> Transaction<'a> {
             return stop_at(
                 met,
                 Obstacle::Quota,
-                "it sends much from a zone in which too many messages wait".into(),
+                "it sends much from or to a zone in which too many messages wait".into(),
             );
         }
         for moved in moves {
-            self.writer.move_budgets.charge(moved.row.key(), moved.bytes, self.wall);
+            let mover = if moved.row == scene.row { Mover::Itself } else { Mover::Anybody };
+            self.writer.move_budgets.charge(moved.row.key(), mover, moved.bytes, self.wall);
             plan.detained.extend(moved.is_beyond_rate.then_some((moved.row, moved.to)));
         }
         Ok(plan)
@@ -213,7 +216,7 @@ impl<'a> Transaction<'a> {
         let stays = &self.writer.stays;
         plan.departing().any(|(_, row)| stays.is_staying(row.id, self.wall))
             && (matches!(entry, Entry::Tick(_))
-                || scene.follower.is_some_and(|it| !stays.has_missed(scene.row, it)))
+                || scene.follower.is_some_and(|it| !stays.exempts(scene.row, it)))
     }
 
     /// A call's rejection goes to its caller, so the sizes and keys in it go to the log instead.
@@ -236,7 +239,7 @@ impl<'a> Transaction<'a> {
             let owned = if is_new { 0 } else { self.writer.indexes.bytes_owned_by(self.state, row) };
             // A move logs each row three times.
             let bytes = 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(row));
-            let is_beyond_rate = self.writer.move_budgets.is_used_up(row.key(), self.wall);
+            let is_beyond_rate = self.writer.move_budgets.is_used_up(row.key(), Mover::Anybody, self.wall);
             LargeMove { row, to, bytes, is_beyond_rate, is_owned: owner_of(cells).is_some() }
         });
         sized.filter(|it| it.bytes >= LARGE_MOVE_BYTES).collect()

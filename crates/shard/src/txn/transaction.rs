@@ -3,7 +3,6 @@
 //! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
 //! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
 
-use crate::limits::LAP_MAX;
 use crate::state::State;
 use crate::writer::Writer;
 use crate::writer::stays::Follower;
@@ -119,9 +118,9 @@ impl<'a> Transaction<'a> {
     /// Records that something is sent on after a row which has left.
     pub fn note_miss(&mut self, row: RowId, follower: Follower) {
         if let Some(pointer) =
-            self.state.system_state.pointers.get(&row).filter(|it| self.wall - it.since <= LAP_MAX)
+            self.state.system_state.pointers.get(&row)
         {
-            self.writer.stays.on_missed((row, pointer.hops), follower, self.wall);
+            self.writer.stays.on_missed((row, pointer.hops), follower, self.wall - pointer.since, self.wall);
         }
     }
 

@@ -4,6 +4,7 @@ use crate::state::State;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::quotas::Room;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::payers::Payer;
 use zonedb_model::logic::Entry;
@@ -52,7 +53,7 @@ impl Writer {
             return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
         }
         let (payer, delayed) = (Payer::of_row_message(row_message), &state.system_state.delayed);
-        let has_room = self.room_aside(state) > 0;
+        let has_room = self.room_aside(state, Room::Own) > 0;
         if !has_room && delayed.bytes_of(payer) > 0 {
             // It must not overtake those.
             return Turn::Later;

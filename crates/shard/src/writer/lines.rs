@@ -2,10 +2,10 @@
 
 use crate::limits::DELAYED_RETRY;
 use crate::state::State;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
-use zonedb_format::log::RowMessage;
+use zonedb_format::log::{RowMessage, RowMessageId};
+use zonedb_format::shard::parked::weight;
 use zonedb_format::shard::payers::Payer;
 use zonedb_model::{RowId, Timestamp};
 
@@ -18,6 +18,8 @@ pub struct Lines {
     pub stuck_at: Option<Timestamp>,
     /// They share the node's time with the zone's other work, so they come before it at every other tick.
     pub go_first: bool,
+    /// The bytes of all the lines' outbound messages.
+    pub outbound_bytes: usize,
 }
 
 #[derive(Default)]
@@ -25,18 +27,46 @@ pub struct Line {
     /// When each timer was due, and its row. The row's timers may have changed since.
     pub timers: BTreeSet<(Timestamp, RowId)>,
     pub has_fired_last: bool,
-    /// It has had a message for another zone, which the payer's later ones must not overtake.
-    pub has_outbound: bool,
+    /// The messages that were set aside on their way to another zone, oldest first.
+    outbound: VecDeque<RowMessageId>,
+    outbound_bytes: usize,
 }
 
 impl Lines {
     pub fn of(state: &State) -> Self {
-        let is_outbound = |it: &Arc<RowMessage>| state.route(it.addressee()).is_some();
-        let queues = state.system_state.delayed.queues.iter();
-        let line = |has_outbound| Line { has_outbound, ..Line::default() };
-        let by_payer =
-            queues.map(|(payer, (queue, _))| (*payer, line(queue.iter().any(is_outbound)))).collect();
-        Self { by_payer, ..Self::default() }
+        let mut lines = Self::default();
+        state.system_state.delayed.row_messages().for_each(|row_message| lines.add(state, row_message));
+        lines
+    }
+
+    /// Counts a message that is set aside.
+    pub fn add(&mut self, state: &State, row_message: &RowMessage) {
+        let line = self.join(Payer::of_row_message(row_message));
+        if state.route(row_message.addressee()).is_some() {
+            line.outbound.push_back(row_message.id);
+            line.outbound_bytes += weight(row_message);
+            self.outbound_bytes += weight(row_message);
+        }
+    }
+
+    /// Stops counting a payer's oldest message.
+    pub fn remove(&mut self, oldest: &RowMessage) {
+        if self.is_outbound(oldest) {
+            let line = self.join(Payer::of_row_message(oldest));
+            line.outbound.pop_front();
+            line.outbound_bytes -= weight(oldest);
+            self.outbound_bytes -= weight(oldest);
+        }
+    }
+
+    /// Whether a payer's oldest message was set aside on its way to another zone.
+    pub fn is_outbound(&self, oldest: &RowMessage) -> bool {
+        let line = self.by_payer.get(&Payer::of_row_message(oldest));
+        line.is_some_and(|line| line.outbound.front() == Some(&oldest.id))
+    }
+
+    pub fn outbound_bytes_of(&self, payer: Payer) -> usize {
+        self.by_payer.get(&payer).map_or(0, |line| line.outbound_bytes)
     }
 
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {

@@ -13,7 +13,7 @@ pub mod lease_watch;
 pub mod lines;
 pub mod move_budgets;
 pub mod payers;
-mod quotas;
+pub mod quotas;
 pub mod stays;
 pub mod table_changes;
 pub mod tail;

@@ -5,10 +5,21 @@ use zonedb_model::{FastMap, Key, Timestamp};
 
 /// How much each caller's or row's large moves out of this shard have lately added to the log. Without it, a player who owns
 /// megabytes could fill the log by stepping to and fro over a border.
+///
+/// Others can move a row too. That counts towards its rate, but only its own moves make its own runs wait.
 #[derive(Default)]
 pub struct MoveBudgets {
     /// The bytes that had not yet been paid off, and when that was.
-    spent: FastMap<Key, (usize, Timestamp)>,
+    spent: FastMap<(Key, Mover), (usize, Timestamp)>,
+}
+
+/// Whose moves a debt is for.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Mover {
+    /// Those that the caller's calls, or the runs on the row, have made.
+    Itself,
+    /// Those, and all others of the row.
+    Anybody,
 }
 
 impl MoveBudgets {
@@ -17,22 +28,25 @@ impl MoveBudgets {
         if bytes < LARGE_MOVE_BYTES {
             return true;
         }
-        let may_move = !self.is_used_up(caller, wall);
+        let may_move = !self.is_used_up(caller, Mover::Anybody, wall);
         if may_move {
-            self.charge(caller, bytes, wall);
+            self.charge(caller, Mover::Itself, bytes, wall);
         }
         may_move
     }
 
     /// Adds a large move to a debt, however great that is.
-    pub fn charge(&mut self, key: Key, bytes: usize, wall: Timestamp) {
-        let owed = self.spent.get(&key).map_or(0, |spent| still_owed(*spent, wall));
-        self.spent.insert(key, (owed + bytes, wall));
+    pub fn charge(&mut self, key: Key, mover: Mover, bytes: usize, wall: Timestamp) {
+        let owed = self.spent.get(&(key, mover)).map_or(0, |spent| still_owed(*spent, wall));
+        self.spent.insert((key, mover), (owed + bytes, wall));
+        if mover == Mover::Itself {
+            self.charge(key, Mover::Anybody, bytes, wall);
+        }
     }
 
-    /// Whether `spend` would refuse a large move.
-    pub fn is_used_up(&self, key: Key, wall: Timestamp) -> bool {
-        self.spent.get(&key).is_some_and(|spent| still_owed(*spent, wall) >= MOVE_BURST_BYTES)
+    /// Whether this mover's moves have used up the burst.
+    pub fn is_used_up(&self, key: Key, mover: Mover, wall: Timestamp) -> bool {
+        self.spent.get(&(key, mover)).is_some_and(|spent| still_owed(*spent, wall) >= MOVE_BURST_BYTES)
     }
 
     /// Drops the callers who owe nothing.

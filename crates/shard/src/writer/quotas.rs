@@ -7,6 +7,24 @@ use zonedb_format::shard::payers::{Payer, QuotaViolation};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Key, RowId, TableId};
 
+/// A zone has two rooms of equal size for messages that are set aside, so that a crowd elsewhere takes none of its own.
+#[derive(Clone, Copy)]
+pub enum Room {
+    /// For the messages that are to run here.
+    Own,
+    /// For those that it holds back from crowded zones.
+    Outbound,
+}
+
+impl Room {
+    fn part_of(self, all: usize, outbound: usize) -> usize {
+        match self {
+            Self::Own => all - outbound,
+            Self::Outbound => outbound,
+        }
+    }
+}
+
 impl Writer {
     /// Whether a transaction moves or deletes this owner's rows along with it. `taken` counts the bytes of those that it
     /// takes along. Too many of them cannot reject a completing step, so they make its further owners count as large.
@@ -43,28 +61,36 @@ impl Writer {
             && by_source.get(&(caller, handler.to_owned())).is_some_and(|bytes| *bytes > limit / 1000)
     }
 
-    /// How many more bytes of messages may be set aside, with the reserve.
-    pub fn room_aside(&self, state: &State) -> usize {
-        self.limits
-            .runaway_bytes()
-            .saturating_mul(WAITING_ROOM_FACTOR)
-            .saturating_sub(state.system_state.delayed.bytes)
+    pub fn bytes_aside(&self, state: &State, room: Room) -> usize {
+        room.part_of(state.system_state.delayed.bytes, self.lines_aside.outbound_bytes)
     }
 
-    /// Whether other zones should spare this one. What waits for another zone does not count, or two could wait for each other.
-    fn asks_to_be_spared(&self, state: &State) -> bool {
-        let queues = state.system_state.delayed.queues.values();
-        let own = queues.filter(|(queue, _)| state.route(queue[0].addressee()).is_none());
-        self.cluster_version >= ClusterVersion::SECOND
-            && own.map(|(_, bytes)| bytes).sum::<usize>() >= self.limits.runaway_bytes()
+    /// How many more bytes of messages may be set aside, with the reserve.
+    pub fn room_aside(&self, state: &State, room: Room) -> usize {
+        let size = self.limits.runaway_bytes().saturating_mul(WAITING_ROOM_FACTOR);
+        size.saturating_sub(self.bytes_aside(state, room))
+    }
+
+    /// Whether its own usual room is full. A line that waits for another zone does not count, or two zones could wait for
+    /// each other.
+    pub fn is_crowded_itself(&self, state: &State) -> bool {
+        let lines = state.system_state.delayed.queues.iter();
+        let own = lines.filter(|(_, (queue, _))| state.route(queue[0].addressee()).is_none());
+        let bytes = own.map(|(payer, (_, bytes))| bytes - self.lines_aside.outbound_bytes_of(*payer));
+        bytes.sum::<usize>() >= self.limits.runaway_bytes()
+    }
+
+    fn is_beyond_share(&self, state: &State, payer: Payer, room: Room) -> bool {
+        let usual = self.limits.runaway_bytes().saturating_sub(self.bytes_aside(state, room));
+        let ration = self.limits.ration_bytes().min(self.room_aside(state, room) / ROOM_DIVISOR);
+        let all = state.system_state.delayed.bytes_of(payer);
+        all > self.limits.queue_bytes
+            || room.part_of(all, self.lines_aside.outbound_bytes_of(payer)) > (usual / ROOM_DIVISOR).max(ration)
     }
 
     /// Whether this caller's calls may send no messages for now.
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
-        let delayed = &state.system_state.delayed;
-        let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
-        let ration = self.limits.ration_bytes().min(self.room_aside(state) / ROOM_DIVISOR);
-        delayed.bytes_of(Payer::Caller(caller)) > (room / ROOM_DIVISOR).clamp(ration, self.limits.queue_bytes)
+        [Room::Own, Room::Outbound].into_iter().any(|room| self.is_beyond_share(state, Payer::Caller(caller), room))
             || self.has_too_many_row_transfers(caller)
     }
 
@@ -94,10 +120,15 @@ impl Writer {
         let sources = self.detours.by_source.keys();
         let crowders =
             sources.filter_map(|(key, handler)| key.filter(|_| self.is_crowded_by(state, (*key, handler))));
+        let is_crowded = self.cluster_version >= ClusterVersion::SECOND && self.is_crowded_itself(state);
+        let rows = state.system_state.delayed.payers().filter(|payer| {
+            is_crowded && matches!(payer, Payer::Row(_)) && self.is_beyond_share(state, *payer, Room::Own)
+        });
         callers
+            .chain(rows.map(Payer::violation))
             .chain(givers.chain(crowders).map(QuotaViolation::Messages))
             .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))
-            .chain(self.asks_to_be_spared(state).then_some(QuotaViolation::Crowded(state.id)))
+            .chain(is_crowded.then_some(QuotaViolation::Crowded(state.id)))
             .collect()
     }
 }

@@ -5,6 +5,7 @@ mod call_records;
 mod calls;
 mod charges;
 mod completing;
+mod crowds;
 mod every_limit;
 mod every_quota;
 mod exchanges;

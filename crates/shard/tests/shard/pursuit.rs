@@ -58,13 +58,14 @@ struct Race {
     runner: u64,
     /// It stands still in a third zone.
     sender: u64,
+    round: Duration,
 }
 
 impl Race {
     fn new(source: &str) -> Self {
         let mut world = World::running(&format!("{HEAD}{source}"));
         let (runner, sender) = (world.join(A, A), world.join(C, C));
-        let mut race = Self { world, runner, sender };
+        let mut race = Self { world, runner, sender, round: ROUND };
         race.call(A, runner, "start", &[]).unwrap();
         race.run(10);
         race
@@ -79,7 +80,7 @@ impl Race {
     fn run(&mut self, rounds: usize) {
         let (world, pairs) = (&mut self.world, SHARDS.map(|from| SHARDS.map(|to| (from, to))).concat());
         for _ in 0..rounds {
-            world.wall = world.wall + ROUND;
+            world.wall = world.wall + self.round;
             pairs.iter().for_each(|&(from, to)| world.carry_ack(from, to));
             pairs.iter().for_each(|&(from, to)| world.carry(from, to));
             SHARDS.into_iter().for_each(|zone| world.tick(zone));
@@ -367,7 +368,7 @@ fn toss(source: &str, first: ShardId, round: Duration) -> i64 {
     ));
     let owners = [world.join(C, A), world.join(SHARDS[3], B)];
     let judge = world.join(A, first);
-    let mut race = Race { world, runner: judge, sender: judge };
+    let mut race = Race { world, runner: judge, sender: judge, round: ROUND };
     race.call(first, judge, "light", &owners.map(|key| Value::Int(key as i64))).unwrap();
     for _ in 0..60 {
         race.world.wall = race.world.wall + round;
@@ -444,7 +445,7 @@ fn messages_that_would_move_a_restless_row_catch_it_too() {
     for source in BY_ITSELF {
         let mut world = World::running(&format!("{head}{source}"));
         let (runner, sender) = (world.join(A, A), world.join(C, C));
-        let mut race = Race { world, runner, sender };
+        let mut race = Race { world, runner, sender, round: ROUND };
         race.call(A, runner, "start", &[]).unwrap();
         race.run(10);
         race.send_twice("mail");
@@ -476,4 +477,19 @@ fn a_row_that_is_moved_along_fires_a_timer_that_sends_it_elsewhere() {
     let mut race = Race::new(&format!("{source} const target = (ctx) => [thing, ctx.key];"));
     race.run(100);
     assert_eq!(race.world.rows().iter().filter(|(zone, ..)| *zone == SHARDS[3]).count(), 1);
+}
+
+/// Bug laps-1. Commits are so slow here that a lap takes over a second.
+#[test]
+fn messages_and_gifts_catch_a_row_whose_lap_is_long() {
+    for commit in [600, 900, 3000].map(Duration::from_millis) {
+        for source in BY_ITSELF {
+            let mut race = Race::new(source);
+            race.round = commit;
+            ["mail", "give"].into_iter().for_each(|name| race.send_twice(name));
+            let changes = race.world.history(C).into_iter().flat_map(|(txn, _)| txn.changes);
+            let landed = changes.filter(|change| matches!(change, Change::Land(_))).count();
+            assert_eq!((race.count(HITS), landed), (2, 2), "{commit:?}: {source}");
+        }
+    }
 }

@@ -244,9 +244,8 @@ fn a_detained_player_holds_up_no_bystander_s_exchange() {
     assert_eq!(deals, [(1, 21), (2, 3)]);
 }
 
-/// Bug waits-8, which is open.
+/// Bug waits-8.
 #[test]
-#[should_panic(expected = "the hook that moves it is late")]
 fn a_detained_player_goes_offline_on_time_although_its_hook_moves_it() {
     let [staying, moving] = ["", "ctx.update(player, ctx.key, { at: { x: 3.5, y: 0.5 } });"].map(|step| {
         let (mut world, source, key, _) = detained();
