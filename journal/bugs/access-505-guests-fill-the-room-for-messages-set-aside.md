@@ -36,13 +36,23 @@ A new guest's first large call looks the same as an honest player's, so no rule 
 
 On real processes, 52 players each sent 7 MB to a slow handler in the next zone. A bystander's 20 crossings of that border then all committed, where 17 had been refused.
 
-**What is left.** About a thousand guests can fill the reserve too. So can fewer, if their zone does not hear of the crowd: before `zonedb finalize`, or while the two nodes cannot exchange their quotas. Messages that no caller pays for, such as a tick's, are not rationed.
+Three ways round the ration were closed later:
+
+- Messages that a row pays for, such as a timer's or a tick's, are rationed too. A crowded zone names the rows that have had their part, as it does the callers.
+- `onConnect` and `onDisconnect` may send no more than other runs.
+- What a zone has held back takes at most half of the queue when it is let go. It used to enter all at once, when the crowd thinned or the zone got a new writer.
+
+**What is left.** About a thousand guests can fill the reserve too. So can fewer, if their zone does not hear of the crowd: before `zonedb finalize`, or while the two nodes cannot exchange their quotas.
+By reading, so can about 150, if the receiving row's home is a third zone. That zone holds their messages back until its room is full, and the guests' zone cannot know where the row is.
+
+Every room is finite, and a zone can refuse no committed message, so enough new guests fill any room. The border would stay open only if rows had a queue of their own. Receipts, cuts and restores all rest on there being one, so that was not tried.
 
 ## Test
 
 In `crates/shard/tests/shard/waiting.rs`, `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside` fills the room by calls, also from the bystander's own zone,
 and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` fills it through a handler. `nor_do_callers_who_fill_the_reserve_too` is expected to fail.
+`crowds.rs` covers rows that pay and what is let go, and `every_quota.rs` covers the hooks.
 
 ## Cost
 
-A zone can hold 512 MiB set aside, not 256. In a crowded zone an honest run cannot send over 256 KiB either, and a request or ordered message whose handler does so is sent back. One more kind of news between nodes, from cluster version 2 on.
+A zone can hold 512 MiB set aside, not 256. In a crowded zone an honest run cannot send over 256 KiB either, and a request or ordered message whose handler does so is sent back. Two more kinds of news between nodes, from cluster version 2 on.

@@ -196,7 +196,7 @@ impl<'a> Transaction<'a> {
                 "it moves a row that has outrun its messages, calls or timers".into(),
             );
         }
-        if scene.follower.is_some() && self.crowds_further(&plan) {
+        if (scene.follower.is_some() || is_completing) && self.crowds_further(&plan) {
             return stop_at(
                 met,
                 Obstacle::Quota,

@@ -15,7 +15,7 @@ const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
 
 /// Each limit of docs/limits.md that a run can reach, with words of its error, and code that goes beyond it.
-const LIMITS: [(&str, &str); 17] = [
+const LIMITS: [(&str, &str); 18] = [
     ("too many steps", "for (;;) ctx.get(player, ctx.key);"),
     ("too long", "for (;;);"),
     ("too much memory", "new Uint8Array(40e6);"),
@@ -30,6 +30,7 @@ const LIMITS: [(&str, &str); 17] = [
     ("values of `shout`", "ctx.emit(shout, { at: ctx.zone.centre, text: LONG + LONG });"),
     ("64 timers", "for (const spell of spells) ctx.setTimer(player, ctx.key, spell, 1e9);"),
     ("hundred years", "ctx.setTimer(player, ctx.key, nothing, 1e13);"),
+    ("hundred years", "ctx.setInterval(player, ctx.key, nothing, 1e13);"),
     ("no keys left", "for (;;) ctx.insert(note, {});"),
     ("a result may take", "return LONG;"),
     ("not a large one", "return LONG + LONG;"),

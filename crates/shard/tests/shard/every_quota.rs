@@ -1,6 +1,4 @@
-//! Every kind of completing step against quotas of docs/limits.md.
-//!
-//! The rooms for messages that wait or are set aside take too long to fill for each kind, and `waiting.rs` has their tests.
+//! Every kind of completing step against the quotas of docs/limits.md.
 
 use crate::completing::{begin, count, dead_letters, limits, number, quota_violation, troubles};
 use crate::every_limit::{KINDS, Kind, begin_step, game};
@@ -10,7 +8,7 @@ use crate::world::{SHARDS, World, key_at, middle};
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::request::Ask;
-use zonedb_model::{GatewayId, Position, ShardId};
+use zonedb_model::{GatewayId, Position, ShardId, Value};
 use zonedb_shard::{Limits, QuotaViolation};
 
 const A: ShardId = SHARDS[0];
@@ -32,12 +30,23 @@ const CAUSES: &str = "export const attempt = call(player, {}, complete);
     export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
     export const write = call(player, {}, (ctx) => {
       for (let n = 0; n < 110; n++) ctx.insert(book, { at: { owner: ctx.key }, text: LONG });
-    });";
+    });
+    export const shower = call(player, {}, (ctx) => { for (let n = 0; n < 120; n++) ctx.send(player, ctx.key, nothing, { text: LONG }); });
+    export const jam = handler({ text: text(), until: t.int().default(0) }, () => {}).returned((ctx, { until }) => {
+      if (ctx.now < until) ctx.setTimer(player, ctx.key, nothing, 1e13);
+    });
+    const jamUp = (ctx, { to }) => { for (let n = 0; n < 125; n++) ctx.send(player, to, jam, { text: LONG, until: Math.ceil(ctx.now) + 4000 }); };
+    export const jamNow = call(player, { to: t.key() }, jamUp), jamTimer = handler({ to: t.key() }, jamUp);
+    export const jamSoon = call(player, { to: t.key() }, (ctx, args) => ctx.setTimer(player, ctx.key, jamTimer, 0, args));
+    export const dive = request({ left: t.u8() }, (ctx, { left }) => { if (left) ctx.ask(player, ctx.key, dive, { left: left - 1 }); })
+      .replied((ctx, { left }) => { if (!left) ctx.ask(player, ctx.key, surface); })
+      .returned((ctx, { left }) => { if (left === 1) ctx.ask(player, ctx.key, surface); });
+    export const surface = request({}, (ctx) => add(ctx, 10));";
 
 /// Words of a quota's error, code that needs some of it, and what uses it up for a player.
 type Quota = (&'static str, &'static str, fn(&mut World, u64));
 
-const QUOTAS: [Quota; 5] = [
+const QUOTAS: [Quota; 7] = [
     ("full of dead letters", "ctx.send(player, ctx.key, bomb);", litter),
     ("full of dead letters", "ctx.setTimer(player, ctx.key, bomb, 1e9);", litter),
     ("ordered", "ctx.send(player, FAR, verse);", |world, key| {
@@ -51,7 +60,31 @@ const QUOTAS: [Quota; 5] = [
         (0..2).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
         [B, A, B, A].into_iter().for_each(|zone| _ = world.call(key, "move", &[middle(zone)]).unwrap());
     }),
+    ("too many messages wait", "for (const text of [LONG, LONG]) ctx.send(player, FAR, nothing, { text });", crowd),
+    ("full of `jam` messages", "for (const to of [FAR, FAR]) ctx.send(player, to, jam);", jam),
 ];
+
+/// Has guests fill the room for messages that are set aside. A new writer has no quota of the log, so it runs them.
+fn crowd(world: &mut World, _: u64) {
+    let guests = [(); 10].map(|()| world.join(A, A));
+    world.zone(A).writer.set_log_share(50_000);
+    guests.into_iter().for_each(|guest| send_many(world, guest, "shower", &[]));
+}
+
+/// Fills the room for messages that wait, with some that have this caller and some that have none. Their next try succeeds.
+fn jam(world: &mut World, key: u64) {
+    let nobody = [number(key_at(A, 50))];
+    send_many(world, key, "jamSoon", &nobody);
+    (0..8).for_each(|_| send_many(world, key, "jamNow", &nobody));
+}
+
+/// Makes a call in `A`, and lets that zone take its messages, which are too many for `settle`.
+fn send_many(world: &mut World, key: u64, name: &str, args: &[Value]) {
+    begin(world, A, key, name, args).unwrap();
+    world.wall = world.wall + Duration::from_millis(1);
+    (0..260).for_each(|_| world.tick(A));
+    world.commit(A);
+}
 
 /// Makes one dead letter with a caller, and one without.
 fn litter(world: &mut World, key: u64) {
@@ -143,4 +176,40 @@ fn wait_and_complete(kind: Kind, (words, code, use_up): Quota) {
     assert!(kind != Kind::Connect || tell(&mut world, key, 2, 1, true), "{case}");
     world.wait(30);
     assert_eq!(count(&world, key), 1, "{case}");
+}
+
+/// Hooks have no payer, so they do not wait.
+#[test]
+fn every_kind_of_step_completes_although_its_payer_is_beyond_its_quota_of_the_log() {
+    for kind in KINDS {
+        let (mut world, key, other) = world(Limits::default(), kind, "");
+        let is_repeating = kind == Kind::RepeatingTimer;
+        if is_repeating {
+            begin_step(&mut world, kind, key, other);
+            world.wall = world.wall + Duration::from_secs(3598);
+        }
+        litter(&mut world, key);
+        world.zone(A).writer.set_log_share(0);
+        if !is_repeating {
+            begin_step(&mut world, kind, key, other);
+        }
+        world.wait(3);
+        assert_eq!(count(&world, key), i64::from(matches!(kind, Kind::Connect | Kind::Disconnect)), "{kind:?}");
+        world.zone(A).writer.set_log_share(usize::MAX);
+        world.wait(3);
+        assert_eq!((count(&world, key), dead_letters(&world)), (1, 2), "{kind:?}");
+    }
+}
+
+/// The limit fails the ninth request's asker, which is never a completing step. So the innermost follow-up can ask again.
+#[test]
+fn every_kind_of_step_completes_however_deep_its_requests_are_nested() {
+    for (kind, left) in KINDS.into_iter().flat_map(|kind| [(kind, 7), (kind, 8)]) {
+        let code = format!("ctx.ask(player, ctx.key, dive, {{ left: {left} }});");
+        let (mut world, key, other) = world(Limits::default(), kind, &code);
+        begin_step(&mut world, kind, key, other);
+        world.wall = world.wall + Duration::from_secs(3600);
+        world.wait(3);
+        assert_eq!((count(&world, key), dead_letters(&world)), (11, 0), "{kind:?}, {left} deep");
+    }
 }
