@@ -246,6 +246,11 @@ impl Consensus {
             .is_some()
     }
 
+    /// Gives a handover up, so that another may begin at once.
+    pub fn cancel_handover(&mut self) {
+        self.role.leading_mut().into_iter().for_each(|leading| leading.handover = None);
+    }
+
     /// The replica that it is handing the lead to.
     #[inline]
     pub fn transferee(&self) -> Option<GroupMember> {

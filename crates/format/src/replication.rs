@@ -25,7 +25,8 @@ pub enum Health {
     /// It has just started, or is catching up.
     #[default]
     Busy,
-    /// Its disk is slow or has failed, or it is shutting down, or the map lacks its address. It hands its writers over.
+    /// Its disk is slow or has failed, or it is shutting down, or the map lacks its address, or it is still loading the
+    /// published game. It hands its writers over.
     Unwell,
     /// It takes no more part.
     Gone,

@@ -108,6 +108,11 @@ impl GameLoader {
         self.preloads_until = node.now + PRELOADING_HEARD_FOR;
     }
 
+    /// Whether it is still loading the published game. No row can come to a zone that it writes meanwhile.
+    pub fn is_taking_up(&self) -> bool {
+        self.taking_up.is_some()
+    }
+
     /// At every tick.
     pub fn follow_loads(&mut self, node: &mut NodeContext, replicas: &mut Replicas) {
         if self.load_failure.is_some_and(|(_, again)| node.now >= again) {

@@ -466,6 +466,7 @@ impl Node {
             || node.writes.condition(node.now) != Disk::Well
             || node.is_listed_elsewhere()
             || self.slowness.is_slow
+            || self.games.is_taking_up()
         {
             Health::Unwell
         } else if node.now < node.busy_until

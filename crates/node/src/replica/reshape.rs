@@ -64,6 +64,12 @@ impl Replica {
     }
 
     pub(super) fn reshape(&mut self, node: &mut NodeContext) {
+        // A node that has become unwell meanwhile takes over only from a writer that must leave.
+        if self.consensus.transferee().is_some_and(|it| node.peers.health(it.node) == Health::Unwell)
+            && node.placement(self.group).replicas.contains(&(self.id, node.me()))
+        {
+            self.consensus.cancel_handover();
+        }
         if self.writer.is_none() && self.planner.is_none() || self.is_handing_over() {
             return;
         }

@@ -287,9 +287,8 @@ fn a_publish_waits_until_all_nodes_have_loaded_a_slow_game_and_players_do_not() 
     assert!(rig.players.longest_wait < ms(1000), "a call waited for {:?}", rig.players.longest_wait);
 }
 
-/// The rest of bug logic-18, which is open. These nodes were not asked to load the game beforehand, so rows that come to them wait.
+/// Bug logic-18. These nodes were not asked to load the game beforehand.
 #[test]
-#[should_panic(expected = "the publish held a call up")]
 fn players_play_on_while_nodes_load_a_slow_game() {
     let mut rig = Rig::new(Shape::default());
     let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
