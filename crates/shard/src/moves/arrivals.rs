@@ -76,7 +76,12 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
         take_over(tx, row_metadata);
         for timer in row_metadata.timers.iter().take_while(|it| tx.wall - it.due > FOLLOWING_TIMER_DELAY_MIN)
         {
-            tx.writer.stays.on_missed((id, row_metadata.trail.hops), Follower::Timer(timer.due), Duration::ZERO, tx.wall);
+            tx.writer.stays.on_missed(
+                (id, row_metadata.trail.hops),
+                Follower::Timer(timer.due),
+                Duration::ZERO,
+                tx.wall,
+            );
         }
         tx.writer.stays.on_arrived(id, tx.wall);
         let full = owner_of(cells).filter(|owner| tx.writer.has_been_given_too_much(tx.state, *owner));

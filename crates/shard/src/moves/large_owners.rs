@@ -82,7 +82,9 @@ pub fn purge(tx: &mut Transaction, context: &Context, owner: RowId, rows: &[RowI
 /// Lets the rows go on whose moves are paid for. A new writer knows of no debts, so it releases them all.
 pub fn release_detained(state: &mut State, writer: &mut Writer, wall: Timestamp) {
     let detained = state.system_state.detained.keys().copied();
-    let paid: Vec<_> = detained.filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), Mover::Anybody, wall)).collect();
+    let paid: Vec<_> = detained
+        .filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), Mover::Anybody, wall))
+        .collect();
     for (row, to) in paid {
         let mut release = Transaction::new(state, writer, wall);
         release.note(SystemChange::Detained((row, to), None));

@@ -64,7 +64,8 @@ impl Transaction<'_> {
         let (payer, writer) = (Payer::of_row_message(row_message), &mut *self.writer);
         let waits = self.resumed != Some(row_message.id)
             && (writer.lines_aside.outbound_bytes_of(payer) > 0
-                || writer.must_spare(via, payer, self.wall) && writer.room_aside(self.state, Room::Outbound) > 0);
+                || writer.must_spare(via, payer, self.wall)
+                    && writer.room_aside(self.state, Room::Outbound) > 0);
         if waits {
             self.set_aside(row_message);
         } else if writer.is_crowded(via) {

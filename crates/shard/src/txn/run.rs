@@ -178,7 +178,8 @@ impl<'a> Transaction<'a> {
         let moves = if let Entry::Call(_) = entry { Vec::new() } else { self.large_moves(&effects) };
         let has_spent_all = || self.writer.move_budgets.is_used_up(scene.row.key(), Mover::Itself, self.wall);
         // An owned row cannot be detained, because its owner may move or be deleted meanwhile.
-        if moves.iter().any(|it| it.is_beyond_rate && (it.is_owned || it.row == scene.row && has_spent_all())) {
+        if moves.iter().any(|it| it.is_beyond_rate && (it.is_owned || it.row == scene.row && has_spent_all()))
+        {
             let reason = "it moves a row that owns much and has lately left this zone too often".into();
             return stop_at(met, Obstacle::Quota, reason);
         }

@@ -117,9 +117,7 @@ impl<'a> Transaction<'a> {
 
     /// Records that something is sent on after a row which has left.
     pub fn note_miss(&mut self, row: RowId, follower: Follower) {
-        if let Some(pointer) =
-            self.state.system_state.pointers.get(&row)
-        {
+        if let Some(pointer) = self.state.system_state.pointers.get(&row) {
             self.writer.stays.on_missed((row, pointer.hops), follower, self.wall - pointer.since, self.wall);
         }
     }

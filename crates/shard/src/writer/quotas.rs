@@ -85,12 +85,15 @@ impl Writer {
         let ration = self.limits.ration_bytes().min(self.room_aside(state, room) / ROOM_DIVISOR);
         let all = state.system_state.delayed.bytes_of(payer);
         all > self.limits.queue_bytes
-            || room.part_of(all, self.lines_aside.outbound_bytes_of(payer)) > (usual / ROOM_DIVISOR).max(ration)
+            || room.part_of(all, self.lines_aside.outbound_bytes_of(payer))
+                > (usual / ROOM_DIVISOR).max(ration)
     }
 
     /// Whether this caller's calls may send no messages for now.
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
-        [Room::Own, Room::Outbound].into_iter().any(|room| self.is_beyond_share(state, Payer::Caller(caller), room))
+        [Room::Own, Room::Outbound]
+            .into_iter()
+            .any(|room| self.is_beyond_share(state, Payer::Caller(caller), room))
             || self.has_too_many_row_transfers(caller)
     }
 

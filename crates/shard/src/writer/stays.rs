@@ -50,7 +50,13 @@ pub fn is_turn_of_timer(hops: u64) -> bool {
 
 impl Stays {
     /// The row left this zone `lag` ago, on its journey number `hops`.
-    pub fn on_missed(&mut self, (row, hops): (RowId, u64), follower: Follower, lag: Duration, wall: Timestamp) {
+    pub fn on_missed(
+        &mut self,
+        (row, hops): (RowId, u64),
+        follower: Follower,
+        lag: Duration,
+        wall: Timestamp,
+    ) {
         self.prune(wall);
         let last = self.misses.entry((row, follower)).or_insert(Miss { at: wall, hops, was_lapped: false });
         if last.hops != hops {
@@ -90,7 +96,9 @@ impl Stays {
 
     #[inline]
     pub fn on_arrived(&mut self, row: RowId, wall: Timestamp) {
-        let Some(&(_, lag)) = self.wanted.get(&row).filter(|(expected, _)| expected.contains(&wall)) else { return };
+        let Some(&(_, lag)) = self.wanted.get(&row).filter(|(expected, _)| expected.contains(&wall)) else {
+            return;
+        };
         let Range { start, end } = self.span;
         if !(start..start + (end - start) * STAY_SPACING).contains(&wall) {
             rare!("shard: a restless row stays");
@@ -110,7 +118,9 @@ impl Stays {
     /// Whether this may send any row on: it has been lapped here, or is an overdue timer whose turn it is.
     pub fn exempts(&self, row: RowId, follower: Follower) -> bool {
         let is_timer = matches!(follower, Follower::Timer(_));
-        self.misses.get(&(row, follower)).is_some_and(|it| it.was_lapped || is_timer && is_turn_of_timer(it.hops))
+        self.misses
+            .get(&(row, follower))
+            .is_some_and(|it| it.was_lapped || is_timer && is_turn_of_timer(it.hops))
     }
 
     pub fn end(&self) -> Timestamp {

@@ -98,7 +98,11 @@ fn messages_that_no_caller_pays_for_close_no_border() {
     (0..4).for_each(|_| round(&mut world, Duration::from_secs(1)));
     let position = world.zone(NEIGHBOUR).writer.position();
     round(&mut world, Duration::from_secs(1));
-    assert_eq!(world.zone(NEIGHBOUR).writer.position(), position, "each payer has had its part of the reserve");
+    assert_eq!(
+        world.zone(NEIGHBOUR).writer.position(),
+        position,
+        "each payer has had its part of the reserve"
+    );
     assert_that_a_player_crosses(&mut world, bystander);
 }
 

@@ -60,7 +60,11 @@ const QUOTAS: [Quota; 7] = [
         (0..2).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
         [B, A, B, A].into_iter().for_each(|zone| _ = world.call(key, "move", &[middle(zone)]).unwrap());
     }),
-    ("too many messages wait", "for (const text of [LONG, LONG]) ctx.send(player, FAR, nothing, { text });", crowd),
+    (
+        "too many messages wait",
+        "for (const text of [LONG, LONG]) ctx.send(player, FAR, nothing, { text });",
+        crowd,
+    ),
     ("full of `jam` messages", "for (const to of [FAR, FAR]) ctx.send(player, to, jam);", jam),
 ];
 
@@ -194,7 +198,11 @@ fn every_kind_of_step_completes_although_its_payer_is_beyond_its_quota_of_the_lo
             begin_step(&mut world, kind, key, other);
         }
         world.wait(3);
-        assert_eq!(count(&world, key), i64::from(matches!(kind, Kind::Connect | Kind::Disconnect)), "{kind:?}");
+        assert_eq!(
+            count(&world, key),
+            i64::from(matches!(kind, Kind::Connect | Kind::Disconnect)),
+            "{kind:?}"
+        );
         world.zone(A).writer.set_log_share(usize::MAX);
         world.wait(3);
         assert_eq!((count(&world, key), dead_letters(&world)), (1, 2), "{kind:?}");
