@@ -369,7 +369,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-16](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-20](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-17](bugs/logic-17-large-owner-cannot-be-deleted.md) | A player who owned 60,000 rows could never be deleted, in a game with many owned tables | fixed |
-| [logic-18](bugs/logic-18-slow-game-cannot-be-published.md) | A game that took a few seconds to load could never be published | partly fixed |
+| [logic-18](bugs/logic-18-slow-game-cannot-be-published.md) | A game that took a few seconds to load could never be published | fixed |
 | [logic-19](bugs/logic-19-zonedb-share-never-succeeds-while-a-timer-changes.md) | `zonedb share` never succeeds while a timer changes a row of another shared table | fixed |
 | [calls-9](bugs/calls-9-trails-make-an-owner-immovable.md) | A large owner that has walked through about a thousand zones can neither move nor be deleted | fixed |
 | [backup-14](bugs/backup-14-slow-link.md) | Over a slow link the agent never completed a snapshot | fixed |
@@ -432,7 +432,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-1](bugs/waits-1-failed-row-freezes-another-redefined-query.md) | One failed row freezes a client's chat, if the publish redefines all its queries or the client is reset | fixed |
 | [waits-2](bugs/waits-2-aimed-subscription-blocks-later-ones.md) | A subscription that a column aims into a stopped zone holds up every later one | fixed |
 | [waits-6](bugs/waits-6-moving-a-lagging-feed-wedges-the-gateway.md) | Moving a lagging feed wedges the gateway, which then sends all its clients away | fixed |
-| [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | open |
+| [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | fixed |
 | [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | fixed |
 
 ## Other broken promises
@@ -570,9 +570,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md) | With one replica, two silent machines stop the third one's zones | open |
 | [waits-5](bugs/waits-5-repeated-answer-puts-off-refusals.md) | Answers that a stopped zone repeats put off the refusal of new calls | fixed |
 | [waits-7](bugs/waits-7-harmless-cycle-is-refused.md) | A publish is refused for a cycle of files that has only one way in | fixed |
-| [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | open |
+| [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | fixed |
 | [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
-| [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | open |
+| [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | open |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | open |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | open |
