@@ -1,17 +1,29 @@
 # seals-3: The live world reads its staging world's export in a name's old meaning
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+An independent tester of the newest fixes (a model) swapped the names `gold` and `gems` in a staging world. A chest of 5,000 gold was loaded from there into the live world, and had 5,000 gems.
 
-- **Class:** WRONG. **Takes:** plain use, but rare, as stores-3.
-- **Promise:** `restore.md`: a load refuses rows with other migrations, and a name's reuse "counts as a migration too".
-- **Seen:** `gold` and `gems` change names in staging. A chest of 5,000 gold is loaded from there into the live world, and has 5,000 gems. The same change by a migration is refused.
-- **Cause:** `check_exported` heeds an unknown tag only if the *loading* world is restored. Here the exporting one is, and descends from this one.
-- **ce8433c9:** yes. The fix of stores-3 (83d94761) covers one direction.
+## Cause
+
+The fix of [stores-3](stores-3-restored-world-misreads-a-reused-name.md) heeded an unknown tag only if the loading world was a restored one. What matters is whether the two worlds are related. That fix also made a restored world refuse the tags that it had itself.
+
+## Fix
+
+A tag counts a name's meanings from its world's first game. So relatives must have the same tags, in both directions, and a stranger's tags count for nothing. A restore keeps the low 20 bits of the cluster's id, so any two ids show whether their worlds are related.
+
+A list of ancestors was rejected, because the record of commands forgets, and neither the map nor a shard can take a new field before an upgrade is finalized. Refusing every unknown tag would stop the move of a whole world.
 
 ## Test
 
-`testing/known-bugs/seals/3_live_world_misreads_a_staging_export.py` is expected to fail.
+`backup::relatives::relatives_take_each_others_rows_just_while_a_name_means_the_same_in_both`.
+
+## Cost
+
+A restore draws 33 bits of its id, where it drew 53. One pair of strangers in a million counts as related.
+
+A world that has used a name again needs `--ignore-migrations` for any stranger's rows with that name, so `share` has that flag too.
+
+A world that release 0.3 has restored takes every world for a relative, while its record of commands has that restore. Its relatives take it for a stranger. A stranger that was founded with an older game still reads a name in that game's meaning, since the same source can stand for both.

@@ -1,17 +1,23 @@
 # seals-4: A staging export claims keys that the live world has minted since, which then refuses the rows
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+An independent tester of the newest fixes (a model) made a staging row name a tree that the live world had planted after the copy. The live world refused that row, as naming a key of the staging cluster.
 
-- **Class:** PROMISE, minor, since the error names a way round. **Takes:** plain use.
-- **Promise:** LD3 and LD6, and `minting.rs`: a restored world's "exports claim none that the ancestor is about to mint".
-- **Seen:** a staging row names a tree that the live world planted after the copy. The live world refuses it, as naming a key of the staging cluster.
-- **Cause:** `Minters::is_early` (fd380bbd) holds for all of the first block in a restored world, whose counter is two blocks on. That is the range which the restore skipped, and which the fix of stores-4 had stopped claiming.
-- **ce8433c9:** yes. By reading, 83d94761 ended it and fd380bbd brought it back.
+## Cause
+
+The fix of [stores-11](stores-11-unrecorded-key-is-generated-again.md) claimed every unrecorded key of the first block that lay below its shard's counter. In a restored world, that includes the keys which the restore has skipped.
+
+## Fix
+
+A skipped range counts as a load's only if it has a row, or ends within the first block. A restore always skips beyond that.
 
 ## Test
 
-`testing/known-bugs/seals/4_staging_export_claims_the_live_worlds_keys.py` is expected to fail.
+`backup::relatives::a_staging_row_may_name_a_key_that_the_live_world_has_minted_since_the_copy`.
+
+## Cost
+
+A range that release 0.3 has loaded joins the one that a restore skips, if its shard has minted nothing in between. It is then claimed up to the end of the block while it has a row, and not at all once all its rows are deleted.

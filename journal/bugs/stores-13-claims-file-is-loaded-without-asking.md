@@ -1,17 +1,23 @@
 # stores-13: `load claims.ndjson` does not ask for `--accounts`, and locks this world's users out
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of the newest fixes (a model) found it on real processes. This is that report, whose cause comes from reading.
+An independent tester of the newest fixes (a model) loaded the `claims.ndjson` of a world with another issuer. The load asked nothing, and this world's user with the same `sub` was then `forbidden`.
 
-- **Class:** PROMISE, minor, since `release` should undo it. **Takes:** plain use.
-- **Promise:** `restore.md`: with an unknown issuer's user, "a load needs `--accounts`". Its words speak of rows, and this file has none.
-- **Seen:** the load succeeds, and user 7 of this world's only issuer is `forbidden`.
-- **Cause:** `load.rs` has `args.accounts.or(Some(Accounts::Keep))` for this file, as for `--subjects`.
-- **ce8433c9:** yes. The fix of keys-1 is incomplete.
+## Cause
+
+That file shared its path with `--subjects`, where the operator has named the issuer, and `keep` is the default.
+
+## Fix
+
+It needs `--accounts` as any other file does.
 
 ## Test
 
-`testing/known-bugs/stores/13_claims_file_is_loaded_without_asking.py` is expected to fail.
+The test of loaded claims in `crates/zonedb/tests/cluster/identities.rs` that names this bug.
+
+## Cost
+
+Moving a whole world takes one more flag.

@@ -51,7 +51,7 @@ impl Minters {
     fn minter_of(&self, key: Key) -> Option<Minter> {
         Some(match self.recorded(key)? {
             Minter { from, cluster: None }
-                if self.unrecorded.get(&from) >= Some(&key) || self.is_early(key) =>
+                if self.unrecorded.get(&from) >= Some(&key) || self.is_early(from, key) =>
             {
                 Minter { from, cluster: Some(self.cluster) }
             }
@@ -60,15 +60,19 @@ impl Minters {
         })
     }
 
-    /// Whether claiming it would take few keys from the next world. No loaded key lies ahead of its shard's counter.
-    fn is_early(&self, key: Key) -> bool {
-        key.minter().is_some_and(|shard| {
-            let counter = self.counters.get(usize::from(shard.0)).copied().unwrap_or_default();
-            key < Key::minted(
-                shard,
-                if shard > self.grid.shared_shard() { BLOCK } else { counter.min(BLOCK) },
-            )
-        })
+    /// Whether a load may have brought it, and claiming it would take few keys from the next world.
+    ///
+    /// No loaded key lies ahead of its shard's counter. A restore skips over two blocks, in which its source goes on minting.
+    /// So a skipped range that begins at `from` counts only if it has a row, or ends within the first block.
+    fn is_early(&self, from: Key, key: Key) -> bool {
+        let Some(shard) = key.minter().filter(|shard| key < Key::minted(*shard, BLOCK)) else { return false };
+        let Some((spans, counter)) = self.spans.iter().zip(&self.counters).nth(shard.0.into()) else {
+            return shard > self.grid.shared_shard();
+        };
+        let is_later = |count: &u64| key.minted_count(shard) < Some(*count);
+        let end =
+            spans.iter().map(|it| it.counts.start).find(is_later).map_or(*counter, |it| it.min(*counter));
+        is_later(counter) && (end <= BLOCK || self.unrecorded.contains_key(&from))
     }
 
     /// The span that has the key, or else the range between spans.

@@ -45,7 +45,8 @@ numbers! {
     EdgeId(u64);
     /// Drawn at random by a client, and kept across its reconnects. Below 2^53.
     SessionId(u64);
-    /// Drawn at random when a cluster is founded. Positions of different histories are unrelated. Below 2^53.
+    /// Drawn at random when a cluster is founded, and [in part](crate::family) when it is restored.
+    /// Positions of different histories are unrelated. Below 2^53.
     HistoryId(u64);
     /// Drawn at random when a cluster's logical clock is started, which happens after all its nodes have stopped. So two
     /// worlds that start from copies of the same folders differ in it. Below 2^53.

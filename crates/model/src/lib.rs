@@ -8,6 +8,7 @@ mod cells;
 pub mod clocks;
 pub mod codec;
 mod cow_map;
+pub mod family;
 mod faults;
 mod frontier;
 mod geometry;

@@ -109,9 +109,15 @@ fn sheets() -> Vec<Vec<u8>> {
 
 /// The file of a `zonedb load` or of a `zonedb share`.
 fn json_rows(input: &[u8]) -> bool {
-    let loaded = json_lines(Dialect::default().decode(input), &SCHEMA, &[], false, &mut Default::default())
-        .filter(|(_, row)| row.is_ok())
-        .count();
+    let loaded = json_lines(
+        Dialect::default().decode(input),
+        &SCHEMA,
+        &[],
+        zonedb_model::family::Family::Unknown,
+        &mut Default::default(),
+    )
+    .filter(|(_, row)| row.is_ok())
+    .count();
     shared_contents(&SCHEMA, &String::from_utf8_lossy(input)).is_ok() | (loaded > 0)
 }
 

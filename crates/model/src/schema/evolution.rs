@@ -188,7 +188,7 @@ impl Schema {
 
     /// Checks that a row which was exported after the migrations that it has `had` means the same in `table`. No column
     /// need show that it does not, since a migration may change only a unit. `has_member` says which columns the row gives.
-    /// A world that `is_restored` may be from before a name got its new meaning. Any other is taken to have begun with that.
+    /// A tag counts meanings from its world's first game, so only that of a world which `is_related` says anything here.
     /// The error is a sentence for an operator.
     pub fn check_exported(
         &self,
@@ -196,25 +196,28 @@ impl Schema {
         has_member: impl Fn(&str) -> bool,
         had: &[String],
         ignored: &[String],
-        is_restored: bool,
+        is_related: bool,
     ) -> Result<(), String> {
         let here = self.migrations_of(table);
+        let had = Vec::from_iter(had.iter().filter(|name| is_related || !former_names::is_tag(name)));
         let counts = |name: &&String| !ignored.contains(name);
         if let Some(name) = here.iter().copied().filter(counts).find(|name| !had.contains(name)) {
             return Err(format!("it was exported without the migration `{name}`, which this world has had"));
         }
-        for (member, tag) in self.tags(table) {
-            if member.as_deref().is_none_or(&has_member) && !had.contains(&tag) && !ignored.contains(&tag) {
-                let name = member.map_or("its table's name".into(), |name| format!("the name `{name}`"));
+        let tags = self.tags(table);
+        for (member, tag) in &tags {
+            if member.as_deref().is_none_or(&has_member) && !had.contains(&tag) && counts(&tag) {
+                let name =
+                    member.as_ref().map_or("its table's name".into(), |name| format!("the name `{name}`"));
                 return Err(format!(
                     "it was exported without the migration `{tag}`, by which {name} got another meaning in this world"
                 ));
             }
         }
         match had
-            .iter()
+            .into_iter()
             .filter(counts)
-            .find(|name| !here.contains(name) && (is_restored || !former_names::is_tag(name)))
+            .find(|name| !here.contains(name) && tags.iter().all(|it| it.1 != **name))
         {
             Some(name) => {
                 Err(format!("it was exported with the migration `{name}`, which this world has not had"))

@@ -4,6 +4,7 @@ use super::{new_row, read_unambiguous};
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
+use zonedb_model::family::Family;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Contents;
@@ -59,13 +60,20 @@ pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> 
 pub struct SharedRows<'a> {
     pub schema: &'a Schema,
     pub contents: Contents,
-    /// See [`Schema::check_exported`].
-    pub is_restored: bool,
+    /// That of the world which is to take the rows.
+    pub family: Family,
+    /// The migrations in which an export may differ from that world.
+    pub ignored_migrations: Vec<String>,
 }
 
 impl<'a> SharedRows<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, contents: Contents::default(), is_restored: false }
+        Self {
+            schema,
+            contents: Contents::default(),
+            family: Family::Unknown,
+            ignored_migrations: Vec::new(),
+        }
     }
 
     pub fn add_json(&mut self, text: &str) -> Result<(), String> {
@@ -74,8 +82,9 @@ impl<'a> SharedRows<'a> {
         })?;
         if source.is_some() || migrations.is_some() {
             let mut migrations = migrations.unwrap_or_default();
+            let is_related = self.family.may_have(source.as_ref().map(|it| it.cluster));
             for (name, rows) in &tables {
-                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default())?;
+                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default(), is_related)?;
             }
         }
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
@@ -100,17 +109,30 @@ impl<'a> SharedRows<'a> {
         Ok(())
     }
 
-    fn check_exported(&self, name: &str, rows: &[&RawValue], had: &[String]) -> Result<(), String> {
+    fn check_exported(
+        &self,
+        name: &str,
+        rows: &[&RawValue],
+        had: &[String],
+        is_related: bool,
+    ) -> Result<(), String> {
         let Some(table) = self.schema.table_named(name) else { return Ok(()) };
         let has_member = |member: &str| {
             rows.iter().any(|row| read_unambiguous(row.get()).is_ok_and(|it| it.get(member).is_some()))
         };
-        self.schema.check_exported(table.id, has_member, had, &[], self.is_restored).map_err(|why| {
-            let list = serde_json::json!({ name: self.schema.exported_past(table.id) });
-            format!(
-                "table `{name}`: {why}. Once its rows fit the running game, say so in the file with \"{}\": {list}",
-                Source::MIGRATIONS_MEMBER
-            )
+        let check =
+            |had| self.schema.check_exported(table.id, has_member, had, &self.ignored_migrations, is_related);
+        let past = self.schema.exported_past(table.id);
+        check(had).map_err(|why| {
+            let how = match check(&past) {
+                Ok(()) => format!(
+                    "in the file with \"{}\": {}",
+                    Source::MIGRATIONS_MEMBER,
+                    serde_json::json!({ name: past })
+                ),
+                Err(_) => "by naming that migration with `zonedb share --ignore-migrations`".into(),
+            };
+            format!("table `{name}`: {why}. Once its rows fit the running game, say so {how}")
         })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_backup::{Restored, Store, show_time};
 use zonedb_format::map::{Group, World};
-use zonedb_model::{HistoryId, Key, Position, ShardId};
+use zonedb_model::{Position, ShardId};
 use zonedb_operator::{ShardImage, Status};
 use zonedb_server::access::Access;
 use zonedb_server::node::RUN_LIMIT;
@@ -106,7 +106,7 @@ pub async fn run(args: Args) -> Result<()> {
     // Folders do not say when their nodes stopped.
     let shown_time = matches!(source, Source::Backup(..)).then(|| show_time(time));
     let moment = shown_time.as_ref().map_or("as it stopped".into(), |time| format!("as of {time}"));
-    let history = HistoryId(zonedb_net::random() % Key::LIMIT);
+    let history = old.history.restored(zonedb_net::random());
     let world = World { history, replicas: args.replicas.unwrap_or(old.replicas), ..old };
     let mut map = zonedb_directory::found(world, founders).context(UNCHANGED)?;
     restored.complete_map(&mut map);

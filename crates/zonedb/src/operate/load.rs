@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
 use std::path::PathBuf;
 use std::time::Duration;
+use zonedb_model::family::Family;
 use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
@@ -27,7 +28,8 @@ Leave a key out to have one minted.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
 migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
-To move a whole world, first load claims.ndjson itself, which makes all its accounts known.
+To move a whole world, publish its game with --for-load, so that no hook makes rows of its own. Then first load
+claims.ndjson itself with --accounts keep, which makes all its accounts known.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -87,7 +89,9 @@ pub async fn run(args: Args) -> Result<()> {
             println!("{free} of {all} keys are free for any issuer's user, with any rows under them.");
             return Ok(());
         }
-        claims.check(&operator, args.accounts.or(Some(Accounts::Keep))).await.context(UNCHANGED)?;
+        // A list of subjects has accounts only if the operator has named their issuer.
+        let accounts = args.accounts.or(args.subjects.then_some(Accounts::Keep));
+        claims.check(&operator, accounts).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
         println!("{} subjects have their keys.", claims.count());
         return Ok(());
@@ -104,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let (schema, is_restored) = (&map.game.schema, operator.may_be_restored().await?);
+    let (schema, family) = (&map.game.schema, operator.family().await?);
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
@@ -112,13 +116,9 @@ pub async fn run(args: Args) -> Result<()> {
                     args.dialect.rows(args.dialect.decode(input), schema, table).context(UNCHANGED)?;
                 Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => Box::new(json_lines(
-                decode_json(input),
-                schema,
-                &args.ignore_migrations,
-                is_restored,
-                &mut claims,
-            )),
+            None => {
+                Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, family, &mut claims))
+            }
         };
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
@@ -170,14 +170,14 @@ pub fn json_lines(
     input: impl BufRead,
     schema: &Schema,
     ignored: &[String],
-    is_restored: bool,
+    family: Family,
     claims: &mut Claims,
 ) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema, ignored, is_restored, claims).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, schema, ignored, family, claims).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -203,7 +203,7 @@ fn row(
     line: &str,
     schema: &Schema,
     ignored: &[String],
-    is_restored: bool,
+    family: Family,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
     let Line { table, row, cluster, ancestors, minters, migrations, claim } = serde_json::from_str(line)
@@ -216,7 +216,13 @@ fn row(
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         let has_member = |name: &str| row.0.get(name).is_some();
         schema
-            .check_exported(table.id, has_member, &migrations.unwrap_or_default(), ignored, is_restored)
+            .check_exported(
+                table.id,
+                has_member,
+                &migrations.unwrap_or_default(),
+                ignored,
+                family.may_have(cluster),
+            )
             .map_err(|why| {
                 anyhow!(
                     "{why}. Once the rows fit the running game, name that migration with --ignore-migrations"

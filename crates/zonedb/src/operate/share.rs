@@ -25,6 +25,9 @@ pub struct Args {
     /// Only check that the file fits the running game.
     #[arg(long)]
     check: bool,
+    /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    ignore_migrations: Vec<String>,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -35,6 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
     let open = |path: &PathBuf| File::open(path).with_context(|| format!("cannot read {}", path.display()));
     let files = args.file.iter().map(open).collect::<Result<Vec<_>>>()?;
     let read = |rows: &mut SharedRows| {
+        rows.ignored_migrations.clone_from(&args.ignore_migrations);
         args.file.iter().zip(files).try_for_each(|(path, file)| {
             add_file(rows, path, file, &args.dialect).with_context(|| path.display().to_string())
         })
@@ -69,8 +73,7 @@ pub async fn share(
 ) -> Result<String> {
     let map = operator.latest_map().await?;
     ensure!(!map.game.schema.shared_tables().is_empty(), "the published game has no shared table");
-    let mut rows =
-        SharedRows { is_restored: operator.may_be_restored().await?, ..SharedRows::new(&map.game.schema) };
+    let mut rows = SharedRows { family: operator.family().await?, ..SharedRows::new(&map.game.schema) };
     read(&mut rows)?;
     if only_check {
         operator.check_share(&rows.contents).await?;

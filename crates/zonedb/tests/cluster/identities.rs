@@ -182,7 +182,8 @@ async fn an_export_and_a_load_leave_each_key_with_its_account() {
     assert!(loaded.status.success(), "{loaded:?}");
     assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", TWINS[1])).await, Err(ErrorCode::Forbidden));
     let rest = old.folder().join("rows/claims.ndjson").display().to_string();
-    assert!(new.cli(&["load", &rest]).await.status.success());
+    assert!(!new.cli(&["load", &rest]).await.status.success(), "the bug stores-13");
+    assert!(new.cli(&["load", &rest, "--accounts", "keep"]).await.status.success());
     for (subject, key) in keys {
         assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", subject)).await, Err(ErrorCode::Forbidden));
         assert_eq!(sign_in(&new.gateways[0], &jwt_of("a", subject)).await, Ok(key));

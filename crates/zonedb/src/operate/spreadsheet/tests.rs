@@ -205,8 +205,14 @@ fn no_file_with_one_slip_is_read_as_fewer_rows() {
         rows.try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
     };
     let lines = |file: &str| {
-        crate::operate::load::json_lines(file.as_bytes(), schema, &[], false, &mut Default::default())
-            .try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
+        crate::operate::load::json_lines(
+            file.as_bytes(),
+            schema,
+            &[],
+            zonedb_model::family::Family::Unknown,
+            &mut Default::default(),
+        )
+        .try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
     };
     let shared = |file: &str| json::shared_contents(schema, file).ok().map(|contents| contents.rows.len());
     let rows = [1, 2, 3, 4].map(|id| format!(r#"{{"id":{id},"name":"a"}}"#));

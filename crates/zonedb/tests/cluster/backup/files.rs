@@ -10,26 +10,26 @@ use zonedb_model::{Grid, Key, ShardId};
 const IMPORTS: &str =
     "import { call, everyZone, handler, migrate, onZoneStart, shared, t, table } from 'zonedb';";
 
-fn bare() -> Shape {
+pub fn bare() -> Shape {
     Shape { nodes: 1, replicas: 1, gateways: 0, game: None, ..Shape::default() }
 }
 
 /// Writes the file that the command's second word names, and runs the command.
-async fn give(cluster: &Cluster, command: &[&str], text: impl ToString) -> Output {
+pub async fn give(cluster: &Cluster, command: &[&str], text: impl ToString) -> Output {
     std::fs::write(cluster.folder().join(command[1]), text.to_string()).unwrap();
     cluster.cli(command).await
 }
 
-async fn publish(cluster: &Cluster, source: &str, flags: &[&str]) -> Output {
+pub async fn publish(cluster: &Cluster, source: &str, flags: &[&str]) -> Output {
     give(cluster, &[&["publish", "index.ts"], flags].concat(), format!("{IMPORTS}{source}")).await
 }
 
-async fn exported(cluster: &Cluster, file: &str) -> String {
+pub async fn exported(cluster: &Cluster, file: &str) -> String {
     stdout(cluster.cli(&["export", "out"]).await);
     std::fs::read_to_string(cluster.folder().join("out").join(file)).unwrap()
 }
 
-async fn call(cluster: &mut Cluster, name: &str) {
+pub async fn call(cluster: &mut Cluster, name: &str) {
     if cluster.gateways.is_empty() {
         cluster.add_gateway().start();
         cluster.wait_ready().await;

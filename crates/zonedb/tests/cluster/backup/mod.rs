@@ -9,6 +9,7 @@ mod lost_site;
 mod migrations;
 mod mishaps;
 mod operating;
+mod relatives;
 mod undoing;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};
