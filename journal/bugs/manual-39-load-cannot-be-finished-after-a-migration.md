@@ -14,12 +14,14 @@ A job's digest and its parts are made from the encoded rows, which depend on the
 
 One zone also holds a hash of the file's bytes with the number of rows in each part, and one of its tables' migrations. If the first matches, the job goes on, whatever a publish has done to the encoding. If rows are missing and a migration has come since, the operator must name it with `--ignore-migrations`.
 
-**Still open:** parts of rows of over about 130 bytes are cut by size, and a publish can move those cuts. Cutting by the file's own bytes was rejected, because the jobs of release 0.3 would then count as other rows. Missing rows that need the migration, or a column's former name, would have to be read with the earlier game, which the world does not keep.
+Parts of rows of over about 130 bytes are cut by size, and a publish can move those cuts. So zones also hold the lengths of such parts, and the job is cut again as it began. The file's hash covers the cuts, so a wrong record can only get the job refused. Cutting by the file's own bytes was rejected, because the jobs of release 0.3 would then count as other rows.
+
+**Still open:** missing rows that need the migration, or a column's former name. They would have to be read with the earlier game, which the world does not keep, and to go through a function that the game may have deleted by then. The lengths can be read only once an upgrade from release 0.3 is finalized.
 
 ## Test
 
-`backup::files::an_interrupted_load_is_finished_after_a_migration_once_the_operator_says_that_its_rows_fit`. `an_interrupted_load_of_larger_rows_is_finished_after_a_migration` is expected to fail.
+`backup::files::an_interrupted_load_is_finished_after_a_migration_once_the_operator_says_that_its_rows_fit` and `an_interrupted_load_of_larger_rows_is_finished_after_a_migration`. `a_job_can_be_run_again_after_one_of_its_columns_was_renamed` is expected to fail.
 
 ## Cost
 
-Each named job takes two more commits and small records, in one zone.
+Each named job takes two more commits and small records, in one zone. Large or owned rows take one more for every four parts, which is about 2,000 for a gigabyte. Cutting again takes twice the room in `TMPDIR`.

@@ -317,6 +317,8 @@ pub enum AroundLoad {
     /// To record who has minted these counts, where that is not known yet, and never to mint them. It is answered like
     /// `SkipKey`, whose place it takes from cluster version 2 on.
     ClaimKeys(Vec<crate::minting::KeySpan>),
+    /// The outcome's value is the digest with which the shard holds this job, or null. It takes cluster version 2.
+    ReadJob(u64),
 }
 
 /// A job that may be run again.

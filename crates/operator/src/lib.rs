@@ -6,6 +6,7 @@
 mod clocks;
 mod error;
 mod hub;
+mod job_cuts;
 mod job_file;
 mod keys;
 mod load;

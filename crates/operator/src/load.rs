@@ -129,7 +129,7 @@ impl<'a> Cutter<'a> {
         let (shard, is_owned) = routed.map_err(|why| Error::BadRow { number: self.count, why })?;
         let (rows, bytes) = match is_owned {
             true => (FAMILY_ROWS_MAX, FAMILY_BYTES_MAX),
-            false => (LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / self.lanes.len()), LOAD_BYTES_MAX),
+            false => (usual_rows(self.map), LOAD_BYTES_MAX),
         };
         let lane = &self.lanes[usize::from(shard.0)];
         let part = (lane.rows.len() >= rows || lane.bytes >= bytes).then(|| self.cut(shard)).transpose()?;
@@ -148,12 +148,19 @@ impl<'a> Cutter<'a> {
 
     fn cut(&mut self, shard: ShardId) -> Result<(ShardId, Load)> {
         let lane = &mut self.lanes[usize::from(shard.0)];
-        let too_many =
-            || Error::Failed(format!("shard {shard} has too many rows for one load: split the file"));
-        let id = Load::id_of(self.job, lane.parts).ok_or_else(too_many)?;
+        let id = Load::id_of(self.job, lane.parts).ok_or_else(|| too_many_rows(shard))?;
         (lane.bytes, lane.parts) = (0, lane.parts + 1);
         Ok((shard, Load { id, rows: std::mem::take(&mut lane.rows) }))
     }
+}
+
+pub(crate) fn too_many_rows(shard: ShardId) -> Error {
+    Error::Failed(format!("shard {shard} has too many rows for one load: split the file"))
+}
+
+/// How many rows a part has, unless they are large, go with an owner or are the last.
+pub(crate) fn usual_rows(map: &Map) -> usize {
+    LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / map.world.grid.zone_count())
 }
 
 /// The shard that must create a row, and whether the row goes with `owner`: the last that could own any.

@@ -2,17 +2,19 @@
 //!
 //! Its parts are kept in a temporary file, so the rows that are made are the very ones that were checked.
 
+use crate::job_cuts::Cuts;
 use crate::keys::IncomingKeys;
-use crate::load::{Cutter, Purpose};
+use crate::load::{Cutter, Purpose, too_many_rows};
 use crate::{Error, JobFile, Operator, Result};
 use ring::digest::{self, SHA256};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::minting::Source;
 use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, TableId, Value, codec};
 
@@ -42,8 +44,7 @@ struct Spool {
     /// The shard and the length of each part, in order.
     parts: Vec<(ShardId, usize)>,
     hash: digest::Context,
-    /// The shard and the number of rows of each part.
-    cuts: Vec<(ShardId, usize)>,
+    cuts: Cuts,
     tables: BTreeSet<TableId>,
 }
 
@@ -76,18 +77,26 @@ impl Operator {
         let (spool, keys, count) = read(&map, id, rows)?;
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
-        let file = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
+        let records = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
         let mut load =
-            CheckedLoad { count, missing: 0, map, job, file, is_known_by_file: false, spool, keys };
-        match (self.ask_about_job(&load, AroundLoad::CheckJob).await, file) {
-            (Err(Error::JobHasOtherRows(_)), Some([file, _])) if self.holds(&load, file).await? => {
+            CheckedLoad { count, missing: 0, map, job, file: records, is_known_by_file: false, spool, keys };
+        match (self.ask_about_job(&load, AroundLoad::CheckJob).await, name.zip(file)) {
+            (Err(error @ Error::JobHasOtherRows(_)), Some((name, file))) => {
+                if load.map.cluster_version >= ClusterVersion::SECOND {
+                    let cuts = self.held_cuts(&load.map, name, &load.spool.cuts).await?;
+                    load.spool = load.spool.cut_again(id, &cuts)?;
+                }
+                let [record, _] = *load.file.insert(load.spool.records_of(name, file, &load.map));
+                if !self.holds(&load, record).await? {
+                    return Err(error);
+                }
                 load.is_known_by_file = true
             }
             (checked, _) => checked?,
         }
         self.check_keys(&load.map, &load.keys).await?;
         load.missing = self.send_parts(&load.map, load.spool.parts(), Purpose::Try).await?;
-        if let Some([_, migrations]) = file.filter(|_| load.is_known_by_file && load.missing > 0)
+        if let Some([_, migrations]) = load.file.filter(|_| load.is_known_by_file && load.missing > 0)
             && !self.holds(&load, migrations).await?
         {
             return Err(Error::Failed(format!(
@@ -105,6 +114,9 @@ impl Operator {
             self.reserve_keys(&load.map, &load.keys).await?;
             if !load.is_known_by_file {
                 self.ask_about_job(load, AroundLoad::HoldJob).await?;
+                if let Some((name, _)) = load.job.as_ref().filter(|_| load.file.is_some()) {
+                    self.hold_cuts(&load.map, name, &load.spool.cuts).await?;
+                }
                 // The file comes last, so that it stands for a job that every zone holds.
                 for record in load.file.into_iter().flatten().rev() {
                     self.ask_picked(load, AroundLoad::HoldJob(record)).await?;
@@ -144,6 +156,11 @@ impl Operator {
         }
         Ok(())
     }
+}
+
+/// The id under which a zone holds one more fact about the job with this name.
+pub(crate) fn record_id(name: &str, kind: &str) -> u64 {
+    Load::job_of(first_word(&digest::digest(&SHA256, format!("{name}\0{kind}").as_bytes())))
 }
 
 fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
@@ -192,7 +209,7 @@ impl Spool {
             file,
             parts: Vec::new(),
             hash: digest::Context::new(&SHA256),
-            cuts: Vec::new(),
+            cuts: Cuts::new(),
             tables: BTreeSet::new(),
         })
     }
@@ -200,10 +217,29 @@ impl Spool {
     fn push(&mut self, (shard, part): (ShardId, Load)) -> Result<()> {
         let bytes = codec::encode(&part);
         self.hash.update(&bytes);
-        self.cuts.push((shard, part.rows.len()));
+        self.cuts.entry(shard).or_default().push(part.rows.len());
         self.tables.extend(part.rows.iter().map(|row| row.table));
         self.parts.push((shard, bytes.len()));
         self.file.write_all(&bytes).map_err(no_spool)
+    }
+
+    /// The same rows in other parts. `cuts` must have as many for each zone.
+    fn cut_again(self, job: u64, cuts: &Cuts) -> Result<Self> {
+        if self.cuts == *cuts {
+            return Ok(self);
+        }
+        let (mut new, mut lanes) = (Self::new()?, BTreeMap::<ShardId, (usize, Vec<NewRow>)>::new());
+        for part in self.parts() {
+            let (zone, Load { rows, .. }) = part?;
+            let (number, waiting) = lanes.entry(zone).or_default();
+            waiting.extend(rows);
+            while let Some(&length) = cuts[&zone].get(*number).filter(|length| **length <= waiting.len()) {
+                let id = Load::id_of(job, *number as u64).ok_or_else(|| too_many_rows(zone))?;
+                new.push((zone, Load { id, rows: waiting.drain(..length).collect() }))?;
+                *number += 1;
+            }
+        }
+        new.file.flush().map_err(no_spool).map(|()| new)
     }
 
     /// See [`CheckedLoad::file`]. The same file with the same cuts and tables has the same rows in each part.
@@ -212,10 +248,8 @@ impl Spool {
         hash.update(&codec::encode(&(&self.cuts, &self.tables)));
         let past = self.tables.iter().flat_map(|table| map.game.schema.exported_past(*table));
         let past = Vec::from_iter(past.filter(|it| !file.ignored_migrations.contains(it)));
-        let record = |kind: &str, hash: digest::Digest| {
-            let id = first_word(&digest::digest(&SHA256, format!("{name}\0{kind}").as_bytes()));
-            HeldJob { id: Load::job_of(id), digest: first_word(&hash) }
-        };
+        let record =
+            |kind, hash: digest::Digest| HeldJob { id: record_id(name, kind), digest: first_word(&hash) };
         [record("file", hash.finish()), record("migrations", digest::digest(&SHA256, &codec::encode(&past)))]
     }
 

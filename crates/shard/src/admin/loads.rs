@@ -53,6 +53,9 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
         }
+        AroundLoad::ReadJob(id) => {
+            Ok(system_state.jobs.get(&id).map_or(Value::Null, |it| Value::Int(*it as i64)))
+        }
         AroundLoad::HoldJob(job) => {
             let held = system_state.jobs.get(&job.id).copied();
             if held.is_none() {

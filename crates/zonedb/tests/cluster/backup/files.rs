@@ -320,11 +320,24 @@ async fn an_interrupted_load_is_finished_after_a_migration_once_the_operator_say
     finish_after_a_migration(10).await;
 }
 
-/// The bug manual-39 is open for parts that were cut by their size.
+/// Bug manual-39, for parts that were cut by their size.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "with other rows")]
 async fn an_interrupted_load_of_larger_rows_is_finished_after_a_migration() {
     finish_after_a_migration(200).await;
+}
+
+/// The bug manual-39 is open for a file that no longer fits the game.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "`gold`")]
+async fn a_job_can_be_run_again_after_one_of_its_columns_was_renamed() {
+    let cluster = Cluster::start(bare()).await;
+    for column in ["gold: t.u32()", "coins: t.u32().was('gold')"] {
+        stdout(
+            publish(&cluster, &format!("export const chest = table({{ id: t.key(), {column} }});"), &[])
+                .await,
+        );
+        stdout(give(&cluster, &["load", "chest.csv"], "id,gold\n1,5\n").await);
+    }
 }
 
 /// Bug seals-1.
