@@ -18,7 +18,7 @@ A list of ancestors was rejected, because the record of commands forgets, and ne
 
 ## Test
 
-`backup::relatives::relatives_take_each_others_rows_just_while_a_name_means_the_same_in_both`.
+`backup::relatives::relatives_take_each_others_rows_just_while_a_name_means_the_same_in_both` and `a_world_that_an_earlier_release_has_restored_may_be_any_worlds_relative`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A restore draws 33 bits of its id, where it drew 53. One pair of strangers in a 
 
 A world that has used a name again needs `--ignore-migrations` for any stranger's rows with that name, so `share` has that flag too.
 
-A world that release 0.3 has restored takes every world for a relative, while its record of commands has that restore. Its relatives take it for a stranger. A stranger that was founded with an older game still reads a name in that game's meaning, since the same source can stand for both.
+A world that release 0.3 has restored counts as every world's relative, and its exports say so, while its record of commands has that restore. A world that is restored from it is related only to it. A stranger that was founded with an older game still reads a name in that game's meaning, since the same source can stand for both.

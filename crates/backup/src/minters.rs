@@ -3,6 +3,7 @@
 use crate::Restored;
 use std::collections::BTreeMap;
 use zonedb_format::minting::{KeySpan, recorded_at};
+use zonedb_model::family::Family;
 use zonedb_model::minting::{BLOCK, Minter, Source, each_key};
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, HistoryId, Key, Row};
@@ -11,6 +12,7 @@ use zonedb_shard::Shard;
 /// A world's records of its keys.
 pub struct Minters {
     cluster: HistoryId,
+    family: Family,
     grid: Grid,
     /// By shard.
     spans: Vec<Vec<KeySpan>>,
@@ -21,11 +23,11 @@ pub struct Minters {
 
 impl Minters {
     /// Those of this world.
-    pub fn of(restored: &Restored) -> Self {
+    pub fn of(restored: &Restored, family: Family) -> Self {
         let spans = restored.shards.iter().map(Shard::key_spans).collect();
         let (cluster, grid) = (restored.world.history, restored.world.grid);
         let counters = restored.shards.iter().map(Shard::minted).collect();
-        let mut minters = Self { cluster, grid, spans, counters, unrecorded: BTreeMap::new() };
+        let mut minters = Self { cluster, family, grid, spans, counters, unrecorded: BTreeMap::new() };
         for key in Shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
@@ -37,9 +39,14 @@ impl Minters {
         minters
     }
 
+    /// What goes with rows that have no other cluster's keys.
+    pub fn plain_source(&self) -> Source {
+        Source { has_unknown_family: self.family == Family::Unknown, ..Source::of(self.cluster) }
+    }
+
     /// What goes with this row, so that any world can tell whose its keys are.
     pub fn source(&self, table: &Table, row: &Row) -> Source {
-        let (plain, mut source) = (Source::of(self.cluster), Source::of(self.cluster));
+        let (plain, mut source) = (self.plain_source(), self.plain_source());
         each_key(table, Some(row.id.key()), &row.cells, |key| {
             source.minters.extend(self.minter_of(key).filter(|minter| Some(*minter) != plain.minter_of(key)));
         });

@@ -1,7 +1,7 @@
 //! The record of what operators have done to a cluster, which the directory keeps.
 
 use serde::{Deserialize, Serialize};
-use zonedb_model::Timestamp;
+use zonedb_model::{HistoryId, Timestamp};
 
 /// One publish, or one other command that changed the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,5 +28,11 @@ impl Command {
     pub fn new(id: u64, name: &str, details: &str) -> Self {
         let cut = |text: &str| text[..text.floor_char_boundary(Self::TEXT_BYTES_MAX)].to_owned();
         Self { id, map_version: 0, time: Timestamp::default(), name: cut(name), details: cut(details) }
+    }
+
+    /// The cluster from which a world with these commands was restored, if they say. A restore's details begin with it.
+    pub fn restored_from(commands: &[Self]) -> Option<HistoryId> {
+        let details = commands.iter().find(|it| it.name == "restore")?.details.strip_prefix("cluster ")?;
+        details.split(' ').next()?.parse().ok().map(HistoryId)
     }
 }

@@ -3,6 +3,7 @@
 //! A restore keeps the low bits of the cluster's id. So any two ids show whether their worlds are related, however many
 //! restores lie between them, and there is no record that could be lost.
 
+use crate::minting::Source;
 use crate::{HistoryId, Key};
 
 /// One pair of unrelated worlds in this many counts as related. A restore draws the other 33 bits of an id.
@@ -13,10 +14,14 @@ impl HistoryId {
     pub fn restored(self, random: u64) -> Self {
         Self(random % Key::LIMIT / FAMILIES * FAMILIES + self.0 % FAMILIES)
     }
+
+    fn is_related_to(self, other: Self) -> bool {
+        self.0 % FAMILIES == other.0 % FAMILIES
+    }
 }
 
 /// The worlds that share a past with one world.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Family {
     /// That of the world with this id.
     Of(HistoryId),
@@ -25,10 +30,15 @@ pub enum Family {
 }
 
 impl Family {
-    /// Whether an export from this cluster may be a relative's. One that names no cluster may.
-    pub fn may_have(self, cluster: Option<HistoryId>) -> bool {
-        match (self, cluster) {
-            (Self::Of(own), Some(other)) => own.0 % FAMILIES == other.0 % FAMILIES,
+    /// That of a world, given the one that it is known to be restored from.
+    pub fn new(cluster: HistoryId, parent: Option<HistoryId>) -> Self {
+        if parent.is_none_or(|it| it.is_related_to(cluster)) { Self::Of(cluster) } else { Self::Unknown }
+    }
+
+    /// Whether an export may be a relative's. One that names no source may.
+    pub fn may_have(self, source: Option<&Source>) -> bool {
+        match (self, source) {
+            (Self::Of(own), Some(source)) => source.has_unknown_family || own.is_related_to(source.cluster),
             _ => true,
         }
     }

@@ -23,6 +23,9 @@ pub struct Source {
     /// Who has minted the rows' keys. Those that none of these reaches are `cluster`'s own.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub minters: BTreeSet<Minter>,
+    /// See [`Family::Unknown`](crate::family::Family::Unknown).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_family: bool,
 }
 
 /// The cluster that has minted the keys of one shard, from one key on.
@@ -42,7 +45,7 @@ impl Source {
 
     /// One whose keys are all its own.
     pub fn of(cluster: HistoryId) -> Self {
-        Self { cluster, ancestors: Vec::new(), minters: BTreeSet::new() }
+        Self { cluster, ancestors: Vec::new(), minters: BTreeSet::new(), has_unknown_family: false }
     }
 
     /// `None` for a chosen key.

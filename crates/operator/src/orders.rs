@@ -14,7 +14,7 @@ use zonedb_format::operator::{DirectoryOrder, Disk, Order, Response, Role};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::family::Family;
 use zonedb_model::schema::Game;
-use zonedb_model::{FastSet, HistoryId, NodeId, ShardId, TimelineId};
+use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -187,12 +187,7 @@ impl Operator {
 
     /// The worlds that share a past with this one.
     pub async fn family(&self) -> Result<Family> {
-        let family = Family::Of(self.map().await?.world.history);
-        let source = |restore: &Command| restore.details.split(' ').nth(1)?.parse().ok().map(HistoryId);
-        let commands = self.commands().await?;
-        let is_known =
-            commands.iter().filter(|it| it.name == "restore").all(|it| family.may_have(source(it)));
-        Ok(if is_known { family } else { Family::Unknown })
+        Ok(Family::new(self.map().await?.world.history, Command::restored_from(&self.commands().await?)))
     }
 
     /// Starts to empty a node, or puts it back in use.

@@ -82,7 +82,7 @@ impl<'a> SharedRows<'a> {
         })?;
         if source.is_some() || migrations.is_some() {
             let mut migrations = migrations.unwrap_or_default();
-            let is_related = self.family.may_have(source.as_ref().map(|it| it.cluster));
+            let is_related = self.family.may_have(source.as_ref());
             for (name, rows) in &tables {
                 self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default(), is_related)?;
             }

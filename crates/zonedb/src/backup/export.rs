@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zonedb_backup::{Inspection, MemoryStore, Minters, Restored, Resumption, Settings, Store, show_time};
+use zonedb_format::command::Command;
+use zonedb_model::family::Family;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::{Field, Revision, Schema, Table};
 use zonedb_model::{Cells, ColumnSet, Row, ShardId};
@@ -69,7 +71,10 @@ pub async fn run(args: Args) -> Result<()> {
         let backup = args.when.open(&*store)?;
         let restored = backup.restore(args.when.target())?;
         restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-        let count = write_tables(&restored, &args.tables, &args.folder)?;
+        // A damaged record of commands is no reason to withhold the rows.
+        let parent = backup.commands().map(|commands| Command::restored_from(&commands));
+        let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
+        let count = write_tables(&restored, family, &args.tables, &args.folder)?;
         println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
         Ok(())
     })
@@ -108,7 +113,7 @@ async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
 }
 
 /// Returns how many rows it wrote.
-fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<usize> {
+fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &Path) -> Result<usize> {
     let schema = &restored.game.schema;
     let stored = || schema.declared_tables().filter(|table| !table.is_event());
     for name in names {
@@ -132,8 +137,8 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     let claims = Claims::of_world(&restored.shards, restored.world.grid);
     write_claims(&claims, &folder.join(CLAIMS_FILE))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
-    let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored));
-    let mut shared_source = Source::of(restored.world.history);
+    let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family));
+    let mut shared_source = minters.plain_source();
     for table in tables {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);

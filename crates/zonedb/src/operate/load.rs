@@ -195,6 +195,8 @@ struct Line {
     ancestors: Vec<HistoryId>,
     #[serde(default)]
     minters: BTreeSet<Minter>,
+    #[serde(default)]
+    has_unknown_family: bool,
     migrations: Option<Vec<String>>,
     claim: Option<Claim>,
 }
@@ -206,13 +208,14 @@ fn row(
     family: Family,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, minters, migrations, claim } = serde_json::from_str(line)
-        .map_err(|why| {
+    let Line { table, row, cluster, ancestors, minters, has_unknown_family, migrations, claim } =
+        serde_json::from_str(line).map_err(|why| {
             anyhow!(
                 "{}: see `zonedb load --help` for the format",
                 why.to_string().replace(" at line 1 column ", " at character ")
             )
         })?;
+    let source = cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family });
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         let has_member = |name: &str| row.0.get(name).is_some();
         schema
@@ -221,7 +224,7 @@ fn row(
                 has_member,
                 &migrations.unwrap_or_default(),
                 ignored,
-                family.may_have(cluster),
+                family.may_have(source.as_ref()),
             )
             .map_err(|why| {
                 anyhow!(
@@ -237,5 +240,5 @@ fn row(
     if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {
         claims.note_named(table, &row);
     }
-    Ok((row, cluster.map(|cluster| Source { cluster, ancestors, minters })))
+    Ok((row, source))
 }

@@ -65,6 +65,7 @@ async fn a_strangers_rows_are_taken_after_a_restore_too_until_this_world_uses_a_
     let _turn = take_turn().await;
     let (old, new) = tokio::join!(with_a_chest(1), with_a_chest(2));
     use_gold_again(&old).await;
+    stdout(give(&old, &["share", "ware.csv"], "id,gold\n1,5\n").await);
     let (chests, wares) = (exported(&old, "chest.jsonl").await, exported(&old, "shared-tables.json").await);
     stdout(give(&new, &["load", "moved"], &chests).await);
     let restored = copy_of(&new).await;
@@ -73,6 +74,26 @@ async fn a_strangers_rows_are_taken_after_a_restore_too_until_this_world_uses_a_
     use_gold_again(&restored).await;
     assert!(stderr_of_failure(restored.cli(&["share", "moved"]).await).contains("gold#2"));
     stdout(restored.cli(&["share", "moved", "--ignore-migrations", "gold#2"]).await);
+}
+
+/// Bug seals-3. Release 0.3 drew a restored world's whole id, so only its record of commands shows the restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_world_that_an_earlier_release_has_restored_may_be_any_worlds_relative() {
+    let _turn = take_turn().await;
+    for restored in [0, 1] {
+        let worlds = <[Cluster; 2]>::from(tokio::join!(with_a_chest(1), with_a_chest(2)));
+        let source = worlds[1 - restored].operator.map().await.unwrap().world.history;
+        worlds[restored]
+            .operator
+            .record("restore", &format!("cluster {source} as it stopped"))
+            .await
+            .unwrap();
+        use_gold_again(&worlds[0]).await;
+        for command in [["load", "chest.jsonl"], ["share", "shared-tables.json"]] {
+            let output = give(&worlds[1], &command, exported(&worlds[0], command[1]).await).await;
+            assert!(stderr_of_failure(output).contains("gold#2"));
+        }
+    }
 }
 
 /// Bug seals-4.
