@@ -258,7 +258,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-4](bugs/stores-4-staging-players-number-moves-the-counter.md) | A staging player's number made the live world generate the staging world's keys | fixed |
 | [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
 | [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
-| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | open |
+| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | fixed |
 | [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
 
 ## Security
@@ -564,7 +564,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ops-11](bugs/ops-11-publish-removes-a-migration-of-a-moving-row.md) | A publish removed a migration that a moving row still needed | fixed |
 | [ops-12](bugs/ops-12-drain-takes-a-machine-for-an-id.md) | `drain 2` emptied node 2, although a machine was named `2` too | fixed |
 | [ops-8](bugs/ops-8-start-without-a-disk-forks-the-backup.md) | A node that once started before its disk was mounted forked the backup for good | fixed |
-| [stores-13](bugs/stores-13-claims-file-is-loaded-without-asking.md) | `load claims.ndjson` does not ask for `--accounts`, and locks this world's users out | open |
+| [stores-13](bugs/stores-13-claims-file-is-loaded-without-asking.md) | `load claims.ndjson` does not ask for `--accounts`, and locks this world's users out | fixed |
 | [stores-7](bugs/stores-7-original-issuer-was-a-guess.md) | A flag for the issuer of old keys locks out new users whose number some scenery has | fixed |
 | [stores-9](bugs/stores-9-loss-of-a-longer-kept-timeline-is-no-gap.md) | The loss of a timeline that is kept for longer than the present one was no gap | fixed |
 | [waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md) | With one replica, two silent machines stop the third one's zones | open |
@@ -574,8 +574,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
 | [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | open |
-| [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | open |
-| [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | open |
+| [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
+| [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |
 
 ## The project's own checks
 
