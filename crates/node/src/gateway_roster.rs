@@ -61,13 +61,15 @@ impl GatewayRoster {
             }
         }
         for (id, url) in processes {
+            let is_restart = self.listed.values().any(|it| it.url == url);
             self.listed.entry(id).or_insert_with(|| {
-                let replaced = self.missing.iter().position(|(other, _)| other == url).unwrap_or(0);
+                let replaced =
+                    self.missing.iter().position(|(other, _)| other == url).or((!is_restart).then_some(0));
                 Listed {
                     url: url.into(),
                     since: now,
                     is_inherited: self.first_heard.is_none_or(|(_, first)| version <= first),
-                    has_replaced_one: self.missing.remove(replaced).is_some(),
+                    has_replaced_one: replaced.and_then(|it| self.missing.remove(it)).is_some(),
                 }
             });
         }
@@ -122,4 +124,17 @@ fn a_gateway_that_restarts_twice_at_its_url_is_not_missed() {
         );
     }
     assert_eq!(roster.missing(Moment(9_000_000)).concat(), "");
+}
+
+/// Bug crew-1.
+#[test]
+fn a_gateway_that_restarts_at_its_url_replaces_no_other() {
+    let mut roster = GatewayRoster::default();
+    roster.hear_directory(Moment(0), 0);
+    let maps = [&[(1, "dead"), (2, "a")][..], &[(2, "a")], &[(2, "a"), (3, "a")], &[(3, "a")]];
+    for (version, listed) in (1..).zip(maps) {
+        let threads = listed.iter().map(|(start, url)| (GatewayId(start << 32), *url));
+        roster.follow(Moment(version * 10_000_000), version, threads);
+    }
+    assert_eq!(roster.missing(Moment(50_000_000)).concat(), "dead");
 }

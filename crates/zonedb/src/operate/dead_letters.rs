@@ -7,7 +7,8 @@ use nix::libc;
 use nix::sys::socket::{getsockopt, sockopt::SocketError};
 use rustix::fs::{FileType, fstat, fsync};
 use rustix::io::ioctl_fionread;
-use std::io::Write;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 use tokio::io::Interest;
@@ -55,13 +56,14 @@ pub async fn run(args: Args) -> Result<()> {
             .await;
     }
     let signatures = Signatures::of(&map.game);
+    // `Stdout` reports success for a descriptor that is not open for writing.
+    let mut out = BufWriter::new(File::from(std::io::stdout().as_fd().try_clone_to_owned()?));
     for shard in shards {
         let mut after = Position(0);
         while let page = operator.dead_letters(shard, after, args.clear).await?
             && let Some(last) = page.last()
         {
             after = last.position;
-            let mut out = std::io::stdout();
             page.iter().try_for_each(|it| {
                 writeln!(
                     out,
@@ -69,10 +71,10 @@ pub async fn run(args: Args) -> Result<()> {
                     json_line(log_json::dead_letter(&map.game.schema, &signatures, shard, it))
                 )
             })?;
+            out.flush()?;
             // The next request clears this page.
             if args.clear {
-                out.flush()?;
-                hand_over(out.as_fd())
+                hand_over(out.get_ref().as_fd())
                     .await
                     .context("the last letters were not saved, and so are not cleared")?;
             }

@@ -257,6 +257,11 @@ async fn dead_letters_are_counted_printed_and_cleared() {
         "--admin-token",
         crate::harness::ADMIN_TOKEN,
     ]);
+    // Bug crew-2: the file is open only for reading.
+    let saved = tempfile::NamedTempFile::new().unwrap();
+    let mut child = clearing.stdout(std::fs::File::open(saved.path()).unwrap()).spawn().unwrap();
+    assert!(!child.wait().await.unwrap().success());
+    assert_eq!(succeeds(&cluster, &["dead-letters"]).await, listed);
     // Bug stores-12: the same with a socket, which Node gives its children for a pipe.
     let (near, far) = std::os::unix::net::UnixStream::pair().unwrap();
     let mut child = clearing.stdout(std::os::fd::OwnedFd::from(far)).spawn().unwrap();
