@@ -256,9 +256,19 @@ namespace ZoneDb
                 subscriptions.Remove(ending[i]);
                 ending.RemoveAt(i);
             }
+            NoteResults();
             if (State == lastState) return;
             stateChanged.Emit(lastState = State, OnError);
             TellEvents();
+        }
+
+        void NoteResults()
+        {
+            // A listener may subscribe, so the dictionary is read first.
+            List<Subscription> changed = null;
+            foreach (var subscription in subscriptions.Values)
+                if (subscription.HasNews) (changed ?? (changed = new List<Subscription>())).Add(subscription);
+            changed?.ForEach(subscription => subscription.NoteResult());
         }
 
         void Tell(Event told)

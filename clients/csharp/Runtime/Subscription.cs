@@ -17,6 +17,8 @@ namespace ZoneDb
         Listeners<Row> emitted;
         Listeners<Subscription> replaced, ready;
         Listeners<Refusal> failed;
+        Listeners<bool> hasResultChanged;
+        bool hadResult;
 
         internal Subscription(Client client, int id)
         {
@@ -34,7 +36,11 @@ namespace ZoneDb
         public event Action<Subscription> Ready { add { ready.Add(value); } remove { ready.Remove(value); } }
         /// <summary>It is over: the server refused it, the game has dropped the query, or the client stopped before it began.</summary>
         public event Action<Refusal> Failed { add { failed.Add(value); } remove { failed.Remove(value); } }
+        /// <summary><see cref="HasResult"/> has changed.</summary>
+        public event Action<bool> HasResultChanged { add { hasResultChanged.Add(value); } remove { hasResultChanged.Remove(value); } }
 
+        /// <summary>Whether it has a whole result now. While it has none, as during a long migration, having no rows means nothing.</summary>
+        public bool HasResult => Client.ResultOf(this) != null;
         /// <summary>Whether it has had its first whole result.</summary>
         public bool IsReady { get; private set; }
         /// <summary>Why it failed, or null.</summary>
@@ -65,6 +71,13 @@ namespace ZoneDb
         {
             if (change.IsEvent) emitted.Emit(change.New, Client.OnError);
             else changed.Emit(change, Client.OnError);
+        }
+
+        internal bool HasNews => HasResult != hadResult;
+
+        internal void NoteResult()
+        {
+            if (HasNews) hasResultChanged.Emit(hadResult = HasResult, Client.OnError);
         }
 
         internal void OnReplaced() => replaced.Emit(this, Client.OnError);

@@ -290,6 +290,16 @@ namespace ZoneDb.Tests
             client.GoOnline();
             Until("the step is seen again", () => mine.Walker.Single().Steps == 1);
 
+            // Bug plugs-6.
+            var told = new List<bool>();
+            mine.Subscription.HasResultChanged += told.Add;
+            client.Restore(null);
+            Check.That(!mine.Subscription.HasResult, "a dropped result is not an empty one");
+            client.Update();
+            client.GoOnline();
+            Until("the result is back", () => mine.Subscription.HasResult);
+            Check.Equal("False True", string.Join(" ", told));
+
             var unanswered = game.Calls.Step(new Point(3, 3));
             var unready = game.Queries.Queries_();
             client.Dispose();

@@ -269,7 +269,12 @@ impl Subscription {
         self.id
     }
 
-    /// The result as of the last frame, by key. It is empty if the subscription has failed.
+    /// Whether it has a whole result now. While it has none, as during a long migration, having no rows means nothing.
+    pub fn has_result(&self) -> bool {
+        self.client.shared.lock().core.rows(self.id).is_some()
+    }
+
+    /// The result as of the last frame, by key. It is empty unless the subscription [has a result](Self::has_result).
     /// To read it together with another, use [`Client::snapshot`].
     pub fn rows(&self) -> Vec<Row> {
         row::all(&self.client.shared.lock().core, self.id)
