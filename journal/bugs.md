@@ -7,6 +7,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [crew-2](bugs/crew-2-letters-cleared-though-unwritten.md) | `dead-letters --clear` deleted letters that it could not write | fixed |
 | [storage-1](bugs/storage-1-power-cut-tears-a-copy.md) | A power cut during a purge destroyed a shard's log | fixed |
 | [storage-2](bugs/storage-2-failed-stat-empties-the-log.md) | One failed `stat` made a node empty its own log | fixed |
 | [storage-3](bugs/storage-3-restart-after-a-failed-sync.md) | A restart after a failed sync lost all later writes at the next power cut | fixed |
@@ -96,6 +97,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [plugs-7](bugs/plugs-7-default-sees-a-copy-of-a-parameter.md) | A default and its function's body saw different copies of a parameter | fixed |
+| [plugs-6](bugs/plugs-6-dropped-result-looks-empty.md) | The C# client showed a dropped result as an empty one | fixed |
+| [crew-1](bugs/crew-1-restarted-gateway-hides-a-dead-one.md) | Restarting a live gateway hid a dead one from the check | fixed |
 | [plugs-4](bugs/plugs-4-computed-require-takes-its-fallback.md) | A package's computed `require` took its fallback | fixed |
 | [plugs-3](bugs/plugs-3-raw-template-gains-a-backslash.md) | A tagged template's raw text gained a backslash | fixed |
 | [plugs-2](bugs/plugs-2-linked-files-load-twice.md) | A linked folder's files were loaded twice | fixed |
@@ -439,6 +443,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [plugs-10](bugs/plugs-10-test-cannot-publish-the-running-game.md) | `world.publish` of the running game failed the test | fixed |
+| [plugs-12](bugs/plugs-12-page-is-refused-after-an-upgrade.md) | An upgraded gateway refused a page that had worked | fixed |
+| [plugs-9](bugs/plugs-9-unused-without-is-ignored.md) | An unused `.without()` was ignored | fixed |
+| [plugs-8](bugs/plugs-8-test-passes-without-its-check.md) | `zonedb test` passed a test whose check never ran | fixed |
+| [plugs-5](bugs/plugs-5-dev-ignores-a-refused-save.md) | `zonedb dev` ignored a refused save | fixed |
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |
 | [checks-3](bugs/checks-3-new-client-is-not-tried-again.md) | An edge sent a new client away beside a usable gateway | fixed |
 | [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | partly fixed, and the rest is a stated limit |

@@ -12,7 +12,7 @@ A file that the publish had never looked for was reported as missing.
 
 ## Fix
 
-A `require` of such a relative name fails the publish or the run, and cannot be caught. A computed name of a package can still be caught, since packages test for Node in that way. `module.parent` is set, so no package takes itself for the main program.
+A `require` of such a path fails the publish or the run, and cannot be caught. A computed name of a package can still be caught, since packages test for Node in that way, and so can the lack of `__dirname`. `module.parent` is set, so no package takes itself for the main program.
 
 ## Test
 

@@ -22,4 +22,4 @@ Calls to other rows go on while the player's own zone has no writer, as L3 deman
 
 ## Cost
 
-After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8).
+After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8). So a player whose hook reads a row that fails to migrate can make no call until the next publish, just as it cannot connect.

@@ -33,11 +33,14 @@ function limitArguments(owner, prefix, counts) {
   for (const [name, most] of Object.entries(counts)) owner[name] = taking(most, prefix + name, owner[name]);
 }
 
+function unusedCopy(name) {
+  return new TypeError(`${name}() returns a changed copy, and nothing uses that: use its result`);
+}
+
 /** Notes in `list` that the method `name` has made `copy` of `original`, for `needCopiesUsed`. */
 function copied(list, name, original, copy) {
   if (!isStrict) return copy;
-  const message = `${name}() returns a changed copy, and nothing uses that: use its result`;
-  list.push({ copy, error: new TypeError(message) });
+  list.push({ copy, error: unusedCopy(name) });
   return Object.assign(copy, { copiedFrom: original });
 }
 
@@ -249,8 +252,12 @@ function runnable(run) {
   return run;
 }
 
+/** In the probe: the error for each choice of columns that no query has used, and the tables that one reads whole. */
+const choices = globalThis.__zonedb_probe && { unused: new Map(), readWhole: new Set() };
+
 class Source {
   constructor(table, shown, names) {
+    choices?.unused.set(this, unusedCopy(shown ? ".with" : ".without"));
     Object.assign(this, { table: table.number, fields: table.spec.table, shown, names });
   }
 }
@@ -588,6 +595,10 @@ const builder = {
             names: [],
           },
     );
+    for (const on of tables) {
+      if (on instanceof Source) choices?.unused.delete(on);
+      else choices?.readWhole.add(on.number);
+    }
     return new Select({ sources, filters: [] });
   },
   row(on, key) {
@@ -634,6 +645,7 @@ export function __describe(exports) {
     declared.copies,
     found.map(([, value]) => value),
   );
+  for (const [source, error] of choices?.unused ?? []) if (choices.readWhole.has(source.table)) throw error;
   const columns = new Set(declared.columns.splice(0));
   for (const { type, error } of declared.indexedParams.splice(0)) if (!columns.has(type)) throw error;
   // A struct or an enum that is exported takes the export's name, wherever it is used.

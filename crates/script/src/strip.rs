@@ -11,19 +11,28 @@ use oxc::span::SourceType;
 use oxc::transformer::{TransformOptions, Transformer};
 use std::path::Path;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// Nothing is refused but errors, since a page is compiled as it is served, when nobody can mend it.
+    Page,
+    Game,
+    /// The second pass over a game's file, after [`typescript::protected`].
+    ProtectedGame,
+}
+
 /// One file as a browser can run it.
 pub fn to_javascript(name: &str, text: &str) -> Result<String, String> {
-    Ok(strip(name, text)?.code)
+    Ok(translate(name, text, Pass::Page)?.code)
 }
 
 pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
+    translate(name, text, Pass::Game)
+}
+
+fn translate(name: &str, text: &str, pass: Pass) -> Result<Module, String> {
     if name.ends_with(".json") {
         return json_module(name, text);
     }
-    translate(name, text, false)
-}
-
-fn translate(name: &str, text: &str, is_protected: bool) -> Result<Module, String> {
     let allocator = Allocator::default();
     let parsed = Parser::new(&allocator, text, source_type(name)).parse();
     report(name, text, parsed.diagnostics.errors().next())?;
@@ -32,14 +41,17 @@ fn translate(name: &str, text: &str, is_protected: bool) -> Result<Module, Strin
     let analysed =
         SemanticBuilder::new_compiler().with_build_nodes(true).with_enum_eval(true).build(&program);
     report(name, text, analysed.diagnostics.errors().next())?;
-    report(name, text, typescript::unsupported(&analysed.semantic).as_ref())?;
-    if !is_protected && let Some(protected) = typescript::protected(&analysed.semantic) {
-        return translate(name, &protected, true);
+    if pass == Pass::Game {
+        report(name, text, typescript::unsupported(&analysed.semantic).as_ref())?;
+        if let Some(protected) = typescript::protected(&analysed.semantic) {
+            return translate(name, &protected, Pass::ProtectedGame);
+        }
     }
     let scoping = analysed.semantic.into_scoping();
     let transformer = Transformer::new(&allocator, Path::new(name), &TransformOptions::default());
     // Its warnings count too, since each says that the output differs from what TypeScript defines.
-    report(name, text, transformer.build_with_scoping(scoping, &mut program).diagnostics.iter().next())?;
+    let said = transformer.build_with_scoping(scoping, &mut program).diagnostics;
+    report(name, text, if pass == Pass::Page { said.errors().next() } else { said.iter().next() })?;
 
     let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };
     let printed = Codegen::new().with_options(options).build(&program);

@@ -1,9 +1,9 @@
-//! Finds the TypeScript that the compiler would turn into something else than the language defines, with no warning.
+//! Finds the code that the compiler or QuickJS would turn into something else than the language defines, with no warning.
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{TSEnumDeclaration, TSEnumMember};
 use oxc::diagnostics::OxcDiagnostic;
-use oxc::semantic::{Semantic, SymbolFlags, SymbolId};
+use oxc::semantic::{Reference, Semantic, SymbolFlags, SymbolId};
 use oxc::span::{GetSpan, Span};
 
 /// It keeps the printer from escaping `</script` in a template's raw text, and must be removed from the output.
@@ -11,8 +11,12 @@ pub(crate) const PLACEHOLDER: &str = "__zonedb_placeholder";
 
 pub(crate) fn unsupported(semantic: &Semantic) -> Option<OxcDiagnostic> {
     let mut enums = semantic.nodes().iter().filter_map(|node| node.kind().as_ts_enum_declaration());
-    let namespace = semantic.scoping().symbol_ids().find_map(|symbol| second_block(semantic, symbol));
-    namespace.or_else(|| enums.find_map(|declared| member_with_its_enums_name(semantic, declared)))
+    let judge = |symbol| second_block(semantic, symbol).or_else(|| changing_parameter(semantic, symbol));
+    semantic
+        .scoping()
+        .symbol_ids()
+        .find_map(judge)
+        .or_else(|| enums.find_map(|declared| member_with_its_enums_name(semantic, declared)))
 }
 
 /// The blocks of a namespace would not see each other's exports.
@@ -25,6 +29,34 @@ fn second_block(semantic: &Semantic, symbol: SymbolId) -> Option<OxcDiagnostic> 
     let name = semantic.scoping().symbol_name(symbol);
     let error = OxcDiagnostic::error(format!("the namespace `{name}` has a second block with values"));
     Some(error.with_help("Put them in one block, or in a file of their own").with_label(second.span))
+}
+
+/// QuickJS gives a function's defaults and its body each a copy of a parameter.
+fn changing_parameter(semantic: &Semantic, symbol: SymbolId) -> Option<OxcDiagnostic> {
+    let (scoping, nodes) = (semantic.scoping(), semantic.nodes());
+    let function = scoping.get_node_id(scoping.symbol_scope_id(symbol));
+    let parameters = match nodes.kind(function) {
+        AstKind::Function(it) => it.params.span,
+        AstKind::ArrowFunctionExpression(it) => it.params.span,
+        _ => return None,
+    };
+    let uses = || scoping.get_resolved_references(symbol).filter(|it| it.is_value());
+    let is_in_default = |it: &Reference| parameters.contains_inclusive(nodes.kind(it.node_id()).span());
+    let is_in_closure = |it: &Reference| {
+        let mut around = nodes.ancestor_ids(it.node_id()).take_while(|id| *id != function);
+        around.any(|id| nodes.kind(id).is_function_like() || nodes.kind(id).as_class().is_some())
+    };
+    let misses_a_write = uses().any(|it| it.is_write() && is_in_default(it)) && !uses().all(is_in_default)
+        || uses().any(|it| it.is_write() && !is_in_default(it))
+            && uses().any(|it| is_in_default(it) && is_in_closure(it));
+    (misses_a_write && parameters.contains_inclusive(scoping.symbol_span(symbol))).then(|| {
+        let name = scoping.symbol_name(symbol);
+        OxcDiagnostic::error(format!(
+            "the parameter `{name}` cannot change, since both a default and the body use it"
+        ))
+        .with_help("Work the default out in the body")
+        .with_label(scoping.symbol_span(symbol))
+    })
 }
 
 /// The initializers of an enum's members whose values the compiler cannot work out.

@@ -167,3 +167,15 @@ fn a_game_that_was_stored_before_these_rules_still_loads_and_runs() {
         stored(&text, &room, unused);
     }
 }
+
+/// Bug plugs-9.
+#[test]
+fn a_choice_of_columns_that_no_query_uses_is_refused() {
+    let game = |top: &str, inside: &str, source: &str| {
+        let query = format!("query({{}}, (q) => {{ {inside} return q.from({source}).keys(q.caller); }})");
+        compile(&format!("{top} export const me = {query};"), None)
+    };
+    assert_says(game("", "hero.without('name');", "hero"), &["index.ts:2", ".without() returns"]);
+    assert_says(game("hero.with('level');", "", "hero"), &["index.ts:2", ".with() returns"]);
+    game("const shown = hero.without('name'), spare = hero.with('level');", "", "shown").unwrap();
+}

@@ -390,5 +390,6 @@ fn a_package_cannot_catch_the_require_of_a_file_that_was_never_looked_for() {
         assert_eq!(price("'./absent'", is_at_load), Ok(Value::Int(0)));
         assert_eq!(price("'cry' + 'pto'", is_at_load), Ok(Value::Int(0)));
         assert_says(price("'./' + 'gold'", is_at_load), &["./gold", "written out"]);
+        assert_says(price("'p/' + 'gold'", is_at_load), &["p/gold", "written out"]);
     }
 }

@@ -145,3 +145,25 @@ fn compiling_and_metering_change_no_raw_text_name_or_length() {
         assert_gives("", body, expected);
     }
 }
+
+/// Bug plugs-7.
+#[test]
+fn a_parameter_that_a_default_and_the_body_would_see_apart_is_refused() {
+    for function in [
+        "function f(hp, isDead = () => hp <= 0) { hp -= 10; return isDead(); }",
+        "function f(next, id = next++) { return [id, next]; }",
+        "const f = ({ hp, heal = () => { hp += 10; } }) => [heal(), hp];",
+    ] {
+        assert_says(compile(function, None), &["index.ts:2", "default"]);
+    }
+    let sound = "function g(a, b = a, c = () => b) { a += 1; return [a, b, c()]; }";
+    assert_gives(sound, "return g(1);", "2,1,1");
+}
+
+/// Bug plugs-12.
+#[test]
+fn a_page_is_not_held_to_what_a_publish_refuses() {
+    let page = "namespace M { export let a = 1; } namespace M { export const b = 2; }
+        const prefix = 'p'; enum E { A = prefix } function f(next, id = next++) { return next; }";
+    assert!(!zonedb_script::to_javascript("page.ts", page).unwrap().contains("throw"));
+}

@@ -21,7 +21,8 @@ static DRIFTMERE_PAGE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../games/drift
 pub struct Source {
     /// `None` for Driftmere.
     path: Option<PathBuf>,
-    sources: Sources,
+    /// The game's files, or why they cannot be read.
+    sources: Result<Sources, String>,
     /// When the file of shared tables was modified, as of the last attempt to load it.
     shared_at: Option<SystemTime>,
     was_share_refused: bool,
@@ -32,7 +33,11 @@ pub struct Source {
 impl Source {
     pub fn choose(given: Option<PathBuf>) -> Result<Self> {
         let path = given.or_else(|| Path::new("index.ts").exists().then(|| "index.ts".into()));
-        let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read)?;
+        let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read);
+        let sources = match sources {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Err(error.into()),
+            read => read.map_err(|error| error.to_string()),
+        };
         Ok(Self { path, sources, shared_at: None, was_share_refused: false, failed_at: None })
     }
 
@@ -102,20 +107,15 @@ impl Source {
 
     pub async fn follow(mut self, operator: &Operator) -> Result<()> {
         let Some(path) = self.path.clone() else { return std::future::pending().await };
-        let mut was_undecodable = false;
+        let mut was_unreadable = false;
         loop {
             tokio::time::sleep(READ_EVERY).await;
             self.share(operator).await;
-            let read = Sources::read(&path);
-            let undecodable =
-                read.as_ref().err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData);
-            if let (false, Some(error)) =
-                (std::mem::replace(&mut was_undecodable, undecodable.is_some()), undecodable)
-            {
-                self.complain(&anyhow::anyhow!("{error}"));
-            }
+            let sources = Sources::read(&path).map_err(|error| error.to_string());
             // An editor may take a file away for a moment as it saves it.
-            let Ok(sources) = read else { continue };
+            if !std::mem::replace(&mut was_unreadable, sources.is_err()) && sources.is_err() {
+                continue;
+            }
             let is_saved_again = self.failed_at.as_ref().is_some_and(|then| *then != self.modified());
             if sources == self.sources && !is_saved_again {
                 continue;
@@ -133,7 +133,7 @@ impl Source {
     fn modified(&self) -> Vec<Option<SystemTime>> {
         let folder = self.path.as_deref().map(project::folder_of);
         let modified = |name| std::fs::metadata(folder?.join(name)).ok()?.modified().ok();
-        self.sources.files.keys().map(modified).collect()
+        self.sources.iter().flat_map(|it| it.files.keys()).map(modified).collect()
     }
 
     /// Publishes. If that fails, the next save tries again even if it changes nothing.
@@ -146,11 +146,12 @@ impl Source {
 
     /// Returns the new version, or `None` if the cluster has this very game.
     async fn publish(&self, operator: &Operator) -> Result<Option<u64>> {
+        let sources = self.sources.as_ref().map_err(|why| Error::msg(why.clone()))?;
         let map = operator.latest_map().await?;
         let previous = (map.game_version > 0).then_some(&*map.game);
-        let game = zonedb_script::compile(&self.sources, previous).map_err(|why| {
+        let game = zonedb_script::compile(sources, previous).map_err(|why| {
             // If the game is sound by itself, then only this world's past stands in its way.
-            let is_sound = self.path.is_some() && zonedb_script::compile(&self.sources, None).is_ok();
+            let is_sound = self.path.is_some() && zonedb_script::compile(sources, None).is_ok();
             Error::msg(if is_sound { format!("{why}\n{START_AFRESH}") } else { why.to_string() })
         })?;
         self.path.as_deref().map(project::generate::refresh).transpose()?;

@@ -206,6 +206,12 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
     save(&GAME.replace(", count: t.u32()", ""));
     dev.wait_for("begin an empty world").await;
 
+    // Bug plugs-5.
+    fs::write(folder.path().join("old.cjs"), "require('./new.mjs');").unwrap();
+    fs::write(folder.path().join("new.mjs"), "export default 1;").unwrap();
+    save(&format!("{GAME} import './old.cjs';"));
+    dev.wait_for("new.mjs is an ES module").await;
+
     save(&GAME.replace("+ 1;", "+ 10;"));
     dev.wait_for("Published version 2").await;
     assert_eq!(count().await, 12.0);

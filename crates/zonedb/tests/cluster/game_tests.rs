@@ -439,3 +439,24 @@ test("pages of a shared table", async (world) => {
     let (has_passed, output) = run_with(game, tests, &[]);
     assert!(has_passed, "{output}");
 }
+
+/// Bug plugs-8.
+#[test]
+fn a_check_behind_a_wait_that_is_not_awaited_still_runs() {
+    let folder = tempfile::tempdir().unwrap();
+    let game = "import { query, t, table } from 'zonedb'; export const hero = table({ id: t.key() });
+        export const me = query({}, (q) => q.from(hero).keys(q.caller));";
+    std::fs::write(folder.path().join("index.ts"), game).unwrap();
+    for wait in ["world.advance(5000)", "world.connect(1)", "(await world.connect(1)).subscribe('me').ready"]
+    {
+        for holds in [true, false] {
+            let test = format!(
+                "import {{ assert, test }} from 'zonedb/test';
+                test('late', async (world) => {{ {wait}.then(() => assert({holds})); }});"
+            );
+            std::fs::write(folder.path().join("index.test.ts"), test).unwrap();
+            let (has_passed, output) = run_tests(folder.path(), &[]);
+            assert_eq!(has_passed, holds, "{wait}: {output}");
+        }
+    }
+}

@@ -140,3 +140,19 @@ fn a_test_cannot_publish_a_start_hook_beside_an_unfilled_table() {
         });"#;
     assert_passes([previous, &index, tests]);
 }
+
+/// Bug plugs-10.
+#[test]
+fn publishing_the_running_game_changes_nothing() {
+    let previous = r#"import { migrate, t, table } from "zonedb";
+        export const hero = table({ id: t.key(), gold: t.u32() });"#;
+    let index =
+        format!("{previous} export const tenfold = migrate(hero, (old) => ({{ gold: old.gold * 10 }}));");
+    let tests = r#"import { assert, test } from "zonedb/test";
+        test("again", { game: "previous.ts" }, async (world) => {
+          world.load("hero", [{ id: 1, gold: 2 }]);
+          for (const game of ["previous.ts", ".", ".", "."]) world.publish(game);
+          assert.equal(world.row("hero", 1).gold, 20);
+        });"#;
+    assert_passes([previous, &index, tests]);
+}
