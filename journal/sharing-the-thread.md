@@ -58,7 +58,7 @@ We have not traced the 1 to 4% of periods that the monsters still miss.
 
 - **A throttled tick stopped the rotation of its zone's ticks.** A busy tick behind it then took every slice, and a third made 128 of its 6,000 runs. The rotation now begins after the last tick that ran.
 - **Sound rows pay for rows that run away.** With one endless row in an `everyRow`, a sound row had 658 turns in 75 s. With 50, it had none for the last 62 s, where the earlier rules gave it one at least every 15 s.
-  Each endless run costs the pass 6 s or more, and a row's blame ends before the pass does. A publish ended the wait at once. This follows from the share of 0.5%, and is unchanged.
+  Each endless run costs the pass 6 s or more, and a row's blame ends before the pass does. A publish ended the wait at once. A tick has since come to [remember those rows](bugs/logic-2412-first-tries-take-the-whole-thread.md#a-ticks-sound-rows).
 - **The cluster test of endless scripts forbade all elections,** and failed in 4 runs of 6. The flood makes its zone the busiest, so the directory moves another zone's writer, as `b9551da5` also does under such a flood.
   Leaving endless calls out of the load did not help (10 failures in 18). The test now allows one election for each writer that the map has moved, and none for the flooded zone.
 - Two zones with heavy ticks got a node each, and the counts of writers were the same after a kill and a restart.

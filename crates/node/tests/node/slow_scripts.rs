@@ -409,6 +409,30 @@ fn a_tick_leaves_out_a_row_that_runs_away_and_rests_where_all_do() {
     assert!(sound >= 1990 && one > 0 && all > 0 && one + all < 6, "{sound}, {one} and {all} runs");
 }
 
+/// Bug logic-2412. It takes a little over 100 s to try each of the rows once.
+#[test]
+fn a_tick_keeps_its_rate_for_sound_rows_once_it_has_found_all_that_run_away() {
+    assert_that_a_sound_row_is_ticked_after(ms(115_000));
+}
+
+/// What is open of that bug.
+#[test]
+#[should_panic(expected = "the sound row had")]
+fn a_tick_keeps_its_rate_for_sound_rows_while_it_finds_those_that_run_away() {
+    assert_that_a_sound_row_is_ticked_after(ms(10_000));
+}
+
+fn assert_that_a_sound_row_is_ticked_after(time: Duration) {
+    let mut world = World::new(3, MONSTERS);
+    world.rig.players.active = false;
+    world.call(ZONE, "breed", &[Value::Int(50), Value::Int(30)]);
+    world.call(ZONE, "breed", &[Value::Int(1), Value::Int(0)]);
+    world.rig.run(time);
+    let [sound, endless] = world.runs_in(ms(150_000), [0, 30]);
+    assert!(sound >= 1450, "the sound row had {sound} turns");
+    assert!((1..=25).contains(&endless), "{endless} endless runs");
+}
+
 #[test]
 fn a_caller_who_makes_a_call_run_away_waits_alone() {
     let mut world = World::new(3, MONSTERS);

@@ -2,5 +2,6 @@
 
 pub mod firing;
 mod gaps;
+mod runaways;
 mod tick_pace;
 pub mod ticks;

@@ -13,6 +13,7 @@
 use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, START_RETRY, TICK_RETRY};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
+use crate::timers::runaways::Runaways;
 use crate::timers::tick_pace::Pace;
 use crate::txn::completing::{Failure, Obstacle};
 use crate::txn::context::Context;
@@ -25,7 +26,6 @@ use std::mem::replace;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_format::log::Cause;
-use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::ticks::LastRun;
 use zonedb_format::shared::Version;
@@ -63,6 +63,7 @@ struct Tick {
     period: Option<Timestamp>,
     pass: Pass,
     pace: Pace,
+    runaways: Runaways,
     /// The last time for which a run has had to wait. The pass goes on from that row.
     wait: Range<Timestamp>,
 }
@@ -114,6 +115,7 @@ impl Ticks {
                 period: None,
                 pass: Pass::default(),
                 pace: Pace::default(),
+                runaways: Runaways::default(),
                 wait: Range::default(),
             }));
         }
@@ -218,6 +220,7 @@ impl Tick {
             }
         }
         rows.reverse();
+        self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
         let turns = vec![(RowId::default(), period)];
         self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
     }
@@ -314,8 +317,7 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                let is_left_out = suspended == Suspended::Culprits
-                    && writer.payers.is_culprit(Payer::Row(row), context.wall);
+                let is_left_out = self.runaways.leaves_out(row, suspended);
                 convert_turn(state, writer, row, (&self.name, self.interval), wall);
                 if !is_left_out && !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
                     let before = writer.tail.bytes();
@@ -406,6 +408,7 @@ fn run_start_hook(
 fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
     let Tick { name, interval, pass, .. } = tick;
     let run = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
+    tick.runaways.on_ran(row, matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away()));
     let result = match Failure::split(run) {
         Ok(result) => result,
         Err(hindrance) => {
