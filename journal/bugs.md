@@ -176,7 +176,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-551](bugs/hooks-551-banned-player-stays-online.md) | A banned player who keeps dialling is never seen off | fixed |
 | [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | fixed |
 | [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` finds an older version of a row if the newer one is out of reach | fixed |
-| [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | fixed |
+| [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
 | [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
 | [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
 | [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | fixed |
@@ -729,7 +729,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | fixed |
 | [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | fixed |
 | [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | fixed |
-| [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
+| [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | partly fixed |
 | [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
 | [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | fixed |
 | [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | fixed |
@@ -861,7 +861,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2491](bugs/calls-2491-birth-ahead-ties-a-row-for-30-s.md) | A caller who dates its calls ahead ties a row to its last zone for 30 s | open |
 | [replication-2492](bugs/replication-2492-follower-before-its-disk-has-synced.md) | A refilled replica counted as a follower before its disk had synced | fixed |
 | [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
-| [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | fixed |
+| [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | partly fixed |
 | [backup-2343](bugs/backup-2343-share-matches-too-early.md) | `zonedb share` said that the tables matched, and an interrupted change then overwrote them | fixed |
 | [backup-2460](bugs/backup-2460-marks-stall-a-slow-directory.md) | The backup's marks kept a slow directory stalled, so a dead gateway's players never went offline | fixed |
 | [backup-2344](bugs/backup-2344-publish-running-already-too-early.md) | `zonedb publish` said that the game was running, and an interrupted publish then replaced it | fixed |

@@ -1,6 +1,6 @@
 # checks-999: A test of ordered messages once found fewer taken than committed
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -28,6 +28,17 @@ None.
 
 A queue behind a moving row is slow to clear, and was in release 0.2 too. Each move passes on all the messages that are still waiting, so the work grows with the square of their number.
 One call sent 2,000 ordered messages to a row that moved at every seventh, on six nodes of a busy machine. In six pairs of runs they took 2.6 to 6.2 s to arrive, against 2.3 to 6.3 s in release 0.2, with about the same processor time.
+
+## The attempt at the queue
+
+One attempt let only 64 ordered messages be under way between two rows. The rest waited with the sending row, and each acknowledgement released one. It needed no new record.
+With a sender that stood still, 200 and 600 messages then took 1,894 and 6,266 transactions. With a row that sent to itself they still took 5,317 and 44,930, because what a sender holds must follow it too.
+It was not kept. It does nothing for plain messages, and two rows that never move could exchange only 64 messages in a round trip, so games would meet the quota of 4,096 that do not meet it now.
+
+A whole fix has the zone that the row has left keep the queue, and send on a part whenever a probe behind the last part has reached the row. That takes two new records.
+It would also apply to every burst that passes through a row's home, and must keep such a burst in order through a failover and a full room. It has not been built.
+
+`a_queue_behind_a_moving_row_takes_linear_work`, in `crates/shard/tests/shard/shortfalls.rs`, is expected to fail.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # logic-204: A reply that lists a table which strangers have stuffed ends its exchange halfway
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -38,6 +38,7 @@ and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_a
 
 Two tests demanded that a step complete however many rows it lists, which no bounded server can do. `a_hook_and_a_timer_that_page_their_searches_run_however_many_rows_others_have_added` replaces them, with the same rows and the same work for each.
 `paging.rs` compares the pages of every search with the whole.
+For the wait that is left, `a_reply_runs_however_many_rows_others_have_added_to_its_search`, in `crates/shard/tests/shard/shortfalls.rs`, is expected to fail.
 
 ## Cost
 

@@ -44,7 +44,7 @@ In `crates/shard/tests/shard/ticks.rs`, `a_row_that_crossed_a_border_is_not_run_
 
 ## Cost
 
-Every row that had not had its run in the period of the upgrade misses that one period.
+Every row that had not had its run in the period of the upgrade misses that one period. Release 0.3 has the time in its map already, so an upgrade from it skips nothing.
 
 ## Review of the earlier fix
 

@@ -22,6 +22,7 @@ That was [logic-1200](logic-1200-free-steps-let-guests-hold-a-node.md), and is w
 ## Test
 
 `each_kind_of_work_costs_its_documented_steps`, in `crates/script/tests/logic/bad_logic.rs`, holds the prices to within a tenth.
+`a_run_can_make_half_a_million_turns_of_a_loop_with_many_branches`, in `crates/shard/tests/shard/shortfalls.rs`, is expected to fail.
 
 ## Cost
 

@@ -24,6 +24,7 @@ mod ranges;
 mod reconciliation;
 mod registry;
 mod row_transfers;
+mod shortfalls;
 mod sizes;
 mod ticks;
 mod trails;
