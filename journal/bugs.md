@@ -177,6 +177,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | fixed |
 | [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` finds an older version of a row if the newer one is out of reach | fixed |
 | [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
+| [x-parked-turns](bugs/x-parked-turns.md) | One payer's waiting messages hold up everybody's to the same row | fixed |
 | [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
 | [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
 | [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | fixed |

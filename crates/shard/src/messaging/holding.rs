@@ -35,7 +35,8 @@ pub fn run_for(
         Err(hindrance) => hindrance,
     };
     if let Rest::Until(time) = tx.wait(Step::of(row_message), &row_message.handler, hindrance) {
-        tx.writer.detours.resting.insert(row_message.addressee(), tx.wall..time);
+        // Further messages do not prolong the row's rest, or a stream of them would never let it end.
+        tx.writer.detours.resting.entry(row_message.addressee()).or_insert(tx.wall..time);
     }
     None
 }

@@ -68,6 +68,7 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         detours.wanted_first.clear();
         detours.resting.retain(|_, rest| rest.contains(&wall));
         let (parked, searches) = (&state.system_state.parked, std::mem::take(&mut detours.searches));
+        detours.turns.retain(|row, _| parked.row_messages.contains_key(row));
         let is_scarce = detours.rows_in_shared_room(parked) > PARKED_ROWS / 2;
         for (&row, row_messages) in &parked.row_messages {
             if row_messages.iter().all(|row_message| is_behind_rows(state, detours, row_message)) {
@@ -96,13 +97,13 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
             unreachable!("a ready row has messages")
         };
         let is_here = state.route(row).is_none();
-        let is_asleep = |it| {
+        let is_asleep = |it: &RowMessage| {
             is_here
                 && (writer.waits.is_asleep(&Step::of(it))
                     || writer.detours.withholdings.hides_gift_of(state, it))
         };
         let Some(index) =
-            queue.iter().position(|it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
+            writer.detours.next_of(row, queue, |it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
         else {
             writer.detours.ready.remove(&row);
             continue;
@@ -120,5 +121,6 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
             writer.detours.ready.remove(&row);
         }
         unpark(Transaction::new(state, writer, wall), context, (index, &row_message), found_in, turn);
+        writer.detours.on_tried(&row_message);
     }
 }

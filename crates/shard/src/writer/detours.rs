@@ -5,11 +5,12 @@ use crate::state::State;
 use crate::writer::dead_letters::{Source, source};
 use crate::writer::under_way::UnderWay;
 use crate::writer::withholdings::Withholdings;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::parked::{Parked, weight};
+use zonedb_format::shard::payers::Payer;
 use zonedb_model::{Position, RowId, ShardId, Timestamp};
 
 /// What a writer knows of the ways round stopped shards.
@@ -28,6 +29,8 @@ pub struct Detours {
     pub searches: BTreeMap<RowId, usize>,
     /// The rows whose messages are not tried during these times, because one of them has just had to wait.
     pub resting: BTreeMap<RowId, Range<Timestamp>>,
+    /// For the rows that have rested: whose messages are tried next.
+    pub turns: BTreeMap<RowId, PayersTurn>,
     /// The bytes of the parked messages.
     pub by_source: BTreeMap<Source, usize>,
     /// The addressees of the messages that wait for rows to arrive, with how many each has.
@@ -39,6 +42,13 @@ pub struct Detours {
     /// What those messages, and the row transfers that have not landed, take for each caller.
     pub under_way: UnderWay,
     pub withholdings: Withholdings,
+}
+
+/// The payers take turns after a row's rests, so that one whose messages cannot run holds the others up for only one rest.
+#[derive(Clone, Copy)]
+pub enum PayersTurn {
+    After(Payer),
+    Of(Payer),
 }
 
 impl Detours {
@@ -108,6 +118,37 @@ impl Detours {
         match state.route(row) {
             Some(via) => !self.is_stopped(via),
             None => !state.is_withheld(row) && !self.resting.contains_key(&row),
+        }
+    }
+
+    /// The place of the message that is tried next, among those of this row that `may_go`.
+    pub fn next_of(
+        &self,
+        row: RowId,
+        queue: &VecDeque<Arc<RowMessage>>,
+        may_go: impl Fn(&RowMessage) -> bool,
+    ) -> Option<usize> {
+        let mut ready = queue.iter().enumerate().filter(|(_, it)| may_go(it));
+        let last = match self.turns.get(&row) {
+            None => return ready.next().map(|(index, _)| index),
+            Some(&PayersTurn::Of(payer))
+                if let Some(index) = queue.iter().position(|it| Payer::of_row_message(it) == payer && may_go(it)) =>
+            {
+                return Some(index);
+            }
+            Some(&(PayersTurn::Of(payer) | PayersTurn::After(payer))) => payer,
+        };
+        let payers = ready.map(|(index, it)| (Payer::of_row_message(it), index));
+        payers.min_by_key(|(payer, _)| (*payer <= last, *payer)).map(|(_, index)| index)
+    }
+
+    /// A payer keeps its turn until one of its messages makes the row rest.
+    pub fn on_tried(&mut self, row_message: &RowMessage) {
+        let (row, payer) = (row_message.addressee(), Payer::of_row_message(row_message));
+        if self.resting.contains_key(&row) {
+            self.turns.insert(row, PayersTurn::After(payer));
+        } else if let Some(turn) = self.turns.get_mut(&row) {
+            *turn = PayersTurn::Of(payer);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_format::request::Ask;
+use zonedb_format::request::{Ask, Call};
 use zonedb_model::{GatewayId, Position, ShardId, Value};
 use zonedb_shard::{Limits, QuotaViolation};
 
@@ -219,5 +219,42 @@ fn every_kind_of_step_completes_however_deep_its_requests_are_nested() {
         world.wall = world.wall + Duration::from_secs(3600);
         world.wait(3);
         assert_eq!((count(&world, key), dead_letters(&world)), (11, 0), "{kind:?}, {left} deep");
+    }
+}
+
+/// Bug x-parked-turns. The guest's messages wait for an operator, and the bystander's for an acknowledgement.
+#[test]
+fn messages_that_wait_at_a_quota_hold_up_no_other_payers_to_their_row() {
+    for (at_first, each_round) in [(100, 0), (1, 1)] {
+        let source = format!(
+            "{} const FAR = {}, to = {{ to: t.key(), n: t.u8() }}; {CAUSES}
+             const relay = (taker) => call(player, to, (ctx, {{ to, n }}) => {{ while (n--) ctx.send(player, to, taker); }});
+             export const chant = handler({{}}, () => {{}}).returned(complete);
+             export const spill = handler({{}}, (ctx) => ctx.reject('no')).returned((ctx) => ctx.send(player, ctx.key, bomb));
+             export const pester = relay(spill), invite = relay(chant);",
+            game(Kind::Timer, "ctx.send(player, FAR, verse);"),
+            far_key()
+        );
+        let mut world = World::running_within(Limits { dead_letter_bytes: 1, ..Limits::default() }, &source);
+        let [shop, guest] = [(); 2].map(|()| world.join(A, A));
+        let guest_calls = |world: &mut World, name, args: &[Value]| {
+            let call = Call { row: player(shop), ..world.new_call(guest, name, args) };
+            world.ask(A, Ask::Call(call)).unwrap();
+        };
+        world.call(far_key(), "join", &[middle(FAR)]).unwrap();
+        world.call(shop, "give", &[number(shop), number(1)]).unwrap();
+        litter(&mut world, guest);
+        guest_calls(&mut world, "pester", &[number(shop), number(at_first)]);
+        begin(&mut world, A, shop, "recite", &[]).unwrap();
+        begin(&mut world, A, shop, "invite", &[number(key_at(A, 50)), number(5)]).unwrap();
+        wait_cut_off(&mut world, 1);
+        assert_eq!(count(&world, shop), 0);
+        for _ in 0..12 {
+            guest_calls(&mut world, "pester", &[number(shop), number(each_round)]);
+            world.wall = world.wall + Duration::from_millis(250);
+            world.settle();
+        }
+        assert!(troubles(&mut world).contains("full of dead letters"));
+        assert_eq!(count(&world, shop), 5, "behind {at_first} messages");
     }
 }
