@@ -19,12 +19,14 @@ One count served for two things: the messages that wait to run in a zone, and th
 ## Fix
 
 A zone has two rooms of the same size (`Room`, in `writer/quotas.rs`), and each rule names the one that it means. A new writer sorts the stored messages by where their rows are, so no format changes.
-While the second room is full, only runs that send over 256 KiB towards a crowded zone are refused or wait.
+While the second room is full, a run is refused or waits only if it sends over a 64th of the reserve that is left towards crowded zones, and over 256 KiB.
+A fixed 256 KiB still refused the tester's bystander, since the crowded zone was the home of its receiver's key.
 
 ## Test
 
-`what_a_zone_holds_back_for_a_crowded_one_hinders_no_work_for_other_zones`, in `crates/shard/tests/shard/crowds.rs`.
+`what_a_zone_holds_back_for_a_crowded_one_hinders_no_work_for_other_zones` and the test after it, in `crates/shard/tests/shard/crowds.rs`.
 
 ## Cost
 
 A zone that is crowded itself and holds messages back too can have 1 GiB set aside, not 512 MiB.
+A sender cannot tell whether a row is in its crowded home. So some hundreds of guests can still get a bystander's run refused that sends over 256 KiB to such a row, which is part of [access-505](access-505-guests-fill-the-room-for-messages-set-aside.md).

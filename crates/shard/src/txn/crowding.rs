@@ -3,7 +3,7 @@
 //! A zone is *crowded* once its usual room is full. It has as much again in reserve, of which each payer gets only a
 //! *ration*. A run in that zone may not send more at once. Any other zone sets aside what a payer sends that way beyond its
 //! ration, so that the queue between the zones holds nothing that would have to wait in it. It has a second room for that.
-//! Once that is full too, its runs may not send more than a ration to crowded zones, and all else goes on.
+//! Once that is full too, each of its runs may send that way only a part of what is left of the reserve.
 
 use crate::state::State;
 use crate::txn::plan::Plan;
@@ -42,7 +42,8 @@ impl Writer {
 }
 
 impl Transaction<'_> {
-    /// Whether the plan sends more than a ration from a crowded zone, or to such zones without room to hold it back.
+    /// Whether the plan sends more than a ration from a crowded zone, or more towards such zones than its share of the
+    /// room to hold that back. A crowded first hop may be only the home of a row that is elsewhere.
     #[inline]
     pub fn crowds_further(&self, plan: &Plan) -> bool {
         let (state, writer, sent) = (&*self.state, &*self.writer, &plan.effects.row_messages);
@@ -52,7 +53,7 @@ impl Transaction<'_> {
             && sent.iter().map(weight).sum::<usize>() > ration
             && (writer.is_crowded_itself(state)
                 || writer.bytes_aside(state, Room::Outbound) >= usual
-                    && to_crowded.map(weight).sum::<usize>() > ration)
+                    && to_crowded.map(weight).sum::<usize>() > ration.max(writer.share_of(state, Room::Outbound)))
     }
 
     /// Sets aside a message that is on its way, if `via` must be spared or its payer's earlier ones wait here for that.

@@ -80,13 +80,20 @@ impl Writer {
         bytes.sum::<usize>() >= self.limits.runaway_bytes()
     }
 
+    /// How much of a room one payer may take.
+    pub fn share_of(&self, state: &State, room: Room) -> usize {
+        let of_all = self.room_aside(state, room) / ROOM_DIVISOR;
+        let of_usual = self.limits.runaway_bytes().saturating_sub(self.bytes_aside(state, room)) / ROOM_DIVISOR;
+        match room {
+            Room::Own => of_usual.max(of_all.min(self.limits.ration_bytes())),
+            Room::Outbound => of_all,
+        }
+    }
+
     fn is_beyond_share(&self, state: &State, payer: Payer, room: Room) -> bool {
-        let usual = self.limits.runaway_bytes().saturating_sub(self.bytes_aside(state, room));
-        let ration = self.limits.ration_bytes().min(self.room_aside(state, room) / ROOM_DIVISOR);
         let all = state.system_state.delayed.bytes_of(payer);
         all > self.limits.queue_bytes
-            || room.part_of(all, self.lines_aside.outbound_bytes_of(payer))
-                > (usual / ROOM_DIVISOR).max(ration)
+            || room.part_of(all, self.lines_aside.outbound_bytes_of(payer)) > self.share_of(state, room)
     }
 
     /// Whether this caller's calls may send no messages for now.

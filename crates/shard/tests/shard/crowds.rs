@@ -90,6 +90,20 @@ fn what_a_zone_holds_back_for_a_crowded_one_hinders_no_work_for_other_zones() {
     }
 }
 
+/// Bug laps-4. The sender's zone cannot tell this row from one that is in the crowded zone.
+#[test]
+fn nor_does_it_refuse_work_for_a_row_whose_home_is_the_crowded_zone() {
+    let (mut world, bystander, _) = crowded_world();
+    let far = key_at(CROWDED, 1);
+    begin(&mut world, CROWDED, far, "join", &[middle(FAR)]).unwrap();
+    flood(&mut world, 0..10);
+    for name in ["plan", "order", "mail"] {
+        begin(&mut world, NEIGHBOUR, bystander, name, &[number(far)]).expect(name);
+    }
+    (0..9).for_each(|_| round(&mut world, Duration::from_secs(1)));
+    assert_eq!(count(&world, far), 18);
+}
+
 /// Bug access-505.
 #[test]
 fn messages_that_no_caller_pays_for_close_no_border() {
