@@ -102,8 +102,9 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
                 && (writer.waits.is_asleep(&Step::of(it))
                     || writer.detours.withholdings.hides_gift_of(state, it))
         };
-        let Some(index) =
-            writer.detours.next_of(row, queue, |it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
+        let Some(index) = writer
+            .detours
+            .next_of(row, queue, |it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
         else {
             writer.detours.ready.remove(&row);
             continue;

@@ -53,7 +53,8 @@ impl Transaction<'_> {
             && sent.iter().map(weight).sum::<usize>() > ration
             && (writer.is_crowded_itself(state)
                 || writer.bytes_aside(state, Room::Outbound) >= usual
-                    && to_crowded.map(weight).sum::<usize>() > ration.max(writer.share_of(state, Room::Outbound)))
+                    && to_crowded.map(weight).sum::<usize>()
+                        > ration.max(writer.share_of(state, Room::Outbound)))
     }
 
     /// Sets aside a message that is on its way, if `via` must be spared or its payer's earlier ones wait here for that.

@@ -132,7 +132,8 @@ impl Detours {
         let last = match self.turns.get(&row) {
             None => return ready.next().map(|(index, _)| index),
             Some(&PayersTurn::Of(payer))
-                if let Some(index) = queue.iter().position(|it| Payer::of_row_message(it) == payer && may_go(it)) =>
+                if let Some(index) =
+                    queue.iter().position(|it| Payer::of_row_message(it) == payer && may_go(it)) =>
             {
                 return Some(index);
             }

@@ -83,7 +83,8 @@ impl Writer {
     /// How much of a room one payer may take.
     pub fn share_of(&self, state: &State, room: Room) -> usize {
         let of_all = self.room_aside(state, room) / ROOM_DIVISOR;
-        let of_usual = self.limits.runaway_bytes().saturating_sub(self.bytes_aside(state, room)) / ROOM_DIVISOR;
+        let of_usual =
+            self.limits.runaway_bytes().saturating_sub(self.bytes_aside(state, room)) / ROOM_DIVISOR;
         match room {
             Room::Own => of_usual.max(of_all.min(self.limits.ration_bytes())),
             Room::Outbound => of_all,

@@ -31,7 +31,10 @@ fn a_queue_behind_a_moving_row_takes_linear_work() {
             world.zones.iter().map(|zone| zone.writer.position().0).sum::<u64>()
         })
     });
-    assert!(work.iter().all(|[short, long]| *long < 4 * short), "the work grows faster than the queue: {work:?}");
+    assert!(
+        work.iter().all(|[short, long]| *long < 4 * short),
+        "the work grows faster than the queue: {work:?}"
+    );
 }
 
 /// Bug logic-204.
