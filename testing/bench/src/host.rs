@@ -143,6 +143,15 @@ impl Usage {
     }
 }
 
+/// How long a process's threads have been ready to run, and have waited for a core.
+pub fn time_without_core(pid: u32) -> Duration {
+    let of_thread = |thread: std::fs::DirEntry| {
+        std::fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+    };
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    Duration::from_nanos(threads.filter_map(of_thread).sum())
+}
+
 /// Touches this much memory, or a quarter of what is free, and gives it back. A new virtual machine may get each page
 /// from its host only when that is first touched, which stops a process for 5 ms a huge page.
 pub fn warm_memory(bytes: u64, threads: usize) -> Result<()> {

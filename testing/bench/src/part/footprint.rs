@@ -34,6 +34,8 @@ struct Sample {
     at: f64,
     /// Seconds in all, so far.
     cpu: f64,
+    /// The seconds for which its present process has waited for a core.
+    starved: f64,
     memory_bytes: u64,
     disk_bytes: Option<u64>,
 }
@@ -146,7 +148,8 @@ impl Footprint {
     pub fn sample(&mut self, at: f64, pid: Option<u32>, data: Option<&Path>) {
         let last = self.samples.last();
         let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
-        let mut sample = Sample { at, cpu: last.map_or(0.0, |last| last.cpu), memory_bytes: 0, disk_bytes };
+        let starved = pid.map_or(0.0, |pid| host::time_without_core(pid).as_secs_f64());
+        let mut sample = Sample { at, cpu: last.map_or(0.0, |last| last.cpu), starved, memory_bytes: 0, disk_bytes };
         if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
             let before = self.last.replace((pid, usage.cpu)).filter(|(last, _)| *last == pid);
             sample.cpu +=
@@ -159,8 +162,17 @@ impl Footprint {
 
     /// How many cores it kept busy, on average.
     pub fn cores(&self, window: &Range<f64>) -> f64 {
+        self.rate(window, |sample| sample.cpu)
+    }
+
+    /// The same, with those that it waited for.
+    pub fn cores_wanted(&self, window: &Range<f64>) -> f64 {
+        self.rate(window, |sample| sample.cpu + sample.starved)
+    }
+
+    fn rate(&self, window: &Range<f64>, total: fn(&Sample) -> f64) -> f64 {
         match (self.within(window).next(), self.within(window).last()) {
-            (Some(first), Some(last)) if last.at > first.at => (last.cpu - first.cpu) / (last.at - first.at),
+            (Some(first), Some(last)) if last.at > first.at => (total(last) - total(first)) / (last.at - first.at),
             _ => 0.0,
         }
     }

@@ -6,7 +6,7 @@ use crate::trade::Trade;
 use std::time::Duration;
 use zonedb_checker::{Promise, Violation};
 
-/// A thread with no time to spare gets at least this much of a core, unless its machine is far too busy for a benchmark.
+/// A thread with no time to spare has or waits for a core at least this often. A virtual machine's host may take the rest.
 const BUSY_CORES: f64 = 0.5;
 /// A stream is cut only after an overload of several seconds.
 const BUSY_SECONDS: f64 = 3.0;
@@ -15,7 +15,7 @@ const BUSY_SECONDS: f64 = 3.0;
 pub fn is_calm(footprints: &[Footprint], injuries: &[Injury], duration: Duration) -> bool {
     let is_busy = |server: &Footprint| {
         let mut starts = (0..duration.as_secs()).map(|second| second as f64);
-        starts.any(|start| server.cores(&(start..start + BUSY_SECONDS)) >= BUSY_CORES)
+        starts.any(|start| server.cores_wanted(&(start..start + BUSY_SECONDS)) >= BUSY_CORES)
     };
     let is_slowed = |server: &Footprint| {
         injuries.iter().any(|injury| injury.machine == server.name && injury.what.starts_with("slow_"))
