@@ -12,7 +12,7 @@ The fix of stress-8 ranked connections one by one, and put every guest before an
 
 ## Fix
 
-Connections are ranked by what their player holds in all, and a player with over 128 MiB goes first. Guests have their handicap only beyond a quarter of the limit, so several accounts cannot keep them out either.
+Connections are ranked by what their player holds in all, and a player with over 128 MiB has a guest's handicap ([plugs-13](plugs-13-large-reader-dropped-for-idlers.md)). Guests have their handicap only beyond a quarter of the limit, so several accounts cannot keep them out either.
 
 ## Test
 

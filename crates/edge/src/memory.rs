@@ -10,12 +10,12 @@ pub const CLIENT_BYTES_MAX: usize = 512 << 20;
 pub const GUEST_PREFIX: &str = "guest.";
 /// Clients that hold no more than this go last, since it would take thousands of them to make room.
 const MODEST_BYTES: usize = 64 << 10;
-/// Anyone can be a guest, so a guest ranks with the players who have read nothing for this much longer. A slow link may
+/// A client that is beyond its share ranks with those who have read nothing for this much longer. A slow link may
 /// take a few seconds to make room in its socket.
-const GUEST_HANDICAP: Duration = Duration::from_secs(5);
+const HANDICAP: Duration = Duration::from_secs(5);
 /// Guests may hold one in this many of a limit's bytes without that handicap, so that a few accounts cannot keep them all out.
 const GUESTS_ONE_IN: usize = 4;
-/// A player whose connections together hold more than this goes first. It is twice the largest snapshot.
+/// A player's connections may together hold this much without that handicap. It is twice the largest snapshot.
 const PLAYER_BYTES_MAX: usize = 128 << 20;
 
 /// What one client makes a thread hold.
@@ -42,28 +42,19 @@ pub fn choose_to_drop<Id: Ord + Copy>(mut holdings: Vec<(Id, Holding)>, limit: u
     for (player, bytes) in holdings.iter().filter_map(|(_, it)| Some((it.player?, it.bytes))) {
         *totals.entry(player).or_default() += bytes;
     }
-    let rank = |&(id, Holding { bytes, player, idle, .. }): &(Id, Holding), handicap: Duration| {
+    let rank = |&(id, Holding { bytes, player, idle, .. }): &(Id, Holding), is_surplus_guest: bool| {
         let total = player.map_or(bytes, |player| totals[&player]);
-        Reverse((
-            bytes > MODEST_BYTES,
-            total > PLAYER_BYTES_MAX,
-            (idle + handicap).as_secs(),
-            total,
-            bytes,
-            id,
-        ))
+        let handicap = if is_surplus_guest || total > PLAYER_BYTES_MAX { HANDICAP } else { Duration::ZERO };
+        Reverse((bytes > MODEST_BYTES, (idle + handicap).as_secs(), total, bytes, id))
     };
-    holdings.sort_unstable_by_key(|it| rank(it, Duration::ZERO));
+    holdings.sort_unstable_by_key(|it| rank(it, false));
     let mut guests_bytes = 0;
     let beyond_share = holdings.iter().rev().filter(|(_, it)| !it.is_signed_in).find(|(_, it)| {
         guests_bytes += it.bytes;
         guests_bytes > limit / GUESTS_ONE_IN
     });
-    let last_handicapped = beyond_share.map(|it| rank(it, Duration::ZERO));
-    holdings.sort_unstable_by_key(|it| {
-        let has_handicap = !it.1.is_signed_in && Some(rank(it, Duration::ZERO)) <= last_handicapped;
-        rank(it, if has_handicap { GUEST_HANDICAP } else { Duration::ZERO })
-    });
+    let last_handicapped = beyond_share.map(|it| rank(it, false));
+    holdings.sort_unstable_by_key(|it| rank(it, !it.1.is_signed_in && Some(rank(it, false)) <= last_handicapped));
     holdings.retain(|(_, holding)| {
         let must_go = excess > 0;
         excess = excess.saturating_sub(holding.bytes);
@@ -114,4 +105,16 @@ fn accounts_that_fill_a_thread_lose_connections_of_their_own_and_not_guests() {
         let dropped = choose_to_drop((0..52).map(holding).collect(), 384 << 20);
         assert!(!dropped.is_empty() && dropped.iter().all(|(_, it)| it.is_signed_in), "{dropped:?}");
     }
+}
+
+/// The bug plugs-13. Three hundred guests hold 2 MiB each, and have read nothing for two seconds.
+#[test]
+fn a_player_who_reads_large_snapshots_goes_after_guests_who_do_not_read() {
+    let holding = |id: u64| {
+        let is_signed_in = id < 3;
+        let (bytes, player, seconds) = if is_signed_in { (55 << 20, 0, 0) } else { (2 << 20, id, 2) };
+        (id, Holding { bytes, player: Some(Key(player)), is_signed_in, idle: Duration::from_secs(seconds) })
+    };
+    let dropped = choose_to_drop((0..303).map(holding).collect(), CLIENT_BYTES_MAX);
+    assert!(!dropped.is_empty() && dropped.iter().all(|(_, it)| !it.is_signed_in));
 }
