@@ -54,7 +54,8 @@ pub fn choose_to_drop<Id: Ord + Copy>(mut holdings: Vec<(Id, Holding)>, limit: u
         guests_bytes > limit / GUESTS_ONE_IN
     });
     let last_handicapped = beyond_share.map(|it| rank(it, false));
-    holdings.sort_unstable_by_key(|it| rank(it, !it.1.is_signed_in && Some(rank(it, false)) <= last_handicapped));
+    holdings
+        .sort_unstable_by_key(|it| rank(it, !it.1.is_signed_in && Some(rank(it, false)) <= last_handicapped));
     holdings.retain(|(_, holding)| {
         let must_go = excess > 0;
         excess = excess.saturating_sub(holding.bytes);

@@ -149,7 +149,8 @@ impl Footprint {
         let last = self.samples.last();
         let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
         let starved = pid.map_or(0.0, |pid| host::time_without_core(pid).as_secs_f64());
-        let mut sample = Sample { at, cpu: last.map_or(0.0, |last| last.cpu), starved, memory_bytes: 0, disk_bytes };
+        let mut sample =
+            Sample { at, cpu: last.map_or(0.0, |last| last.cpu), starved, memory_bytes: 0, disk_bytes };
         if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
             let before = self.last.replace((pid, usage.cpu)).filter(|(last, _)| *last == pid);
             sample.cpu +=
@@ -172,7 +173,9 @@ impl Footprint {
 
     fn rate(&self, window: &Range<f64>, total: fn(&Sample) -> f64) -> f64 {
         match (self.within(window).next(), self.within(window).last()) {
-            (Some(first), Some(last)) if last.at > first.at => (total(last) - total(first)) / (last.at - first.at),
+            (Some(first), Some(last)) if last.at > first.at => {
+                (total(last) - total(first)) / (last.at - first.at)
+            }
             _ => 0.0,
         }
     }
