@@ -59,6 +59,13 @@ pub struct Txn {
     pub received: Option<Receipt>,
 }
 
+impl Txn {
+    /// Whether queries see nothing of it but its stamp.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.dependencies.is_empty() && self.received.is_none()
+    }
+}
+
 /// A [`Txn`] that only updates one row, read where it lies. Most are such, and this allocates nothing.
 pub struct LoneUpdate<'a> {
     pub stamp: Stamp,
@@ -98,7 +105,7 @@ pub struct Dependency {
     pub now: Position,
 }
 
-/// Consecutive transactions that have only closed a zone's time. A reader that lacks just these has missed nothing, so
+/// One writer's consecutive empty transactions, such as closings. A reader that lacks just these has missed nothing, so
 /// it need not be reset once they are beyond the retention.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lull {
@@ -109,6 +116,9 @@ pub struct Lull {
 }
 
 impl Lull {
+    /// The most writers in a row whose lulls are remembered.
+    pub const KEPT: usize = 64;
+
     /// Whether the zone at this position is as it was throughout the lull.
     pub fn covers(self, position: Position) -> bool {
         (self.after..=self.last).contains(&position)

@@ -1,8 +1,8 @@
-//! Keeps a token good whose client has missed only empty transactions that are no lull.
+//! Keeps a token good whose client has missed only empty transactions that the shard has not noted as a lull.
 //!
-//! Searches for rows make such transactions, and so do closings until an upgrade from release 0.3 is finalized. A replica
-//! remembers whether the last ones that it trimmed were empty, and tells a gateway of them as a lull. Release 0.3 cannot
-//! decode one, so until then it sends blanks in their place.
+//! Calls that change nothing make such transactions, and so do closings and searches until an upgrade from release 0.3 is
+//! finalized. A replica remembers whether the last ones that it trimmed were empty, and tells a gateway of them as a lull.
+//! Release 0.3 cannot decode one, so until then it sends blanks in their place.
 //!
 //! A log that was put back fills its lost positions again, and only their later stamps tell a token so. A lull has just
 //! the stamp at its start. So each writer's first transaction begins a new one.
@@ -16,8 +16,6 @@ use zonedb_model::{Position, Stamp, codec};
 
 /// A mirror takes memory for each blank.
 const BLANKS_MAX: u64 = 1 << 16;
-/// The most writers whose empty transactions are remembered.
-const LULLS_MAX: usize = 64;
 
 /// The empty transactions that a log has trimmed last.
 #[derive(Clone, Default)]
@@ -48,7 +46,7 @@ impl EmptyRun {
             let slot = log.slot(index)?;
             let Payload::Batch(batch) = slot.payload() else { continue };
             let txns = codec::each::<Txn>(batch.txns).collect::<Result<Vec<_>, _>>().ok()?;
-            let other = txns.iter().rposition(|txn| *txn != Txn { stamp: txn.stamp, ..Txn::default() });
+            let other = txns.iter().rposition(|txn| !txn.is_empty());
             let offset = other.unwrap_or(0);
             let Some(&Txn { stamp, .. }) = txns.get(offset) else { continue };
             let after = Position(batch.first.0 + offset as u64);
@@ -65,7 +63,7 @@ impl EmptyRun {
             }
             run.term = Some(term);
         }
-        run.lulls.drain(..run.lulls.len().saturating_sub(LULLS_MAX));
+        run.lulls.drain(..run.lulls.len().saturating_sub(Lull::KEPT));
         Some(run)
     }
 

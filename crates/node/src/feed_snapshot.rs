@@ -4,6 +4,7 @@ use crate::context::NodeContext;
 use crate::empty_runs::blanks_for;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::collections::VecDeque;
+use std::iter::successors;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
@@ -39,7 +40,7 @@ impl FeedSnapshot {
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
-        let lulls = lull_before(shard, log, past.clone()).into_iter().collect();
+        let lulls = lulls_before(shard, log, past.clone()).unwrap_or_default();
         Self { detail, rows, condemned, lulls, blanks: None, past, outline, parts: 0 }
     }
 
@@ -101,12 +102,12 @@ impl FeedSnapshot {
     }
 }
 
-/// The lull that leads up to the entries of `past`, as far as it is before them.
-fn lull_before(shard: &Shard, log: &Log, past: Range<u64>) -> Option<Lull> {
+/// The lulls that lead up to the entries of `past`, as far as they are before them.
+fn lulls_before(shard: &Shard, log: &Log, past: Range<u64>) -> Option<VecDeque<Lull>> {
     let last = log.base_at(past.start - 1)?.position;
-    let lull =
-        noted_lull(log, past).or(shard.lull()).filter(|lull| lull.after < last && lull.covers(last))?;
-    Some(Lull { last, ..lull })
+    let lull = noted_lull(log, past).or(shard.lull()).filter(|lull| lull.covers(last))?;
+    let lulls = Vec::from_iter(successors(Some(Lull { last, ..lull }), |lull| shard.lull_before(*lull)));
+    (lulls.last()?.after < last).then(|| lulls.into_iter().rev().collect())
 }
 
 /// The first lull that the first batch of these entries has noted.

@@ -35,6 +35,9 @@ impl Checkpoint {
         if let lull @ Some(_) = self.system_state.lull {
             codec::append(&SystemChange::Lull(lull), &mut bytes);
         }
+        for (&at, &lull) in &self.system_state.earlier_lulls {
+            codec::append(&SystemChange::EarlierLull(at, Some(lull)), &mut bytes);
+        }
         if let cursor @ Some(_) = self.system_state.idle_cursor {
             codec::append(&SystemChange::IdleCursor(cursor), &mut bytes);
         }

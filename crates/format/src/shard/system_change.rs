@@ -110,6 +110,8 @@ pub enum SystemChange {
     Lagging(RowId, Option<Vec<Timestamp>>),
     /// Whether `SystemState::givers` has this entry. It takes cluster version 2.
     Giver((RowId, Option<zonedb_model::CallId>), bool),
+    /// An entry of `SystemState::earlier_lulls`. It takes cluster version 2.
+    EarlierLull(Position, Option<Lull>),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

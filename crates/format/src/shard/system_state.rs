@@ -98,6 +98,9 @@ pub struct SystemState {
     /// The latest. A checkpoint has it as a change.
     #[serde(skip)]
     pub lull: Option<Lull>,
+    /// The last few that a new writer has ended with an empty transaction, by its position. A checkpoint has them as changes.
+    #[serde(skip)]
+    pub earlier_lulls: BTreeMap<Position, Lull>,
     /// Slow repeating timers have fired up to this time and row, whatever `timers` says. A checkpoint has it as a change.
     #[serde(skip)]
     pub idle_cursor: Option<(Timestamp, RowId)>,
@@ -223,6 +226,12 @@ impl SystemState {
                 Undo::SystemChange(SystemChange::LostHistory(replace(&mut self.lost_history, new)))
             }
             SystemChange::Lull(new) => Undo::SystemChange(SystemChange::Lull(replace(&mut self.lull, new))),
+            SystemChange::EarlierLull(at, Some(lull)) => {
+                Undo::SystemChange(SystemChange::EarlierLull(at, self.earlier_lulls.insert(at, lull)))
+            }
+            SystemChange::EarlierLull(at, None) => {
+                Undo::SystemChange(SystemChange::EarlierLull(at, self.earlier_lulls.remove(&at)))
+            }
             SystemChange::IdleCursor(new) => {
                 Undo::SystemChange(SystemChange::IdleCursor(replace(&mut self.idle_cursor, new)))
             }

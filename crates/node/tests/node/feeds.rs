@@ -230,21 +230,25 @@ fn a_past_that_begins_among_closings_says_where_they_began_even_after_a_restart(
         })
     };
     assert_eq!(lull(&mut rig), Some((end, stamp)));
-    // Another transaction ends the lull, and a second lull follows.
-    rig.ask(writer, request(Ask::Head(ZONE)));
-    rig.run(ms(300));
+    // A call ends the lull, and a second lull follows.
+    rig.players.active = true;
+    rig.run(ms(100));
+    rig.players.active = false;
+    rig.run(ms(200));
+    let last_call = rig.auditor.end(ZONE);
+    assert!(last_call.0 > end.0 + 600);
     rig.ask(writer, request(Ask::Close(ZONE, Stamp(rig.auditor.last_stamp(ZONE).0 + 1))));
     rig.run(ms(300));
     assert_eq!(lull(&mut rig), Some((end, stamp)));
     rig.run(ms(6000));
-    assert_eq!(lull(&mut rig).map(|(after, _)| after.0 - end.0), Some(601));
+    assert_eq!(lull(&mut rig).map(|(after, _)| after), Some(last_call));
 }
 
-/// Bug streams-3. A restart may have put the log back, so a token from before it must be held against a later stamp.
+/// Bugs streams-3 and laps-5. A restart may have put the log back, so a token from before it must be held against a later stamp.
 #[test]
 fn expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them() {
     let asks: [fn(Stamp) -> Ask; 2] = [|last| Ask::Close(ZONE, Stamp(last.0 + 1)), |_| Ask::Head(ZONE)];
-    for ask in asks {
+    for (ask, restarts_again) in asks.into_iter().flat_map(|ask| [(ask, false), (ask, true)]) {
         let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });
         rig.run(ms(1000));
         rig.players.active = false;
@@ -262,6 +266,11 @@ fn expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them
         rig.run(ms(8000));
         let first = commit(&mut rig);
         (0..150).for_each(|_| _ = commit(&mut rig));
+        if restarts_again {
+            (0..3).for_each(|node| rig.hosts[node].crash());
+            (0..3).for_each(|node| rig.restart(node));
+            rig.run(ms(8000));
+        }
         let mut stamp_for = |position: Position| {
             let feed = FeedId { shard: ZONE, track: 0, opening: position.0 };
             let start = Start::FeedSnapshot(Some(Since::Position(position)));

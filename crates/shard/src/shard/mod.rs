@@ -239,6 +239,11 @@ impl Shard {
         self.state.system_state.lull
     }
 
+    /// The lull of an earlier writer that this one directly follows, if there is one.
+    pub fn lull_before(&self, lull: zonedb_format::log::Lull) -> Option<zonedb_format::log::Lull> {
+        self.state.system_state.earlier_lulls.get(&lull.after).copied()
+    }
+
     /// Fetches from memory what a call on `row` will read. It has no effect but on speed.
     #[inline]
     pub fn expect_call(&self, row: RowId) {

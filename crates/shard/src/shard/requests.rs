@@ -16,7 +16,7 @@ use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::stays::Follower;
-use zonedb_format::log::{Cause, Lull, Receipt};
+use zonedb_format::log::{Cause, Receipt};
 use zonedb_format::request::{
     Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
 };
@@ -94,16 +94,7 @@ fn close(mut tx: Transaction, stamp: Stamp) -> Held {
         return tx.reply(Err(Decline::Early));
     }
     // If the log has been put back, a token knows another transaction at this position, and only a later stamp tells it so.
-    let writer_began = tx.writer.first_clock.unwrap_or_default();
-    tx.txn.stamp = stamp.max(writer_began);
-    let mut lull =
-        tx.state.present_lull().unwrap_or(Lull { after: position, stamp: tx.state.stamp, last: position });
-    // A lull keeps only the stamp at its start, so a new one begins with that later stamp.
-    if tx.state.stamp < writer_began {
-        tx.note(SystemChange::Lull(Some(lull)));
-        (lull.after, lull.stamp) = (tx.position(), tx.txn.stamp);
-    }
-    tx.note(SystemChange::Lull(Some(Lull { last: tx.position(), ..lull })));
+    tx.txn.stamp = stamp.max(tx.writer.first_clock.unwrap_or_default());
     tx.answer(Cause::Upkeep, outcome)
 }
 

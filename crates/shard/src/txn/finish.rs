@@ -2,9 +2,10 @@
 
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
-use zonedb_format::log::{Cause, Change, Story};
+use zonedb_format::log::{Cause, Change, Lull, Story};
 use zonedb_format::request::{Answer, Decline, Outcome, RowsSent};
 use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::Position;
 use zonedb_model::usage::Cost;
 
@@ -15,9 +16,7 @@ impl<'a> Transaction<'a> {
         if self.writer.agenda.idle_runs.has_notes(self.state) {
             self.note_idle_runs();
         }
-        if let ended @ Some(_) = self.state.present_lull() {
-            self.note(SystemChange::Lull(ended));
-        }
+        self.note_lull(&cause);
         let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, payer, .. } =
             self;
         (state.position, state.stamp) = (state.position.next(), txn.stamp);
@@ -34,6 +33,26 @@ impl<'a> Transaction<'a> {
             writer.payers.charge(payer, Cost { bytes, ..Cost::default() }, wall);
         }
         state.position
+    }
+
+    /// A closing or a search begins or lengthens a lull, and any other transaction ends it.
+    fn note_lull(&mut self, cause: &Cause) {
+        let (present, position, stamp) = (self.state.present_lull(), self.state.position, self.state.stamp);
+        let is_idle = *cause == Cause::Upkeep && self.txn.is_empty();
+        if !is_idle || self.writer.cluster_version < ClusterVersion::SECOND {
+            return present.into_iter().for_each(|ended| self.note(SystemChange::Lull(Some(ended))));
+        }
+        let mut lull = present.unwrap_or(Lull { after: position, stamp, last: position });
+        // A lull keeps only the stamp at its start, and a token of a lost history must meet a later one.
+        if Some(stamp) < self.writer.first_clock {
+            self.note(SystemChange::Lull(Some(lull)));
+            self.note(SystemChange::EarlierLull(position.next(), Some(lull)));
+            if let Some(&oldest) = self.state.system_state.earlier_lulls.keys().nth_back(Lull::KEPT) {
+                self.note(SystemChange::EarlierLull(oldest, None));
+            }
+            (lull.after, lull.stamp) = (position.next(), self.txn.stamp);
+        }
+        self.note(SystemChange::Lull(Some(Lull { last: position.next(), ..lull })));
     }
 
     fn note_idle_runs(&mut self) {
