@@ -93,6 +93,8 @@ pub struct News {
     nodes: FastMap<NodeId, NodeNews>,
     groups: FastMap<Group, GroupNews>,
     gateways: BTreeMap<GatewayId, (Moment, GatewayReport)>,
+    /// The latest version of the game that each of those has had.
+    gateway_games: BTreeMap<GatewayId, u64>,
     /// The backup agent's release, when a node last heard it, and until when the agent counts as running.
     backup: Option<(Release, Moment, Moment)>,
 }
@@ -104,6 +106,7 @@ impl News {
             nodes: FastMap::default(),
             groups: FastMap::default(),
             gateways: BTreeMap::new(),
+            gateway_games: BTreeMap::new(),
             signs_of_life: BTreeMap::new(),
             backup: None,
         }
@@ -197,6 +200,19 @@ impl News {
             self.hear_gateway(now, report.id);
             self.gateways.insert(report.id, (now, report));
         }
+    }
+
+    pub fn on_gateway_game(&mut self, gateway: GatewayId, game_version: u64) {
+        if self.gateway_games.len() < REPORTERS_MAX {
+            let known = self.gateway_games.entry(gateway).or_default();
+            *known = game_version.max(*known);
+        }
+    }
+
+    /// A gateway that has lately reported, is not stopping, and is not known to have this version of the game.
+    pub fn gateway_without(&self, now: Moment, game_version: u64) -> Option<&GatewayReport> {
+        let heard = self.gateways.values().filter(|(heard, it)| now - *heard <= SILENT_AFTER && !it.url.is_empty());
+        heard.map(|(_, report)| report).find(|it| self.gateway_games.get(&it.id) < Some(&game_version))
     }
 
     pub fn health(&self, now: Moment, node: NodeId, repair_after: Duration) -> Health {
@@ -304,6 +320,7 @@ impl News {
 
     pub fn forget_gateways(&mut self, now: Moment, silent_for: Duration, map: &Map) {
         self.gateways.retain(|_, (heard, _)| now - *heard <= silent_for);
+        self.gateway_games.retain(|id, _| self.gateways.contains_key(id));
         self.signs_of_life.retain(|id, heard| now - *heard <= silent_for || map.gateways.contains_key(id));
     }
 }

@@ -145,6 +145,10 @@ impl Planner {
         self.news.on_gateway_report(now, report);
     }
 
+    pub fn on_gateway_game(&mut self, gateway: zonedb_model::GatewayId, game_version: u64) {
+        self.news.on_gateway_game(gateway, game_version);
+    }
+
     /// Whether it has heard of a gateway that is not on `map` yet.
     pub fn has_gateway_to_list(&self, map: &Map) -> bool {
         map.version < self.listing_version
@@ -236,10 +240,14 @@ impl Planner {
             let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
             let is_down = |node| !self.news.hears(now, node) || is_lost(node);
             let verdict = match &open.order {
-                DirectoryOrder::Overview if self.expects_gateway_report(now, map) => {
+                DirectoryOrder::Overview | DirectoryOrder::AwaitGateways { .. } if self.expects_gateway_report(now, map) => {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
                 }
                 DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
+                DirectoryOrder::AwaitGateways { game_version } => match self.news.gateway_without(now, *game_version) {
+                    Some(gateway) => Verdict::Wait(format!("the gateway at {} lacks it", gateway.url)),
+                    None => Verdict::Answer(Response::Done { map_version: map.version }),
+                },
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
                 DirectoryOrder::AddSharedShard => match map.shared_shard() {

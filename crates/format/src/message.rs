@@ -100,6 +100,11 @@ pub enum Message {
         /// The node is in touch with no group's leader, as on the losing side of a partition.
         is_stranded: bool,
     },
+    /// From a gateway's thread to any node, which passes it to the directory. It takes cluster version 2.
+    GatewayGame {
+        gateway: GatewayId,
+        game_version: u64,
+    },
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub enum DirectoryOrder {
     AddSharedShard,
     /// Raises the cluster's version to this one, if every server supports it. Answered with `Done` once that is on the map.
     Finalize(ClusterVersion),
+    /// Answered with `Done` once every gateway that reports has this version of the game. It takes cluster version 2.
+    AwaitGateways { game_version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

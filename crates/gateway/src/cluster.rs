@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_edge::Reach;
 use zonedb_format::map::{Map, MapUpdate, Placement};
+use zonedb_format::operator::REPORT_EVERY;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{GatewayId, Moment, NodeId, ShardId, Timestamp};
 
@@ -34,6 +36,8 @@ pub struct Cluster {
     rounds: usize,
     next_round: Moment,
     next_map_request: Moment,
+    /// The version of the game that it has last reported, and when.
+    reported_game: (u64, Moment),
     /// Part of a large message has come since the last round.
     is_receiving: bool,
     pub time: ConfirmedTime,
@@ -85,6 +89,7 @@ impl Cluster {
             rounds: usize::from(id.0 as u16),
             next_round: now,
             next_map_request: now,
+            reported_game: (0, now),
             is_receiving: false,
             time: ConfirmedTime::default(),
             checkups: Checkups::default(),
@@ -216,7 +221,20 @@ impl Cluster {
         changed
     }
 
+    /// A publish waits for this. It is repeated, since it may be lost and the directory's writer may change.
+    fn report_game(&mut self, now: Moment, effects: &mut Effects) {
+        if let Some(&Map { game_version, cluster_version, .. }) = self.map()
+            && cluster_version >= ClusterVersion::SECOND
+            && (game_version != self.reported_game.0 || now - self.reported_game.1 >= REPORT_EVERY)
+            && let Some(node) = self.any_node()
+        {
+            self.reported_game = (game_version, now);
+            effects.send(node, Message::GatewayGame { gateway: self.id, game_version });
+        }
+    }
+
     pub fn poll(&mut self, now: Moment, effects: &mut Effects) -> Moment {
+        self.report_game(now, effects);
         if now < self.next_round {
             return self.next_round;
         }

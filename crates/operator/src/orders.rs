@@ -128,8 +128,8 @@ impl Operator {
         }
     }
 
-    /// `replacing` is the `game_version` that it was compiled against. Returns the new one, once every node that
-    /// answers runs it.
+    /// `replacing` is the `game_version` that it was compiled against. Returns the new one, once every node and
+    /// gateway that answers runs it.
     pub async fn publish(&self, game: Game, replacing: u64) -> Result<u64> {
         if replacing == 0 {
             // The directory would not answer until then, and the operator would not be told why.
@@ -166,7 +166,12 @@ impl Operator {
                 status.reports.iter().find(|(node, it)| runs_games(*node) && it.game_version < version)?;
             Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
         };
-        self.wait_until(PATIENCE, behind).await.map(|_| version)
+        if self.wait_until(PATIENCE, behind).await?.map.cluster_version >= ClusterVersion::SECOND {
+            self.direct(DirectoryOrder::AwaitGateways { game_version: version }).await.map_err(|why| {
+                Error::TimedOut(format!("the game is published as version {version}, but not every gateway is known to have it: {why}"))
+            })?;
+        }
+        Ok(version)
     }
 
     /// Adds a command to the directory's record. Publishes and drains are recorded without this.

@@ -375,14 +375,26 @@ impl Node {
         self.context.send(Peer::Node(from), answer);
     }
 
-    /// A report is passed on once at most, so that it cannot go round in circles.
     pub(super) fn on_gateway_report(&mut self, from: Peer, report: GatewayReport) {
-        if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
-            planner.on_gateway_report(self.context.now, report);
-        } else if let Peer::Gateway(_) = from
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_report(self.context.now, report),
+            None => self.pass_to_directory(from, Message::GatewayReport(report)),
+        }
+    }
+
+    pub(super) fn on_gateway_game(&mut self, from: Peer, gateway: zonedb_model::GatewayId, game_version: u64) {
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_game(gateway, game_version),
+            None => self.pass_to_directory(from, Message::GatewayGame { gateway, game_version }),
+        }
+    }
+
+    /// A gateway's message is passed on once at most, so that it cannot go round in circles.
+    fn pass_to_directory(&mut self, from: Peer, message: Message) {
+        if let Peer::Gateway(_) = from
             && let Some(writer) = self.directory_writer().filter(|writer| *writer != self.context.me())
         {
-            self.context.send(Peer::Node(writer), Message::GatewayReport(report));
+            self.context.send(Peer::Node(writer), message);
         }
     }
 

@@ -152,3 +152,27 @@ async fn publishing_the_running_game_undoes_a_publish_that_was_interrupted() {
     publish(&cluster, GAME).await.unwrap();
     assert_eq!(cluster.operator.commands().await.unwrap().last().unwrap().name, "republish");
 }
+
+/// Bug x-publish-returns-early.
+#[tokio::test]
+async fn a_publish_returns_only_once_the_gateways_have_its_game() {
+    let (cluster, client) = start().await;
+    let mut source = GAME.to_owned();
+    for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        source += &format!("export const {name} = call(player, {{}}, () => {{}});");
+        let map = cluster.operator.latest_map().await.unwrap();
+        let game = zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap();
+        let pause = async {
+            cluster.gateways.iter().for_each(|gateway| gateway.pause());
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            cluster.gateways.iter().for_each(|gateway| gateway.resume());
+        };
+        let call = async {
+            cluster.operator.publish(game, map.game_version).await.unwrap();
+            client.call_packed(name, Cells::default()).await
+        };
+        if let ((), Err(Error::Refused(error))) = tokio::join!(pause, call) {
+            assert_ne!(error.code, ErrorCode::UnknownName);
+        }
+    }
+}
