@@ -38,6 +38,11 @@ impl Rates {
         }
     }
 
+    /// When all that its queries have taken on credit will have been earned.
+    pub fn repaid_at(&self) -> Moment {
+        self.subscriptions.repaid_at().max(self.anchors.repaid_at()).max(self.zones.repaid_at())
+    }
+
     /// Remembers a closed connection's subscriptions. The identity can have paid for no more than one burst at once.
     pub fn note_interrupted<'a>(&mut self, paid: impl Iterator<Item = &'a Subscription>, limits: &Limits) {
         self.interrupted.extend(paid.cloned());
@@ -51,15 +56,15 @@ pub struct IdentityRates(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    rates: FastMap<(Key, bool), Rates>,
+    rates: FastMap<Key, Rates>,
     next_pruning: Moment,
 }
 
 impl IdentityRates {
-    /// Works on one identity's rates, while no other thread can. The flag chooses its second set.
+    /// Works on one identity's rates, while no other thread can.
     pub(crate) fn with<T>(
         &self,
-        identity: (Key, bool),
+        identity: Key,
         limits: &Limits,
         work: impl FnOnce(&mut Rates) -> T,
     ) -> T {

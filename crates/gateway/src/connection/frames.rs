@@ -49,6 +49,8 @@ pub struct Pace {
     next_upkeep: Moment,
     /// See [`MIGRATION_REST`].
     rests_until: Moment,
+    /// When its identity's rates will have earned the snapshots that it has asked for.
+    pub snapshots_paid_at: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     is_ahead_of_client: bool,
     /// Its last frame had no room for all that there was, or it was blocked at its last turn.
@@ -79,6 +81,7 @@ impl Pace {
             beat: now,
             next_upkeep: now + UPKEEP_EVERY,
             rests_until: now,
+            snapshots_paid_at: now,
             is_ahead_of_client: false,
             is_owed_turn: false,
             answers_wait: false,
@@ -257,7 +260,8 @@ impl Connection {
         slice: Duration,
         even_if_empty: bool,
     ) -> Result<bool, Farewell> {
-        if self.stream.is_starting() {
+        self.stream.starting.is_unpaid = cx.now < self.pace.snapshots_paid_at;
+        if self.stream.is_starting() && !self.stream.starting.is_unpaid {
             self.search(cx, services);
         }
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {
@@ -436,7 +440,7 @@ impl Connection {
             Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {
                 let limits = cx.config.limits_of(self.is_guest);
-                cx.config.rates.with((self.caller, self.foreign_ids.is_some()), limits, |rates| {
+                cx.config.rates.with(self.caller, limits, |rates| {
                     self.stream.starting.want_rows(&rows, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);

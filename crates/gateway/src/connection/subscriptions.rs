@@ -1,6 +1,7 @@
 //! A client's subscriptions: new ones, those that a token brings, and those that a new game redefines.
 
 use super::Connection;
+use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::effects::Effect;
 use crate::rates::Rates;
@@ -36,6 +37,7 @@ impl Connection {
         match self.admit_subscription(cx, services, &subscription) {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);
+                self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
                 self.wants_turn = true;
             }
             Err(error) => self.fail(cx, id, error),
@@ -53,7 +55,7 @@ impl Connection {
         let is_paid_for = self.take_interrupted(cx, subscription);
         if self.stream.subscriptions().count() >= limits.subscriptions
             || self.stream.ended() >= ENDED_LIMIT
-            || !(is_paid_for || self.with_query_rates(cx, |rates| rates.subscriptions.take(cx.now)))
+            || !(is_paid_for || self.take_rate(cx, |rates| &mut rates.subscriptions, 1))
         {
             return Err(Error::new(ErrorCode::Limit, TOO_MANY));
         }
@@ -68,7 +70,7 @@ impl Connection {
     /// Whether an edge is repeating a subscription that was charged for, and got no snapshot.
     fn take_interrupted(&self, cx: &Context, subscription: &Subscription) -> bool {
         zonedb_edge::is_move(self.number)
-            && self.with_query_rates(cx, |rates| {
+            && self.with_rates(cx, |rates| {
                 rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
             })
     }
@@ -83,30 +85,26 @@ impl Connection {
     pub fn note_interrupted(&self, cx: &Context) {
         if self.stream.is_starting() {
             let limits = cx.config.limits_of(self.is_guest);
-            self.with_query_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
+            self.with_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
         }
     }
 
     pub(super) fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
-        cx.config.rates.with((self.caller, false), cx.config.limits_of(self.is_guest), work)
+        cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), work)
     }
 
     /// A client that comes from another history asks for everything again on its next connection, with this one's ids.
-    /// So the first connection's queries count against a second set of rates.
-    fn with_query_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
-        cx.config.rates.with(
-            (self.caller, self.foreign_ids.is_some()),
-            cx.config.limits_of(self.is_guest),
-            work,
-        )
+    /// That may exceed a rate, and its snapshots then wait for the rate instead of failing.
+    fn take_rate(&self, cx: &Context, rate: fn(&mut Rates) -> &mut Allowance, count: usize) -> bool {
+        self.with_rates(cx, |rates| rate(rates).take_or_borrow(cx.now, count, self.foreign_ids.is_some()))
     }
 
     /// Counts the rows that a new snapshot must find, and the zones that it must mirror, against its identity's rates.
     fn take_rates(&self, cx: &Context, plan: &Plan) -> Result<(), Error> {
         let (anchors, zones) = (plan.anchors().count(), plan.most_zones(&cx.map().world.grid));
-        let what = if !self.with_query_rates(cx, |rates| rates.anchors.take_many(cx.now, anchors)) {
+        let what = if !self.take_rate(cx, |rates| &mut rates.anchors, anchors) {
             "rows that it follows"
-        } else if !self.with_query_rates(cx, |rates| rates.zones.take_many(cx.now, zones)) {
+        } else if !self.take_rate(cx, |rates| &mut rates.zones, zones) {
             "zones that it watches"
         } else {
             return Ok(());
@@ -142,7 +140,7 @@ impl Connection {
         let is_beyond_rate = |it: &mut Subscription| {
             opened.is_none()
                 && !paid_for.contains(&it.id)
-                && !self.with_query_rates(cx, |rates| rates.subscriptions.take(cx.now))
+                && !self.take_rate(cx, |rates| &mut rates.subscriptions, 1)
         };
         let refused = subscriptions.extract_if(.., is_beyond_rate);
         let mut failed = Vec::from_iter(refused.map(|it| (it.id, Error::new(ErrorCode::Limit, TOO_MANY))));
@@ -172,6 +170,7 @@ impl Connection {
                         .is_ok())
         });
         self.stream = stream;
+        self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
         self.stream.remove_all(&forbidden);
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));

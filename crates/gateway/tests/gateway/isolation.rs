@@ -683,3 +683,21 @@ fn a_hello_that_names_every_zone_is_charged_for_what_they_all_need_and_is_worked
     }
     world.assert_honest_client_was_served();
 }
+
+/// Bug gates-5. A guest uses up its burst in one history, and asks for more in the other.
+#[test]
+fn naming_another_history_gets_no_snapshots_beyond_the_rate() {
+    for (histories, in_the_end) in [([1, 9], 64), ([9, 1], 96)] {
+        let mut world = crate::resuming::watching(ShardId(0), None, &[]);
+        world.rig.are_guests = true;
+        for (session, history) in (10..).zip([histories[0], histories[0], histories[1]]) {
+            world.rig.known_history = HistoryId(history);
+            world.client = world.rig.connect_session(10, session, Some(1));
+            (0..32).for_each(|_| world.subscribe("track", []));
+        }
+        for (seconds, served) in [(1, 64), (4, in_the_end)] {
+            world.pass(seconds);
+            assert_eq!(world.frames().flat_map(|frame| &frame.sections).count(), served);
+        }
+    }
+}

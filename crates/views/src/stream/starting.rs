@@ -26,6 +26,8 @@ pub struct Starting {
     pub(super) goal: Goal,
     /// The client has been told that it waits for a shard.
     pub is_stalled: bool,
+    /// The client is beyond its rates, so no further snapshot becomes due.
+    pub is_unpaid: bool,
     /// The rows whose searches wait for a shard that does not answer.
     pub stuck: BTreeMap<RowId, ShardId>,
     /// A snapshot has met a row that lacks a migration since the last frame.
@@ -93,7 +95,7 @@ impl Starting {
     /// Call it while there is no draft. Returns whether any snapshot is due. None is unless all that are `cut` are.
     #[inline]
     pub(super) fn choose_snapshots(&mut self, cut: &[SubscriptionId], answered: &Frontier) -> bool {
-        if !self.queries.is_empty() && self.due().next().is_none() {
+        if !self.queries.is_empty() && !self.is_unpaid && self.due().next().is_none() {
             let ready = self.readiness();
             let mut queries = self.queries.iter().zip(&ready);
             if queries.any(|(query, is_ready)| !is_ready && cut.contains(&query.subscription.id)) {
