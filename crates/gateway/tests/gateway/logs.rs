@@ -420,7 +420,7 @@ impl Log {
         let txns = self.txns.get(count..).filter(|txns| !txns.is_empty())?;
         let mut bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
         let (first, stamp) = (Position(count as u64 + 1), self.outline.stamp);
-        if self.is_sifted {
+        if self.is_sifted && feed_filter != FeedFilter::ALL {
             let mut sifted = Sifted::default();
             sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), feed_filter);
             bytes = with_runs(&sifted.finish());

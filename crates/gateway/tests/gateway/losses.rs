@@ -106,6 +106,42 @@ fn a_token_of_lost_shared_rows_gets_a_reset_although_its_zones_have_gone_on() {
     assert!(is_reset_after_a_loss(world), "the token was believed");
 }
 
+/// Bug tally-1. The client has a frame of its zone, and may move on, before its gateway can read the shared tables.
+#[test]
+fn a_token_of_lost_shared_rows_gets_a_reset_although_their_mirror_comes_late() {
+    for (is_lost, moves_on) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = watching(WEST, None, &["around"]);
+        let copy = world.log(SHARED).clone();
+        world.insert(SHARED, world.row("ware", 1, &[("text", text("seen"))]));
+        world.subscribe("shop", []);
+        world.pass(1);
+        if is_lost {
+            *world.log(SHARED) = copy;
+        }
+        world.insert(SHARED, world.row("ware", 2, &[("text", text("next"))]));
+        world.silent.push(SHARED);
+        for _ in 0..=u8::from(moves_on) {
+            shout(&mut world, 256, "later");
+            world.resume(world.token(), Frontier::default());
+            world.pass(1);
+            assert_eq!(world.heard(), ["later"]);
+        }
+        world.silent.clear();
+        world.pass(2);
+        assert_eq!(world.frames().any(|frame| frame.reset == Some(Reset::BadToken)), is_lost);
+    }
+}
+
+#[test]
+fn a_token_passes_empty_transactions_of_the_shared_shard_that_are_beyond_the_retention() {
+    let heard = missed(watching(WEST, None, &["around", "shop"]), |world| {
+        (0..2).for_each(|step| _ = world.log(SHARED).close(SHARED, Stamp(60_000_000 + step)));
+        world.log(SHARED).trimmed = 2;
+        world.insert(SHARED, world.row("ware", 1, &[("text", text("since"))]));
+    });
+    assert_eq!(heard, ["since"]);
+}
+
 /// Bug streams-3.
 #[test]
 fn a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset() {
@@ -127,12 +163,24 @@ fn a_token_from_before_a_restart_that_has_lost_nothing_passes_the_lulls_on_both_
     assert_eq!(heard, ["since"]);
 }
 
-/// This part of streams-3 is open. Until an upgrade from release 0.3 is finalized, feeds leave out the stamps of blanks.
+/// Bug streams-3. The filtered feeds of release 0.3 leave out the stamps of blanks.
 #[test]
-#[should_panic(expected = "the token was believed")]
 fn a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset() {
     let mut world = after_a_loss();
     (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
     (world.log(WEST).is_sifted, world.log(WEST).extra_past) = (true, 1);
     assert!(is_reset_after_a_loss(world), "the token was believed");
+}
+
+#[test]
+fn an_honest_token_whose_position_is_a_blank_without_a_stamp_goes_on() {
+    let mut world = watching(WEST, None, &[]);
+    world.subscribe("near", [at(500)]);
+    world.pass(1);
+    let heard = missed(world, |world| {
+        (0..2).for_each(|_| shout(world, 10, "of no concern"));
+        put_up(world, WEST, 7, "since");
+        (world.log(WEST).is_sifted, world.log(WEST).extra_past) = (true, 1);
+    });
+    assert_eq!(heard, ["since"]);
 }

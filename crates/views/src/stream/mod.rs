@@ -114,6 +114,8 @@ pub struct Stream {
     seal_id: u64,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
+    /// The shards, in order, whose positions in that token have yet to be held against its horizons. Seals keep those.
+    unchecked: Vec<ShardId>,
     /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
     reach_searches: Option<Vec<verify::ReachSearch>>,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
@@ -420,7 +422,7 @@ impl Stream {
         (self.lulled, self.spans_migration) = (Frontier::default(), None);
         self.cut.append(&mut self.dropped);
         self.starting.release_snapshots(|_| true);
-        (self.is_unverified, self.reach_searches) = (false, None);
+        (self.is_unverified, self.unchecked, self.reach_searches) = (false, Vec::new(), None);
         self.outdate_seal();
         for query in std::mem::take(&mut self.live) {
             self.cut.push(query.subscription.id);

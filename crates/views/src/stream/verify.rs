@@ -16,9 +16,11 @@ use super::nearest::Nearest;
 use super::request::Stop;
 use super::token::SEAL_LASTS;
 use super::{Request, Stream, Wait};
-use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
+use crate::{Mirrors, Want};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
 use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
 
@@ -82,7 +84,34 @@ impl Stream {
     /// Completes the bindings that a token has brought. Fails with `Wait::FalseToken` if the logs disagree with it.
     #[inline]
     pub(super) fn verify_token(&mut self, start: &Frontier, request: &Request) -> Result<(), Stop> {
+        if !self.unchecked.is_empty() {
+            self.check_stamps(start, request.mirrors)?;
+        }
         if self.is_unverified { self.bind_at(start, request) } else { Ok(()) }
+    }
+
+    /// Holds each of the token's positions against its horizon, before the first frame that reads that shard.
+    fn check_stamps(&mut self, start: &Frontier, mirrors: &dyn Mirrors) -> Result<(), Wait> {
+        let mut due = start.clone();
+        due.retain(|shard| self.unchecked.binary_search(&shard).is_ok());
+        let mut unstamped = Vec::new();
+        for (mirror @ &Mirror { shard, .. }, position) in self.readable_cut(&due, mirrors)?.iter() {
+            let horizon = self.horizons.of(shard, mirrors.grid());
+            let least_stamp = match self.lulled.get(shard) {
+                Some(claimed) => mirror.lull_since(claimed).map(|lull| lull.stamp),
+                None => Some(mirror.history.stamp_at(position)),
+            };
+            if least_stamp.is_none_or(|it| it > horizon) {
+                return Err(Wait::FalseToken);
+            }
+            // Release 0.3 leaves out the stamps of what a feed filter hides.
+            let whole = Want { shard, since: Some(Since::Position(position)), feed_filter: FeedFilter::ALL };
+            if !self.lulled.contains(shard) && mirror.history.highest_stamp_at(position) > horizon && !mirrors.has(&whole) {
+                unstamped.push(whole);
+            }
+        }
+        self.unchecked.retain(|shard| !due.contains(*shard) || unstamped.iter().any(|want| want.shard == *shard));
+        if unstamped.is_empty() { Ok(()) } else { Err(Wait::Mirrors(unstamped)) }
     }
 
     fn bind_at(&mut self, start: &Frontier, request: &Request) -> Result<(), Stop> {
@@ -194,12 +223,7 @@ impl Stream {
                 let is_met = |other| {
                     start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
                 };
-                let least_stamp = match self.lulled.get(mirror.shard) {
-                    Some(claimed) => mirror.lull_since(claimed).map(|lull| lull.stamp),
-                    None => Some(mirror.history.stamp_at(position)),
-                };
-                least_stamp.is_some_and(|it| it <= self.horizons.of(mirror.shard, grid))
-                    && mirror.dependencies().all(is_met)
+                mirror.dependencies().all(is_met)
             })
     }
 
