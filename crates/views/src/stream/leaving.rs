@@ -102,6 +102,7 @@ impl Stream {
         let left: Frontier = self.frontier.iter().filter(|(shard, _)| left.contains(*shard)).collect();
         self.outdate_seal();
         self.frontier.retain(|shard| !left.contains(shard));
+        self.unchecked.retain(|shard| !left.contains(*shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
         let (seal, ended) = (self.seal(request, workbench), self.take_ended());
         Some(Frame { frontier: self.frontier.clone(), left, seal, ended, ..Frame::default() })
