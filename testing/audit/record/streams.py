@@ -12,8 +12,7 @@ from history import SHARED, present
 from definition import Change, Frame, differences, unevenness
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
-DROPPED_AFTER = 3  # Seconds that the other queries wait before a result is dropped for them.
-RECOVERY = 10  # Seconds after a fault in which a gateway may still take a zone for stopped.
+FILLS_A_FRAME = 3, 256  # This game takes more seconds, and more transactions, to make more changes than a frame holds.
 Held = collections.namedtuple(
     "Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None)
 )
@@ -50,6 +49,7 @@ class Stream:
                     event["resumes"] is not None,
                 )
                 self.waiting, self.leaving, self.failed, self.stalled, self.is_welcome = {}, set(), set(), [], False
+                self.has_stalled, self.failed_before_frame = False, set()
                 self.answered_before = dict.fromkeys(self.held.results, dict(self.answered[event["session"]]))
             elif kind == "subscribe":
                 self.asked[message["id"]] = message["query"], message["args"]
@@ -77,6 +77,7 @@ class Stream:
             elif kind == "stalled":
                 self.stalls.append((event["t"], {*self.stalled, *message["shards"]}))
                 self.stalled = message["shards"]
+                self.has_stalled |= bool(self.stalled)
                 self.seen["stalls"] += bool(self.stalled)
             elif kind == "subscription_failed":
                 self.failed.add(message["id"])
@@ -90,6 +91,7 @@ class Stream:
             elif kind == "frame":
                 if not self.frame(message, event["t"]):
                     return
+                self.has_stalled, self.failed_before_frame = bool(self.stalled), set(self.failed)
                 if message["n"] in tokens:
                     tokens[message["n"]] = self.held
             elif kind == "end":
@@ -110,28 +112,15 @@ class Stream:
         return self.is_redefined(ids) or self.has_new_column(ids)
 
     def may_drop(self, id: int, frame: dict, time: float) -> bool:
-        """Whether a redefined result may have waited for a migration or a stopped zone.
-
-        This game cannot fill a frame within `DROPPED_AFTER`, so missed changes that do not fit need no case of their own.
-        """
-        history, start = self.history, self.held.frontier
-        # A slow link can deliver frames together, so only the logs and the hello say when the wait can have begun.
-        commits = (history.shards[shard].times[at] - history.record.skew for shard, at in start.items())
-        since = max([self.opening["began"], *commits])
-        if time - since >= DROPPED_AFTER or self.stalled or any(at > since and told for at, told in self.stalls):
+        """Whether a redefined result held up another subscription, in a stall or by changes that fill a frame."""
+        if not {*self.held.results, *self.waiting, *frame["ended"]} - self.failed_before_frame - {id}:
+            return any(section["subscription"] != id for section in frame["sections"])
+        if self.has_stalled:
             return True
-        if not history.record.troubled(since - RECOVERY, time):
-            return False
-        # A stream leaves a stopped zone unread, and holds back a snapshot that needs one, before it tells of a stall.
-        if any(start.get(zone) == at for zone, at in positions(frame["left"]).items()):
-            return True
-        states = [self.held.state]
-        for part in range(21):
-            # A cut by the clocks may have a row twice, which `History.state` would report.
-            states.append(collections.defaultdict(dict))
-            for step in history.steps_at(history.cut(since + (time - since) * part / 20)):
-                states[-1][step.row[0]][step.row[1]] = step
-        return any(select.shards(state) - start.keys() for state in states for select in self.query(id)[1])
+        history, start, (seconds, transactions) = self.history, self.held.frontier, FILLS_A_FRAME
+        since = max(history.shards[shard].times[at] for shard, at in start.items()) - history.record.skew
+        had, head = history.cut(since), history.cut(time + history.record.skew)
+        return time - since > seconds and sum(head.values()) - sum(had.values()) > transactions
 
     def lacks_role(self, id):
         return self.asked[id][0] == "inspect" and "gm" not in self.opening["roles"]
@@ -209,7 +198,7 @@ class Stream:
                 self.waiting[id] = self.answered_before[id]
                 self.seen["results dropped"] += id not in self.leaving
                 if id not in self.leaving and not self.may_drop(id, frame, time):
-                    self.fail("S2", f"the result of {self.asked[id][0]} {id} was dropped without cause", timed=True)
+                    self.fail("S2", f"the result of {self.asked[id][0]} {id} was dropped without cause")
             elif id not in self.leaving:
                 self.fail("P3", f"subscription {id} was ended unasked")
             results.pop(id, None)

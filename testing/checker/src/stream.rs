@@ -151,6 +151,9 @@ pub struct Stream<'h> {
     pub link_full: Vec<(Moment, Moment)>,
     /// When it was told of a stall that has not ended.
     pub stalled_since: Option<Moment>,
+    /// Whether it has been stalled at any time since its last frame, and whether a subscription has failed since then.
+    pub has_stalled_since_frame: bool,
+    pub has_failure_since_frame: bool,
     /// When it was told of each stall, and of which shards. Each holds until the next, which may have none.
     pub stalls: Vec<(Moment, Vec<ShardId>)>,
     failed: Vec<SubscriptionId>,
@@ -185,6 +188,7 @@ impl<'h> Stream<'h> {
                         let is_outdated = ended.is_some_and(|(watch, _)| stream.is_outdated(&watch));
                         stream.was_redefined.extend(is_outdated.then_some(id));
                         stream.failed.push(id);
+                        stream.has_failure_since_frame = true;
                     }
                     ServerMessage::Stalled(shards) => stream.set_stalled(now, shards),
                     other => stream.on_received(other),
@@ -222,6 +226,8 @@ impl<'h> Stream<'h> {
             away: false,
             fast_since: Some(Moment(0)),
             stalled_since: None,
+            has_stalled_since_frame: false,
+            has_failure_since_frame: false,
             stalls: Vec::new(),
             failed: Vec::new(),
             schema: None,
@@ -303,6 +309,7 @@ impl<'h> Stream<'h> {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
         self.was_redefined.clear();
         self.set_stalled(now, Vec::new());
+        self.has_stalled_since_frame = false;
         self.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
@@ -355,6 +362,7 @@ impl<'h> Stream<'h> {
 
     fn set_stalled(&mut self, now: Moment, shards: Vec<ShardId>) {
         self.stalled_since = (!shards.is_empty()).then(|| self.stalled_since.unwrap_or(now));
+        self.has_stalled_since_frame |= !shards.is_empty();
         self.stalls.push((now, shards));
     }
 
@@ -434,6 +442,7 @@ impl<'h> Stream<'h> {
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined.clear();
+        (self.has_stalled_since_frame, self.has_failure_since_frame) = (self.stalled_since.is_some(), false);
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();
         let mut seal = self.marks.last().map(|mark| mark.seal.clone()).unwrap_or_default();
         if !frame.seal.is_empty() {

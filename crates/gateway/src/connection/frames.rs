@@ -2,7 +2,7 @@
 
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
-use crate::feeds::{Feeds, STALLED_AFTER};
+use crate::feeds::{Awaited, Feeds, STALLED_AFTER};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -347,6 +347,7 @@ impl Connection {
         self.pace.pins_history |= is_obstructed;
         self.pace.obstructed_since = is_obstructed.then(|| self.pace.obstructed_since.unwrap_or(cx.now));
         if self.pace.obstructed_since.is_some_and(|it| cx.now - it >= DROPPED_AFTER)
+            && self.is_stalled()
             && self.may_drop_results(cx)
         {
             self.stream.drop_obstacles();
@@ -410,13 +411,22 @@ impl Connection {
         self.pace.unclosed.extend_from_slice(&closing.zones);
     }
 
+    /// A snapshot goes on as soon as it can. Live frames keep the pace of the sweep.
+    fn wake_when(&self, feeds: &mut Feeds, shard: ShardId, awaited: Awaited) {
+        if self.stream.is_starting() {
+            feeds.wake_when(shard, awaited, self.client);
+        }
+    }
+
     /// Sets about getting what the stream waits for, and returns the shard to wait for.
     fn mend(&mut self, cx: &mut Context, services: &mut Services, wait: Wait) -> Option<ShardId> {
         let feeds = &mut services.feeds;
         match wait {
             Wait::Mirrors(wants) => {
                 self.ask_for_mirrors(cx, services, &wants);
-                return wants.iter().find(|want| !services.feeds.has(want)).map(|want| want.shard);
+                let lacking = wants.iter().find(|want| !services.feeds.has(want))?.shard;
+                self.wake_when(&mut services.feeds, lacking, Awaited::Mirror);
+                return Some(lacking);
             }
             Wait::Progress(shard) => {
                 feeds.keep(cx.now, shard, FeedFilter::default());
@@ -424,6 +434,7 @@ impl Connection {
             }
             Wait::Closing(closing) => {
                 self.want_closing(cx, feeds, &closing);
+                self.wake_when(feeds, closing.zones[0], Awaited::Stamp(closing.stamp));
                 // Only the draft that follows it can tell whether an earlier wait is over.
                 return self.pace.waiting.map(|(shard, ..)| shard);
             }
@@ -578,14 +589,14 @@ impl Connection {
         stalled.sort_unstable();
         stalled.dedup();
         self.stream.starting.is_stalled = !stalled.is_empty();
-        if !stalled.is_empty() {
-            self.leave_stopped_zones(cx, services, &stalled);
-        }
         if stalled != self.pace.stalled {
             cx.metrics.stalled_connections += u64::from(!stalled.is_empty());
             cx.metrics.stalled_connections -= u64::from(self.is_stalled());
             self.pace.stalled.clone_from(&stalled);
-            cx.effects.tell(self.id, ServerMessage::Stalled(stalled));
+            cx.effects.tell(self.id, ServerMessage::Stalled(stalled.clone()));
+        }
+        if !stalled.is_empty() {
+            self.leave_stopped_zones(cx, services, &stalled);
         }
         Ok(())
     }

@@ -10,8 +10,10 @@ mod reading;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod waiters;
 
 pub use closing::STALLED_AFTER;
+pub use waiters::Awaited;
 
 use crate::client_id::ClientId;
 use crate::context::Context;
@@ -58,6 +60,8 @@ pub struct Feeds {
     last_upkeep: Moment,
     /// The zones that are to be asked to close their time, each after when.
     closings: BTreeSet<(Moment, ShardId)>,
+    /// The connections whose snapshots have got what they last waited for.
+    pub woken: Vec<ClientId>,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
     /// Counts the work that is done for the connection whose turn it is.
@@ -95,6 +99,7 @@ impl Feeds {
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
             closings: BTreeSet::new(),
+            woken: Vec::new(),
             version: 0,
             work: Work::default(),
         }
@@ -142,6 +147,19 @@ impl Feeds {
             }
         }
         self.closings.len() - before
+    }
+
+    /// Puts a client in `woken` once the shard's mirror has this, unless that mirror has not been asked for.
+    pub fn wake_when(&mut self, shard: ShardId, awaited: Awaited, client: ClientId) {
+        if let Some(supply) = self.supply(shard) {
+            supply.waiters.add(awaited, client);
+        }
+    }
+
+    fn wake(&mut self, shard: ShardId) {
+        if let Some(supply) = &mut self.supplies[usize::from(shard.0)] {
+            supply.wake(&mut self.woken);
+        }
     }
 
     /// Asks for the closings that are due, for up to a slice. Returns when the next is.
@@ -269,6 +287,7 @@ impl Feeds {
             if supply.undeveloped().is_some() {
                 self.developing.insert(id.shard);
             }
+            self.wake(id.shard);
         }
     }
 
@@ -282,6 +301,7 @@ impl Feeds {
             && let Some(shard) = self.next_to_develop()
         {
             spent += self.supply(shard).expect("it has a picture").develop(cx, budget - spent);
+            self.wake(shard);
             self.version += 1;
         }
         cx.metrics.work_nanos += spent.as_nanos() as u64;

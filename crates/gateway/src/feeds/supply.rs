@@ -6,6 +6,8 @@
 
 use super::closing::Closer;
 use super::reading::Reading;
+use super::waiters::Waiters;
+use crate::client_id::ClientId;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
@@ -44,6 +46,7 @@ pub struct Supply {
     past: Past,
     pin: Option<(Position, Moment)>,
     pub closer: Closer,
+    pub waiters: Waiters,
     /// Pins before this position are ignored. Their streams will be reset, so the history after them is of no use.
     least_pin: Position,
     /// The size of the history that only the pin keeps.
@@ -76,6 +79,7 @@ impl Supply {
             past,
             pin: None,
             closer: Closer::default(),
+            waiters: Waiters::default(),
             least_pin: Position(0),
             pinned_bytes: 0,
         };
@@ -105,6 +109,13 @@ impl Supply {
 
     pub fn is_lagging(&self, now: Moment) -> bool {
         self.serving.as_ref().is_some_and(|serving| serving.lag.is_long(now))
+    }
+
+    /// Adds the connections that have got what they waited for.
+    pub fn wake(&mut self, woken: &mut Vec<ClientId>) {
+        if let Some(head) = self.mirror().map(Mirror::head_stamp) {
+            self.waiters.wake(head, self.coming.is_none(), woken);
+        }
     }
 
     /// Keeps its feeds going. Call every few tens of milliseconds.

@@ -25,6 +25,12 @@ impl Gateway {
             let Some(client) = self.cx.edges.next_overdue() else { break };
             spent += self.with(client, Connection::on_room_at_edge);
         }
+        for client in std::mem::take(&mut self.services.as_mut().expect("it has a map").feeds.woken) {
+            self.with(client, |connection, _, _| {
+                connection.wants_turn |= connection.stream().is_starting();
+                Ok(())
+            });
+        }
         // A connection gets its next slice only once its socket has been offered this one's frames.
         let mut unfinished = Vec::new();
         while spent < self.cx.config.slice

@@ -531,3 +531,37 @@ fn a_subscription_that_a_column_aims_into_a_stopped_zone_holds_up_no_later_one()
     world.pass(3);
     assert!(world.token().frontier.contains(EAST));
 }
+
+/// Bug x-snapshot-waits-for-the-sweep.
+#[test]
+fn a_snapshot_follows_its_mirrors_and_its_closing_without_waiting_for_the_sweep() {
+    let mut world = World::new(GAME, |it| it.shortest_tick = it.longest_tick);
+    world.pass(1);
+    put_up(&mut world, MIDDLE, 6, "elsewhere");
+    world.insert(EAST, world.row("sign", 7, &[("at", at(1030)), ("text", text("present"))]));
+    world.subscribe("near", [at(1024)]);
+    let began = world.rig.now;
+    while world.heard().is_empty() && world.rig.now - began < Duration::from_secs(1) {
+        world.pass_and_feed(Duration::from_millis(1));
+    }
+    assert!(world.rig.now - began < Duration::from_millis(15), "it took {:?}", world.rig.now - began);
+}
+
+/// The part of x-manual-limits that concerns S1 is open. Release 0.3 leaves out the stamps of what a filter hides.
+#[test]
+#[should_panic(expected = "the frame stops short")]
+fn a_frame_ends_at_one_time_although_a_feed_lacks_some_stamps() {
+    let mut world = watching(WEST, None, &[]);
+    world.log(WEST).is_sifted = true;
+    [WEST, EAST].into_iter().for_each(|zone| world.subscribe("near", [at(middle(zone))]));
+    world.pass(1);
+    shout(&mut world, 10, "earlier");
+    let (_, earlier) = world.head(WEST);
+    put_up(&mut world, EAST, 7, "in the east");
+    (0..2).for_each(|_| shout(&mut world, 10, "later"));
+    world.feed();
+    world.silent.push(EAST);
+    world.pass_briefly(50);
+    assert_eq!(world.heard(), ["in the east"]);
+    assert_eq!(world.token().frontier.get(WEST), Some(earlier), "the frame stops short");
+}

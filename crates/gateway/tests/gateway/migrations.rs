@@ -249,3 +249,21 @@ fn a_failed_row_holds_up_no_other_snapshot_of_a_publish_or_of_a_reset() {
         world.expect(&[], &["mine", "failed"]);
     }
 }
+
+/// The part of x-manual-limits that concerns S6 is open.
+#[test]
+#[should_panic(expected = "an unchanged query has missed a change")]
+fn a_result_that_meets_a_failed_row_misses_no_change_itself() {
+    let mut world = World::with_letters(&[(HERE, 501, "mine"), (HERE, 9, "failed")]);
+    world.publish_migration(FIRST);
+    world.migrate(1, &[]);
+    ["places", "texts"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world.resume_with_partial_resets();
+    world.update(world.row("letter", 2, &[("at", at(500))]));
+    ["passing", "lasting"].into_iter().for_each(|words| world.write(1, words));
+    world.pass(5);
+    world.migrate(2, &[]);
+    world.pass(1);
+    assert!(world.heard().contains(&"passing".to_owned()), "an unchanged query has missed a change");
+}

@@ -401,3 +401,50 @@ fn unsubscribing_from_a_stopped_zone_frees_a_stream_whose_other_query_is_redefin
         assert_eq!(world.heard(), ["freed"]);
     }
 }
+
+/// Bug x-lone-result.
+#[test]
+fn a_redefined_result_that_holds_up_no_other_is_not_dropped_to_leave_a_stopped_zone() {
+    use crate::resuming::{GAME, key_at_home_in, watching};
+    let (mut world, key) = (watching(WEST, None, &[]), key_at_home_in(WEST));
+    world.insert(EAST, world.row("sign", 7, &[("at", at(1200)), ("text", text("old"))]));
+    world.insert(WEST, world.row("sign", key, &[("at", at(200)), ("text", text("new"))]));
+    world.subscribe("track", []);
+    world.pass(1);
+    world.stopped.push(EAST);
+    world.schema = World::new(&GAME.replace("keys(7)", &format!("keys({key})")), |_| {}).schema;
+    world.rig.features = zonedb_protocol::Features::PARTIAL_RESETS;
+    world.resume(world.token(), Frontier::default());
+    world.pass(4);
+    assert_eq!(world.heard(), ["new"]);
+    assert!(world.frames().all(|frame| frame.ended.is_empty()), "the result was dropped");
+}
+
+#[test]
+fn a_redefined_result_is_dropped_for_a_stopped_zone_only_once_a_stall_has_been_told() {
+    use crate::resuming::{GAME, MIDDLE, key_at_home_in, shout};
+    for is_brief in [true, false] {
+        let (mut world, key) = (tracking(), key_at_home_in(MIDDLE));
+        world.insert(MIDDLE, world.row("sign", key, &[("at", at(700)), ("text", text("new"))]));
+        world.subscribe("near", [at(700)]);
+        world.pass(1);
+        world.send(ClientMessage::Unsubscribe(SubscriptionId(3)));
+        world.pass_briefly(10);
+        world.stopped.push(MIDDLE);
+        world.pass_briefly(10);
+        world.told.clear();
+        world.rig.publish(World::new(&GAME.replace("keys(7)", &format!("keys({key})")), |_| {}).schema);
+        shout(&mut world, 256, "meanwhile");
+        world.pass_briefly(if is_brief { 20 } else { 200 });
+        assert!(is_brief || world.heard() == ["meanwhile"]);
+        world.stopped.clear();
+        world.pass(3);
+        let mut heard = world.heard();
+        heard.sort();
+        assert_eq!(heard, ["meanwhile", "new"]);
+        let stall = world.told.iter().position(|it| matches!(it, ServerMessage::Stalled(_)));
+        let drop = world.told.iter().position(|it| matches!(it, ServerMessage::Frame(it) if !it.ended.is_empty()));
+        assert_eq!(drop.is_none(), is_brief);
+        assert!(is_brief || stall.is_some() && stall < drop);
+    }
+}

@@ -215,7 +215,7 @@ impl Stream {
                     }
                     match Draft::begin(self, start, terms, request, workbench, draft) {
                         Err(Stop::HoldBack(id, zone)) => {
-                            *terms = self.hold_back(id, zone);
+                            *terms = self.hold_back(id, zone, mirrors)?;
                             continue;
                         }
                         begun => begun?,
@@ -239,7 +239,7 @@ impl Stream {
                     merge(&mut terms.joining);
                     terms.sought = rows;
                 }
-                Stop::HoldBack(id, zone) => *terms = self.hold_back(id, zone),
+                Stop::HoldBack(id, zone) => *terms = self.hold_back(id, zone, mirrors)?,
                 Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
                 Stop::TooLarge => {
                     self.stride /= STRIDE_TIMES_LIMIT;
@@ -251,7 +251,7 @@ impl Stream {
                 }
             }
             if ends_too_soon || terms.cap.is_some() && self.awaits_snapshots() {
-                if request.may_drop_results && self.reset.is_none() {
+                if request.may_drop_results && self.reset.is_none() && self.is_obstructed() {
                     self.drop_obstacles();
                 } else {
                     self.reset(Reset::Redefined);
@@ -307,7 +307,8 @@ impl Stream {
         if !left.is_empty() && !self.sources.is_empty() {
             self.settle_sources(request.mirrors, &draft.end, &frontier);
         }
-        for (zone, position) in std::mem::take(&mut self.lulled).iter().filter(|_| draft.stands_still) {
+        let stays = |shard| draft.stands_still && shard != request.mirrors.grid().shared_shard();
+        for (zone, position) in std::mem::take(&mut self.lulled).iter().filter(|(shard, _)| stays(*shard)) {
             if left.contains(zone) { left.set(zone, position) } else { frontier.set(zone, position) }
         }
         let anchors_travelled = anchors.as_ref().is_some_and(|new| {

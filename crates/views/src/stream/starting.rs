@@ -6,6 +6,7 @@
 //! One that holds up every frame, because the client has a result that cannot go on, has that result dropped.
 
 use super::draft::Terms;
+use super::request::Stop;
 use super::searches::Search;
 use super::{Closing, Query, Request, Sighting, Stream, Wait};
 use crate::{Mirrors, Want};
@@ -130,14 +131,17 @@ impl Starting {
         held.for_each(|query| query.turn = Turn::Waiting);
     }
 
-    /// What those snapshots wait for. Only a commit shows that a zone has come back.
+    /// What those snapshots wait for.
     pub(super) fn waits_of_held(&self, mirrors: &dyn Mirrors) -> impl Iterator<Item = Wait> {
-        self.awaited_zones().flat_map(|zone| {
-            let stamp = mirrors.mirror(zone).map(|mirror| Stamp(mirror.head_stamp().0 + 1));
-            let closing = stamp.map(|stamp| Wait::Closing(Closing { stamp, zones: [zone][..].into() }));
-            closing.into_iter().chain([Wait::Progress(zone)])
-        })
+        self.awaited_zones().flat_map(|zone| waits_for_commit(zone, mirrors))
     }
+}
+
+/// Only a commit shows that a zone has come back.
+fn waits_for_commit(zone: ShardId, mirrors: &dyn Mirrors) -> impl Iterator<Item = Wait> {
+    let stamp = mirrors.mirror(zone).map(|mirror| Stamp(mirror.head_stamp().0 + 1));
+    let closing = stamp.map(|stamp| Wait::Closing(Closing { stamp, zones: [zone][..].into() }));
+    closing.into_iter().chain([Wait::Progress(zone)])
 }
 
 impl Stream {
@@ -150,15 +154,18 @@ impl Stream {
             && self.live.iter().chain(&self.starting.queries).any(is_other)
     }
 
-    /// Returns the terms on which the other snapshots begin again.
-    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId) -> Terms {
+    /// Returns the terms on which the other snapshots begin again. No result is dropped until a stall has been told.
+    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId, mirrors: &dyn Mirrors) -> Result<Terms, Stop> {
         rare!("gateway: a snapshot of a late zone is held back");
         if self.cut.contains(&id) {
+            if !self.starting.is_stalled {
+                return Err(Stop::Wait(waits_for_commit(zone, mirrors).collect()));
+            }
             self.drop_result(id);
         }
         let held = self.starting.queries.iter_mut().filter(|query| query.subscription.id == id);
         held.for_each(|query| query.turn = Turn::HeldBy(zone));
-        Terms { with_snapshots: true, ..Terms::default() }
+        Ok(Terms { with_snapshots: true, ..Terms::default() })
     }
 
     /// The results that no frame can leave as they are: redefined ones, and one that has met a row which is behind.
@@ -180,9 +187,10 @@ impl Stream {
     }
 
     /// Only a frame in which no zone moves can leave a stopped zone, and that cannot have a redefined query's snapshot.
+    /// A reset does both at once, and costs a lone query nothing.
     pub fn make_way_for_endings(&mut self, may_drop_results: bool) {
         match self.reset.is_none() && self.awaits_snapshots() {
-            true if may_drop_results => self.drop_obstacles(),
+            true if may_drop_results && self.is_obstructed() => self.drop_obstacles(),
             true => self.reset(Reset::Redefined),
             false => {}
         }

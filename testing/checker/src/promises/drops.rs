@@ -1,15 +1,12 @@
 //! Whether a frame had cause to drop a redefined result, by "Resets" in `docs/protocol.md`.
 //!
-//! A record does not show what a gateway has heard. So each cause counts unless the record rules it out.
+//! It must have held up another subscription, and either a stall was told or the missed changes may not have fitted.
 
 use crate::stream::Step;
 use crate::truth::Timeline;
-use std::time::Duration;
-use zonedb_model::{Moment, Position, Stamp};
-use zonedb_protocol::{At, SubscriptionId};
+use zonedb_model::{Position, Stamp};
+use zonedb_protocol::SubscriptionId;
 
-/// How long the other queries wait before a result is dropped for them.
-const DROPPED_AFTER: Duration = Duration::from_secs(3);
 /// The changes that one frame of a guest holds. Other clients' frames hold more.
 const FRAME_BYTES: usize = 16 << 20;
 /// The rows that columns may come to name within such a frame.
@@ -18,46 +15,13 @@ const FRAME_NAMES: usize = 256;
 const CHANGE_BYTES: usize = 64;
 
 pub fn had_cause(step: &Step, id: SubscriptionId) -> bool {
-    has_waited(step)
-        || may_leave_a_stopped_zone(step)
-        || may_need_a_stopped_zone(step)
-        || may_not_fit(step, id)
+    has_others(step, id) && (step.stream.has_stalled_since_frame || may_not_fit(step, id))
 }
 
-/// Whether the client was told of a stall since its last frame, or the stream has stood still for long enough.
-fn has_waited(step: &Step) -> bool {
+/// Whether the connection has had another subscription since its last frame.
+fn has_others(step: &Step, id: SubscriptionId) -> bool {
     let stream = step.stream;
-    let commits =
-        stream.frontier.iter().filter_map(|(shard, position)| earliest_commit(step, At { shard, position }));
-    // A slow link can deliver frames together, so only the logs and the hello say when the wait can have begun.
-    let since = commits.fold(stream.connected_at, Moment::max);
-    let was_told = stream.stalls.windows(2).any(|pair| !pair[0].1.is_empty() && since < pair[1].0);
-    stream.stalled_since.is_some() || was_told || since + DROPPED_AFTER <= step.now
-}
-
-fn earliest_commit(step: &Step, at: At) -> Option<Moment> {
-    let history = step.stream.history;
-    let commits = &history.timeline(at.shard)?.log.commit_times;
-    if commits.is_empty() {
-        let zero = history.setting.epoch + history.setting.clock_error;
-        return Some(Moment(history.time(at)?.0.saturating_sub(zero.0)));
-    }
-    commits[..commits.partition_point(|(last, _)| *last <= at.position)].last().map(|(_, moment)| *moment)
-}
-
-/// A resumed stream leaves a stopped zone before it tells of a stall, in a frame that can have no section.
-fn may_leave_a_stopped_zone(step: &Step) -> bool {
-    !step.frame.left.is_empty() && step.frame.sections.is_empty()
-}
-
-/// A snapshot that needs a stopped zone beyond the frontier is held back before any stall is told.
-fn may_need_a_stopped_zone(step: &Step) -> bool {
-    let setting = &step.stream.history.setting;
-    let zones = step.stream.frontier.shards().filter(|shard| *shard != setting.grid.shared_shard());
-    let may_have_faults = setting
-        .patience
-        .is_none_or(|patience| setting.outages.iter().any(|outage| outage.from <= step.now + patience));
-    may_have_faults && zones.count() < setting.grid.zone_count()
+    stream.has_failure_since_frame || stream.watches.keys().chain(stream.asked.keys()).chain(&step.frame.ended).any(|other| *other != id)
 }
 
 /// Whether the other results may have missed more than a frame holds. Rows may also enter them without changing.
