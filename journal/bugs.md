@@ -246,6 +246,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | fixed |
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
+| [tally-1](bugs/tally-1-lost-shared-rows-pass-at-a-cold-gateway.md) | A token of lost shared rows was believed if their mirror came late | fixed |
 | [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | partly fixed |
 | [gates-4](bugs/gates-4-refused-drain-takes-effect.md) | A drain that was reported as refused took effect | fixed |
 | [kits-2](bugs/kits-2-late-file-writes-to-a-typed-array.md) | A lazily required file's writes to a typed array are wiped | fixed |
@@ -584,6 +585,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | fixed |
 | [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
 | [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
+| [x-snapshot-waits-for-the-sweep](bugs/x-snapshot-waits-for-the-sweep.md) | A new subscription waited a round of the sweep for each of its steps | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | open |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |

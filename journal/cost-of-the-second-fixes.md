@@ -51,7 +51,7 @@ In run 3, 0.23% of calls failed, against a bound of 0.1%, and in run 2, 0.079%. 
 
 - **A new subscription is about 200 ms slower, and the host does not explain that.** The best new p50 is 241 ms, and the worst old one is 74, in the run that waited longest. The median p99 went from 181 to 471 ms, within its bound of 1,000.
   The subscriptions timed are the onlookers' renewed views of four zones, so these runs say nothing of a player's first view.
-- **Its cause has not been traced.** The code suggests two. Since `98f1a5f3`, a snapshot waits for a closing of its quiet zones ([ledger-1](bugs/ledger-1-new-subscription-starts-in-the-past.md)).
+- **Two new steps [each waited for a round of the sweep](bugs/x-snapshot-waits-for-the-sweep.md).** Since `98f1a5f3`, a snapshot waits for a closing of its quiet zones ([ledger-1](bugs/ledger-1-new-subscription-starts-in-the-past.md)).
   Since `63cd8f73`, an idle mirror may be dropped sooner ([edges-1120](bugs/edges-1120-idle-mirrors-pile-up.md)).
 - **The cost from call to view is unsettled.** The median p50 went from 77.0 to 94.0 ms, and the median p99 from 156.7 to 204.3 ms. The median ack p99 went from 46.5 to 88.4 ms. All lie inside the older commit's range.
   The six runs' view p50 is in the same order as their waiting, whose median was 370 s for the newer commit and 105 s for the older. Runs 5 and 6 waited most alike. There the fixes were 5 ms slower at p50 and 19 ms at p99, but that is one run each.

@@ -35,18 +35,14 @@ A client cannot tell that frame from the answer to an `Unsubscribe` that crosses
 ## Judging a drop
 
 At first both checkers let any redefined result be dropped, and owed its snapshot no earlier answer. An independent tester of waits (a model) noticed that.
-The snapshot is now owed the answers from before the client subscribed or resumed (S5), and a drop needs a cause that the record does not rule out:
+The snapshot is now owed the answers from before the client subscribed or resumed (S5). A drop needs another subscription that was held up, and one of two causes:
 
 | Cause | Evidence |
 |---|---|
-| A migration, or a stopped shard of the frontier | A stall was told, or 3 s have passed since the hello and the frontier's last commit, or the frame leaves a zone without changes |
-| A stopped zone beyond the frontier | The run may have had a fault. The audit also requires that the query reaches such a zone. The Rust checker requires only that there is one |
-| The missed changes do not fit | The logs have enough of them. The audit's game cannot make so many within 3 s |
+| A migration, or a stopped shard | The client has been stalled since its last frame |
+| The missed changes do not fit | The logs have enough of them. The audit's game needs over 3 s and 256 transactions for that |
 
-Requiring a stall would be wrong, since a snapshot is held back before one is told. A slow machine can make a zone late, so the audit's finding counts as timed.
-Seeds 1 to 40 of the focuses `publishes`, `migrations` and `growth` had 4 drops, and all passed. They also had 89 frames that replaced a result, and the checker would refuse a drop in 31 of those.
-
-Neither checker requires that the connection has another query to hold up, as the protocol does. A resumed stream that leaves a stopped zone drops a lone redefined result too (`Stream::leave_stopped_zones`), which is still open.
+A gateway tells of the stall before it drops a result. So the order of the messages decides, and no slow machine can cause the finding.
 
 ## Not covered
 

@@ -1,6 +1,6 @@
 # gates-5: Naming another history doubles a client's rates of subscriptions
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,13 @@ The fix of [libraries-3](libraries-3-restore-charges-subscriptions-twice.md) giv
 
 ## Fix
 
-None was built. A map does not say which histories its world was restored from, so a gateway cannot tell a true one from a made-up one. The earlier fix stays, because honest subscriptions failed for good without it.
+There is one set of rates again. What a connection of another history has paid for may be taken once more on credit, by a connection of this history. Its snapshots wait until the rate has earned them.
+So an honest client's subscriptions do not fail after a restore, and nobody gets snapshots faster.
 
 ## Test
 
-`testing/known-bugs/gates/5_naming_another_history_doubles_the_rates.py` is expected to fail.
+`naming_another_history_gets_no_snapshots_beyond_the_rate` in the gateway's `isolation`.
 
 ## Cost
 
-None.
+After a restore, a player with over half a burst of subscriptions waits for its snapshots. For a guest that is at most 6.4 s.

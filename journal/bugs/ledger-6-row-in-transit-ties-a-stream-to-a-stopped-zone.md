@@ -15,6 +15,8 @@ No frame can pass the stopped zone's last stamp. The row is in transit then, and
 None was built, since each that we could think of breaks another promise. Leaving the zone at once makes the row leave and come again, against R4. Going on to the arrival needs the stopped zone closed, against R2. A new snapshot loses the view's events, against S6.
 [The definition of a frame](../../testing/checker/frames.md) leaves no other way. A frame's end has every zone of the last frontier at one timestamp, and keeps a zone while a row from it is in transit in a view.
 The gateway cannot know that the stopped zone has no transaction before the arrival, so no frame can reach that. A fix must change that definition.
+No server can tell these two histories apart while the zone is stopped. In one it has nothing after the departure. In the other, a majority's disks hold a second departure into the view, stamped before the first one's arrival.
+A frame that reaches the arrival is right in the first, and breaks S1 and S2 in the second.
 A game can free itself by subscribing to the view again, as when its player has walked away from a stopped zone.
 
 ## Test

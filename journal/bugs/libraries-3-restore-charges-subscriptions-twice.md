@@ -31,4 +31,4 @@ The queries of a connection that names another history count against a second se
 
 ## Cost
 
-A client that names another history on purpose can subscribe at twice the rate.
+A client that named another history on purpose could subscribe at twice the rate. [gates-5](gates-5-another-history-doubles-the-rates.md) has replaced this fix.

@@ -1,6 +1,6 @@
 # streams-3: In a world that was rolled back, a token from the lost history can on rare occasions look valid
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -20,14 +20,14 @@ By itself that would expire honest tokens after a failover. So a replica remembe
 
 We rejected two other ways. A list of restarts in the stored lull would be logged with every closing. A seal that names each zone's last change would have to come with nearly every frame.
 
-It is still open until an upgrade from release 0.3 is finalized. That release's filtered feeds leave out the stamps of blanks, so a gateway cannot tell an honest position among them from a lost one. Refusing both would reset most clients that resume during an upgrade.
+The filtered feeds of release 0.3 leave out the stamps of blanks. If a token's position is such a blank, and could be beyond its horizon, the gateway mirrors that zone whole and reads the stamp.
 
 ## Test
 
 - In the node's `feeds`: `the_first_closing_after_a_restart_is_no_earlier_than_the_restart` and `expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them`.
-- In the gateway's `losses`: `a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset`. `a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset` is expected to fail.
+- In the gateway's `losses`: `a_token_whose_lost_position_is_in_a_lull_beyond_the_retention_gets_a_reset`. `a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset` and `an_honest_token_whose_position_is_a_blank_without_a_stamp_goes_on` are beside it.
 
 ## Cost
 
 A new writer's first closing can make the zones that are watched with it close once more.
-Only the last lull is stored. So a client that has missed only closings is reset if two writers made them, and every replica has restarted since it trimmed them.
+While nodes of release 0.3 run, a resume can make a gateway mirror a whole zone for a while. The first fix also caused [laps-5](laps-5-restarts-expire-a-quiet-token.md).
