@@ -211,7 +211,8 @@ impl News {
 
     /// A gateway that has lately reported, is not stopping, and is not known to have this version of the game.
     pub fn gateway_without(&self, now: Moment, game_version: u64) -> Option<&GatewayReport> {
-        let heard = self.gateways.values().filter(|(heard, it)| now - *heard <= SILENT_AFTER && !it.url.is_empty());
+        let heard =
+            self.gateways.values().filter(|(heard, it)| now - *heard <= SILENT_AFTER && !it.url.is_empty());
         heard.map(|(_, report)| report).find(|it| self.gateway_games.get(&it.id) < Some(&game_version))
     }
 

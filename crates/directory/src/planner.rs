@@ -240,14 +240,18 @@ impl Planner {
             let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
             let is_down = |node| !self.news.hears(now, node) || is_lost(node);
             let verdict = match &open.order {
-                DirectoryOrder::Overview | DirectoryOrder::AwaitGateways { .. } if self.expects_gateway_report(now, map) => {
+                DirectoryOrder::Overview | DirectoryOrder::AwaitGateways { .. }
+                    if self.expects_gateway_report(now, map) =>
+                {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
                 }
                 DirectoryOrder::Overview => Verdict::Answer(Response::Overview(self.overview(now, map))),
-                DirectoryOrder::AwaitGateways { game_version } => match self.news.gateway_without(now, *game_version) {
-                    Some(gateway) => Verdict::Wait(format!("the gateway at {} lacks it", gateway.url)),
-                    None => Verdict::Answer(Response::Done { map_version: map.version }),
-                },
+                DirectoryOrder::AwaitGateways { game_version } => {
+                    match self.news.gateway_without(now, *game_version) {
+                        Some(gateway) => Verdict::Wait(format!("the gateway at {} lacks it", gateway.url)),
+                        None => Verdict::Answer(Response::Done { map_version: map.version }),
+                    }
+                }
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
                 DirectoryOrder::AddSharedShard => match map.shared_shard() {

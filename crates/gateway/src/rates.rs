@@ -62,12 +62,7 @@ struct Table {
 
 impl IdentityRates {
     /// Works on one identity's rates, while no other thread can.
-    pub(crate) fn with<T>(
-        &self,
-        identity: Key,
-        limits: &Limits,
-        work: impl FnOnce(&mut Rates) -> T,
-    ) -> T {
+    pub(crate) fn with<T>(&self, identity: Key, limits: &Limits, work: impl FnOnce(&mut Rates) -> T) -> T {
         work(self.table().rates.entry(identity).or_insert_with(|| Rates::new(limits)))
     }
 

@@ -443,7 +443,8 @@ fn a_redefined_result_is_dropped_for_a_stopped_zone_only_once_a_stall_has_been_t
         heard.sort();
         assert_eq!(heard, ["meanwhile", "new"]);
         let stall = world.told.iter().position(|it| matches!(it, ServerMessage::Stalled(_)));
-        let drop = world.told.iter().position(|it| matches!(it, ServerMessage::Frame(it) if !it.ended.is_empty()));
+        let drop =
+            world.told.iter().position(|it| matches!(it, ServerMessage::Frame(it) if !it.ended.is_empty()));
         assert_eq!(drop.is_none(), is_brief);
         assert!(is_brief || stall.is_some() && stall < drop);
     }

@@ -382,7 +382,12 @@ impl Node {
         }
     }
 
-    pub(super) fn on_gateway_game(&mut self, from: Peer, gateway: zonedb_model::GatewayId, game_version: u64) {
+    pub(super) fn on_gateway_game(
+        &mut self,
+        from: Peer,
+        gateway: zonedb_model::GatewayId,
+        game_version: u64,
+    ) {
         match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => planner.on_gateway_game(gateway, game_version),
             None => self.pass_to_directory(from, Message::GatewayGame { gateway, game_version }),

@@ -58,7 +58,9 @@ impl Node {
             }
             (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, *report),
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
-            (Message::GatewayGame { gateway, game_version }, _) => self.on_gateway_game(from, gateway, game_version),
+            (Message::GatewayGame { gateway, game_version }, _) => {
+                self.on_gateway_game(from, gateway, game_version)
+            }
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {

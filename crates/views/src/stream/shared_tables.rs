@@ -67,7 +67,9 @@ impl Stream {
         let (since, feed_filter) = (Since::Position(position), feed_filter_of(&self.live));
         match mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
             None => Some(Wait::Mirrors(vec![Want { shard, since: Some(since), feed_filter }])),
-            Some(mirror) if position < mirror.history.oldest() && mirror.lull_since(position).is_none() => Some(Wait::Past(shard, since)),
+            Some(mirror) if position < mirror.history.oldest() && mirror.lull_since(position).is_none() => {
+                Some(Wait::Past(shard, since))
+            }
             Some(mirror) => (mirror.head() < position).then_some(Wait::Progress(shard)),
         }
     }

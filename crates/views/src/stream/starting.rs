@@ -155,7 +155,12 @@ impl Stream {
     }
 
     /// Returns the terms on which the other snapshots begin again. No result is dropped until a stall has been told.
-    pub(super) fn hold_back(&mut self, id: SubscriptionId, zone: ShardId, mirrors: &dyn Mirrors) -> Result<Terms, Stop> {
+    pub(super) fn hold_back(
+        &mut self,
+        id: SubscriptionId,
+        zone: ShardId,
+        mirrors: &dyn Mirrors,
+    ) -> Result<Terms, Stop> {
         rare!("gateway: a snapshot of a late zone is held back");
         if self.cut.contains(&id) {
             if !self.starting.is_stalled {

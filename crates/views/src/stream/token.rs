@@ -221,7 +221,8 @@ impl Stream {
         let (grid, mut renewed) = (mirrors.grid(), None::<Horizons>);
         let (mut is_certain, mut has_passed) = (true, false);
         for (shard, position) in self.frontier.iter().filter(|_| !self.is_unverified) {
-            let history = mirrors.mirror(shard).filter(|_| !self.unchecked.contains(&shard)).map(|it| &it.history);
+            let history =
+                mirrors.mirror(shard).filter(|_| !self.unchecked.contains(&shard)).map(|it| &it.history);
             let history = history.filter(|it| (it.oldest()..=it.head()).contains(&position));
             if let Some(stamp) = history.map(|it| it.highest_stamp_at(position)) {
                 renewed.get_or_insert_default().raise(shard, grid, Stamp(stamp.0 + SEAL_LASTS));

@@ -106,11 +106,15 @@ impl Stream {
             }
             // Release 0.3 leaves out the stamps of what a feed filter hides.
             let whole = Want { shard, since: Some(Since::Position(position)), feed_filter: FeedFilter::ALL };
-            if !self.lulled.contains(shard) && mirror.history.highest_stamp_at(position) > horizon && !mirrors.has(&whole) {
+            if !self.lulled.contains(shard)
+                && mirror.history.highest_stamp_at(position) > horizon
+                && !mirrors.has(&whole)
+            {
                 unstamped.push(whole);
             }
         }
-        self.unchecked.retain(|shard| !due.contains(*shard) || unstamped.iter().any(|want| want.shard == *shard));
+        self.unchecked
+            .retain(|shard| !due.contains(*shard) || unstamped.iter().any(|want| want.shard == *shard));
         if unstamped.is_empty() { Ok(()) } else { Err(Wait::Mirrors(unstamped)) }
     }
 

@@ -21,7 +21,8 @@ pub fn had_cause(step: &Step, id: SubscriptionId) -> bool {
 /// Whether the connection has had another subscription since its last frame.
 fn has_others(step: &Step, id: SubscriptionId) -> bool {
     let stream = step.stream;
-    stream.has_failure_since_frame || stream.watches.keys().chain(stream.asked.keys()).chain(&step.frame.ended).any(|other| *other != id)
+    stream.has_failure_since_frame
+        || stream.watches.keys().chain(stream.asked.keys()).chain(&step.frame.ended).any(|other| *other != id)
 }
 
 /// Whether the other results may have missed more than a frame holds. Rows may also enter them without changing.
