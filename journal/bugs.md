@@ -247,7 +247,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
 | [tally-1](bugs/tally-1-lost-shared-rows-pass-at-a-cold-gateway.md) | A token of lost shared rows was believed if their mirror came late | fixed |
-| [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | partly fixed |
+| [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | fixed |
 | [gates-4](bugs/gates-4-refused-drain-takes-effect.md) | A drain that was reported as refused took effect | fixed |
 | [kits-2](bugs/kits-2-late-file-writes-to-a-typed-array.md) | A lazily required file's writes to a typed array are wiped | fixed |
 | [kits-3](bugs/kits-3-late-file-runs-again-on-old-nodes.md) | A game with a lazily required file gives other answers on nodes of release 0.3 | fixed |
@@ -567,7 +567,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | open |
 | [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
-| [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | open |
+| [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | fixed |
 | [kits-6](bugs/kits-6-good-token-is-called-bad.md) | A good token gets `bad_token` if a publish has ended all its queries | fixed |
 | [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
 | [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
@@ -586,7 +586,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
 | [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
 | [x-snapshot-waits-for-the-sweep](bugs/x-snapshot-waits-for-the-sweep.md) | A new subscription waited a round of the sweep for each of its steps | fixed |
-| [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | open |
+| [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | fixed |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |
 
@@ -903,8 +903,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | partly fixed |
 | [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md) | After a long outage, two simulated worlds take over 28 s to work off their backlog | open |
 | [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |
-| [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | open |
-| [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | open |
+| [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | fixed |
+| [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | fixed |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | open |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | open |
