@@ -234,7 +234,10 @@ namespace ZoneDb
             if (driver.AttentiveTime < firstWelcomeDue) return;
             GoOffline();
             string cause = driver.LastError?.GetBaseException().Message ?? "is the cluster running, and has GetToken returned?";
-            stopped.Emit(new Refusal(ErrorCode.Unavailable, $"no server answers at {string.Join(" or ", options.Servers)}: {cause}"), OnError);
+            string why = string.IsNullOrEmpty(core.LastGoodbye)
+                ? $"no server answers at {string.Join(" or ", options.Servers)}: {cause}"
+                : $"the server refuses: {core.LastGoodbye}";
+            stopped.Emit(new Refusal(ErrorCode.Unavailable, why), OnError);
         }
 
         /// <summary>Callbacks may add events, which are told in the same pass. No event is told twice, even if the error handler throws.</summary>

@@ -16,6 +16,18 @@ namespace ZoneDb.Tests
             Program.Test("a guest who was refused offers the stored credentials again", new Renewals().PlayRefusals);
             Program.Test("a new guest that cannot be stored stops the client, and later goes behind the guests that were refused", new Renewals().PlayFullStorage);
             Program.Test("a token function that has given nothing makes no guest", new Renewals().PlayEmptyToken);
+            Program.Test("a client that is turned away until it gives up says why", new Renewals().PlayTurnedAway);
+        }
+
+        void PlayTurnedAway()
+        {
+            const double Never = double.PositiveInfinity;
+            var client = new Client(new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never, FirstWelcomeLimit = 2000 });
+            string heard = null;
+            client.Stopped += refusal => heard = refusal.Message;
+            for (next = new byte[] { 8, 6, 3, (byte)'k', (byte)'e', (byte)'y' }; heard == null;) client.Update();
+            Check.That(heard.EndsWith(": key"), heard);
+            client.Dispose();
         }
 
         void PlayFullStorage()

@@ -122,6 +122,11 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     return this.core.link.url;
   }
 
+  /** @internal */
+  get lastGoodbye(): string {
+    return this.core.lastGoodbye;
+  }
+
   /** A guest gives this as `token` to be the same player again. */
   get credential(): string {
     return this.core.config.credential;

@@ -70,7 +70,8 @@ async function welcomed<G extends Game>(client: Client<G>, gateways: string[]): 
     undo.push(client.on("credential", () => (isRenewed = true)));
     await new Promise((resolve, reject) => {
       const silence = `no gateway answers at ${gateways.join(" or ")}: is the cluster running, and does it allow this page's origin? If \`token\` is a function, has it given a credential?`;
-      const timer = setTimeout(() => reject(new Refusal("unavailable", silence)), FIRST_WELCOME_WITHIN_MS);
+      const why = () => (client.lastGoodbye ? `the gateway refuses: ${client.lastGoodbye}` : silence);
+      const timer = setTimeout(() => reject(new Refusal("unavailable", why())), FIRST_WELCOME_WITHIN_MS);
       undo.push(() => clearTimeout(timer), client.on("stopped", reject));
       undo.push(client.on("state", (state) => state === "live" && resolve(state)));
       client.goOnline();

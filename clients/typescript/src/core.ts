@@ -27,6 +27,8 @@ import { Stream } from "./stream.js";
 export class Core {
   readonly effects: Effect[] = [];
   readonly events: Event[] = [];
+  /** What a server last said as it ended a connection. */
+  lastGoodbye = "";
   readonly link: Link;
   readonly calls: Calls;
   readonly stream = new Stream(this.events);
@@ -262,6 +264,7 @@ export class Core {
   }
 
   private onGoodbye(now: number, error: Refusal): void {
+    this.lastGoodbye = error.message;
     if (error.code === "unavailable" && this.link.beginMove(now)) return;
     // The last player's token may be too large for this one. The next hello goes without it.
     if (error.code === "protocol" && this.hasOfferedToken && !this.stream.token)

@@ -13,6 +13,8 @@ namespace ZoneDb
         const int MessageLimitBytes = 1 << 30;
         static readonly int[] NoShards = new int[0];
 
+        /// <summary>What a server last said as it ended a connection.</summary>
+        public string LastGoodbye;
         public readonly List<Effect> Effects = new List<Effect>();
         public readonly List<Event> Events = new List<Event>();
         public readonly Link Link;
@@ -273,6 +275,7 @@ namespace ZoneDb
 
         void OnGoodbye(double now, Refusal error)
         {
+            LastGoodbye = error.Message;
             if (error.Code == ErrorCode.Unavailable && Link.BeginMove(now)) return;
             bool isFinal = error.Code == ErrorCode.Limit
                 ? Link.IsWelcomed && Link.IsEvictedAgain(now)

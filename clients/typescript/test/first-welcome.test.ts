@@ -1,0 +1,25 @@
+// What `connect` says when no gateway lets the client in.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { connect } from "../src/connect.js";
+
+// Bug plugs-14.
+test("a client that is turned away until it gives up says why", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let dialled!: (socket: any) => void;
+  const first = new Promise<any>((resolve) => (dialled = resolve));
+  class WebSocket {
+    constructor() {
+      dialled(this);
+    }
+    send() {}
+    close() {}
+  }
+  const connecting = connect({ gateways: ["ws://first"], token: "a JWT", WebSocket: WebSocket as any });
+  const socket = await first;
+  socket.onopen();
+  socket.onmessage({ data: new Uint8Array([8, 6, 6, ...Buffer.from("no key")]).buffer });
+  t.mock.timers.tick(60_000);
+  await assert.rejects(connecting, { code: "unavailable", message: /no key/ });
+});
