@@ -2,8 +2,8 @@
 //! `journal/membership-model.md` says what is real code here, what is not covered, and what it has found.
 //!
 //! The wide bounds take some minutes on all cores, and several GiB:
-//! `WIDE_BOUNDS=1 cargo test --release -p zonedb-consensus --test membership holds -- --nocapture`
-//! A higher number begins at that place in their list.
+//! `WIDE_BOUNDS=all cargo test --release -p zonedb-consensus --test membership holds -- --nocapture`
+//! `WIDE_BOUNDS=7,29` runs just those places in their list, which begins at 1.
 
 mod bounds;
 mod model;
@@ -165,8 +165,12 @@ fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<
 #[test]
 fn the_rule_holds() {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let first_wide = std::env::var("WIDE_BOUNDS").ok().map(|first| first.parse::<usize>().unwrap());
-    for &bounds in first_wide.map_or(SHORT, |first| &WIDE[first - 1..]) {
+    let chosen = match std::env::var("WIDE_BOUNDS").as_deref() {
+        Ok("all") => WIDE.to_vec(),
+        Ok(places) => places.split(',').map(|place| WIDE[place.parse::<usize>().unwrap() - 1]).collect(),
+        Err(_) => SHORT.to_vec(),
+    };
+    for bounds in chosen {
         let checker = check(bounds, threads, HasDiscoveries::AnyFailures);
         println!("{} states: {bounds:?}", checker.unique_state_count());
         checker.assert_properties();
