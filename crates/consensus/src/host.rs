@@ -89,6 +89,8 @@ pub trait View {
     fn delay(&self, node: NodeId) -> Duration;
     /// Whether an operator has said not to wait for a node.
     fn is_waived(&self, node: NodeId) -> bool;
+    /// Whether the operator said so to this very process. Otherwise only the disk says so, and it may have gone back.
+    fn was_told(&self, node: NodeId) -> bool;
 
     /// The first version that this process gives its disk.
     fn first_version(&self) -> DiskVersion;

@@ -29,6 +29,9 @@
 //! show that. So it waits while it and the doubted voters make a majority. An operator ends that wait by adopting its disk,
 //! or by *writing off* theirs, which is the word that no other disk has gone back.
 //!
+//! Nor does a disk vouch for the *waiver* of an absent voter that is stored on it, since that voter may have come back after
+//! the disk's time. It would have had to tell every running voter, so the waiver counts once one that has started has answered.
+//!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use crate::consensus::{Consensus, RETRY_AFTER};
@@ -45,6 +48,7 @@ use zonedb_format::operator::StallCause;
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
 use zonedb_format::replication::{DiskState, DiskVersion, RecoveryResponse, ReplicaMessage};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -65,6 +69,8 @@ pub struct Standing {
     is_vouched_for: bool,
     /// See [`Consensus::inherit`].
     has_kept_its_disk: bool,
+    /// A voter that has started has answered, so its crash vector has ended any stored waiver that is out of date.
+    are_waivers_checked: bool,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -90,6 +96,7 @@ impl Standing {
             written_off: BTreeSet::new(),
             is_vouched_for: false,
             has_kept_its_disk: false,
+            are_waivers_checked: false,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -142,10 +149,16 @@ impl Inquiry {
 }
 
 impl Consensus {
-    fn recovery_response(&self) -> RecoveryResponse {
+    fn recovery_response(&self, host: &impl View) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        let disk = self.provenance.doubt.map_or(DiskState::Undoubted, |_| DiskState::DoubtedUnlessSound);
+        let disk = match self.provenance.doubt {
+            Some(_) => DiskState::DoubtedUnlessSound,
+            None if self.standing.is_trusted() && host.map().cluster_version >= ClusterVersion::SECOND => {
+                DiskState::Started
+            }
+            None => DiskState::Undoubted,
+        };
         RecoveryResponse {
             term: self.raft.term,
             end: log.end(),
@@ -242,7 +255,7 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        let response = self.recovery_response();
+        let response = self.recovery_response(host);
         self.tell(
             host,
             from,
@@ -266,6 +279,8 @@ impl Consensus {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         if nonce == inquiry.nonce && !recovery_response.is_doubted() {
             self.standing.written_off.remove(&from.node);
+            self.standing.are_waivers_checked |=
+                recovery_response.has_started() && recovery_response.settled.is_voter(from.replica);
         }
         let must_ask_again = inquiry.hear(from, nonce, recovery_response);
         self.try_to_conclude(host);
@@ -329,21 +344,22 @@ impl Consensus {
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
-        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
+        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
         let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
         let may_be_new = may_be_new(host, self.group);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
         let is_founding = may_be_new && inquiry.hearing.sum().end.index <= FOUNDED_AT;
-        let has_kept_its_disk = self.standing.has_kept_its_disk;
+        let Standing { has_kept_its_disk, are_waivers_checked, .. } = self.standing;
+        let is_waived = |node| host.is_waived(node) && (are_waivers_checked || host.was_told(node));
         let outlook = Outlook {
             me,
             is_doubted: self.provenance.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
             is_retired: &|group_member| host.is_retired(group_member.replica),
-            is_waived: &|it| host.is_waived(it.node) || has_kept_its_disk && !host.is_up(it.node),
+            is_waived: &|it| is_waived(it.node) || has_kept_its_disk && !host.is_up(it.node),
             is_written_off: &|it| {
                 is_founding
                     || has_kept_its_disk

@@ -343,6 +343,13 @@ pub enum ClockMessage {
         logged: Stamp,
         ends: Vec<(GroupId, Stamp)>,
     },
+    /// Comes before that answer. An operator has named these nodes, and no other process can have started a clock since.
+    /// The `vector` shows which nodes have run since the receiver was told of them. It takes cluster version 2.
+    Named {
+        nonce: u64,
+        nodes: Vec<NodeId>,
+        vector: CrashVector,
+    },
 }
 
 /// From one replica of a group to another.
@@ -478,11 +485,17 @@ pub enum DiskState {
     Undoubted,
     /// Only release 0.3 sends this, and the number is ignored.
     UndoubtedWitness(u64),
+    /// It is undoubted, and its first inquiry has ended. It takes cluster version 2.
+    Started,
 }
 
 impl RecoveryResponse {
     pub fn is_doubted(&self) -> bool {
         !self.is_sound && self.disk == DiskState::DoubtedUnlessSound
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.is_sound || self.disk == DiskState::Started
     }
 }
 

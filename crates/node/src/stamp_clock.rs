@@ -48,6 +48,11 @@ impl StampClock {
         }
     }
 
+    /// Goes on from the clock of an earlier node in this process, which has had the same monotonic clock.
+    pub fn inherit(&mut self, earlier: &Self) {
+        *self = Self { floor: self.floor.max(earlier.floor), ..*earlier };
+    }
+
     /// Keeps the clock above a stamp in a log. That does not start it, since a log says nothing of the time since.
     pub fn recall(&mut self, logged: Stamp) {
         if logged < IMPOSSIBLE {

@@ -28,6 +28,8 @@ pub struct Trust {
     pub record: TrustRecord,
     pub heard_whole: WholeVersions,
     pub check: Check,
+    /// The waived nodes that an operator has named to this process, and not only to an earlier one.
+    told: BTreeSet<NodeId>,
     /// This process is the first since the adoption, and no peer has accepted it yet. If its clock is behind, it may still
     /// have to outdo a process that ran before the adoption.
     is_first_after_adoption: bool,
@@ -144,13 +146,19 @@ impl Trust {
         &self.record.waived
     }
 
+    pub(crate) fn was_told(&self, node: NodeId) -> bool {
+        self.told.contains(&node)
+    }
+
     pub fn waive(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.record.waived.extend(nodes);
+        self.told.extend(nodes);
+        self.record.waived.extend(&self.told);
     }
 
     /// The node has run since it was named. Another's word of that counts too, since this disk may have gone back to before.
     pub(crate) fn end_waiver(&mut self, node: NodeId) {
         self.record.waived.remove(&node);
+        self.told.remove(&node);
     }
 
     /// Returns the greatest version that it has now heard of that node's disk.
@@ -173,6 +181,8 @@ impl Trust {
 
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         self.heard_whole.clone_from(&earlier.heard_whole);
+        self.record.waived.clone_from(&earlier.record.waived);
+        self.told.clone_from(&earlier.told);
         earlier.record.heard.iter().for_each(|(node, version)| _ = self.hear(*node, *version));
     }
 

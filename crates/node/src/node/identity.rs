@@ -7,6 +7,8 @@
 //! - Any other process first probes. It stops if anyone has heard from the node meanwhile.
 //! - A process that learns of a greater incarnation stops, if the news comes from a node that had accepted it.
 //!   Otherwise the other may only be an earlier start that its disk has forgotten, and it tries to take the id again.
+//! - A process that `zonedb stop-waiting` has named, although it was running, goes on as a new incarnation. So it must hear
+//!   every voter, as if it had restarted, and they can all tell an old disk that the name is out of date.
 
 use super::Node;
 use crate::context::NodeContext;
@@ -506,6 +508,15 @@ impl Claimant<'_> {
                 }
             }
             (Fencing::Superseded(by), Peer::Node(from), State::Holding) => self.learn_own(from, by),
+            (Fencing::Named(named), Peer::Node(_), State::Holding)
+                if named == self.context.peers.badge.incarnation =>
+            {
+                tracing::warn!(
+                    "`zonedb stop-waiting` has named this node, so it starts again as after a restart"
+                );
+                self.drop_promises();
+                self.take_id(named, 0);
+            }
             (Fencing::Vacated(vacated), Peer::Node(_), State::Holding) => self.on_vacated(from, vacated),
             (Fencing::Returned(nodes), Peer::Node(_), State::Holding) => {
                 self.forget_vacated(|_, node| nodes.contains(&node))
@@ -526,7 +537,21 @@ impl Claimant<'_> {
         if incarnation != Incarnation::default() {
             self.context.incarnations.set_heard(from, self.context.now);
         }
-        true
+        let must_start_again = self.context.trust.is_waived(from)
+            && self.context.map().cluster_version >= ClusterVersion::SECOND
+            && self.shares_a_group_with(from);
+        if must_start_again {
+            self.context.send(Peer::Node(from), Message::Fencing(Fencing::Named(incarnation)));
+        }
+        !must_start_again
+    }
+
+    fn shares_a_group_with(&self, other: NodeId) -> bool {
+        let both = [self.context.me(), other];
+        self.context
+            .map()
+            .groups()
+            .any(|(_, it)| both.iter().all(|node| it.nodes().any(|held| held == *node)))
     }
 
     fn learn(&mut self, node: NodeId, incarnation: Incarnation) -> Ordering {
@@ -570,10 +595,7 @@ impl Claimant<'_> {
         if theirs <= mine || Bug::HeedSupersededProcess.is_planted() {
             return;
         }
-        // Nothing that it has promised may leave under another incarnation, which begins as any start does.
-        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(self.context));
-        self.replicas.rouse_all(self.context.now);
-        self.context.peers.discard_unsent();
+        self.drop_promises();
         if self.identity.accepted_by.contains(&from) {
             self.fence(Fenced::Superseded);
         } else if theirs.address == mine.address {
@@ -582,6 +604,13 @@ impl Claimant<'_> {
         } else {
             self.begin_probing(theirs);
         }
+    }
+
+    /// Nothing that it has promised may leave under another incarnation, which begins as any start does.
+    fn drop_promises(&mut self) {
+        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(self.context));
+        self.replicas.rouse_all(self.context.now);
+        self.context.peers.discard_unsent();
     }
 
     /// Keeps an inquiry back until its sender's incarnation is durable. Returns whether it did.

@@ -317,6 +317,7 @@ impl Node {
     pub fn inherit(&mut self, earlier: &Self) {
         self.claimant().inherit(earlier);
         self.context.trust.inherit(&earlier.context.trust);
+        self.context.peers.clock.inherit(&earlier.context.peers.clock);
         self.context.with_time(|time| time.inherit(&earlier.context.time));
     }
 

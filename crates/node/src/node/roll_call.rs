@@ -7,6 +7,8 @@
 //!   said twice, from the same process, that it has none. So there was an instant between the two rounds when none had.
 //! - A node takes the clock only from an answer to a question that it has asked since it last answered a roll call. So no
 //!   late packet brings back a clock from before that instant, and of two roll calls at most one is completed.
+//! - It leaves out a node that an operator has named during this outage. The caller may have restarted since, so each node
+//!   passes the names on to the first process whose roll call it answers. No other can have started a clock since the naming.
 //!
 //! Whoever starts the clock draws the id of its timeline, under which backups are stored. The directory records that
 //! first, with the highest stamp in each shard's logs, so that a backup can tell which earlier timelines this one continues.
@@ -18,6 +20,7 @@ use crate::stamp_clock::StampClock;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::backup::TimelineStart;
+use zonedb_format::fencing::Incarnation;
 use zonedb_format::map::Group;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Item, Reading};
@@ -38,6 +41,8 @@ pub struct RollCall {
     log_ends: BTreeMap<GroupId, Stamp>,
     /// The operator has said that these nodes are not running. That is not stored, since it says nothing of a later outage.
     waived: BTreeSet<NodeId>,
+    /// The processes whose roll calls this node has taken part in during this life.
+    callers: BTreeSet<Incarnation>,
     last_asked: NodeId,
     /// The roll call is complete, and the writer of this term has proposed to begin this timeline.
     proposed: Option<(u64, TimelineId)>,
@@ -60,7 +65,9 @@ impl RollCall {
             return Vec::new();
         }
         let RollCall { answers, waived, .. } = self;
-        let is_left_out = |other: NodeId| waived.contains(&other) && !node.peers.is_in_touch(other);
+        let is_left_out = |other: NodeId| {
+            waived.contains(&other) && node.trust.is_waived(other) && !node.peers.is_in_touch(other)
+        };
         let holders = other_holders(node).into_iter();
         holders.filter(|other| !answers.contains_key(other) && !is_left_out(*other)).collect()
     }
@@ -194,7 +201,10 @@ impl ClockSeeker<'_> {
                         let logged = Stamp(self.context.peers.clock.floor().0.saturating_sub(1));
                         let life = self.roll_call.life;
                         match log_ends(self.context, self.replicas) {
-                            Some(ends) => ClockMessage::LackingWithEnds { nonce, life, logged, ends },
+                            Some(ends) => {
+                                self.pass_on_names(from, nonce);
+                                ClockMessage::LackingWithEnds { nonce, life, logged, ends }
+                            }
                             None => ClockMessage::Lacking { nonce, life, logged },
                         }
                     }
@@ -205,6 +215,7 @@ impl ClockSeeker<'_> {
             ClockMessage::Running { nonce, .. }
             | ClockMessage::Lacking { nonce, .. }
             | ClockMessage::LackingWithEnds { nonce, .. }
+            | ClockMessage::Named { nonce, .. }
                 if nonce != self.roll_call.nonce
                     || self.replicas.iter().next().is_none()
                     || self.context.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
@@ -220,7 +231,16 @@ impl ClockSeeker<'_> {
             ClockMessage::LackingWithEnds { life, logged, ends, .. } => {
                 self.on_answer(from, life, logged, ends)
             }
+            ClockMessage::Named { nodes, .. } => self.roll_call.stop_waiting_for(&nodes),
         }
+    }
+
+    fn pass_on_names(&mut self, caller: NodeId, nonce: u64) {
+        let RollCall { waived, callers, .. } = &mut self.roll_call;
+        callers.extend(self.context.incarnations.of(caller));
+        let nodes = waived.iter().copied().filter(|_| callers.len() == 1).collect();
+        let vector = self.context.incarnations.vector();
+        self.context.post(caller, Item::Clock(ClockMessage::Named { nonce, nodes, vector }));
     }
 
     fn on_answer(&mut self, from: NodeId, life: u64, logged: Stamp, ends: Vec<(GroupId, Stamp)>) {
@@ -244,6 +264,7 @@ impl ClockSeeker<'_> {
         let RollCall { answers, earlier_answers, .. } = &mut self.roll_call;
         if answers.iter().all(|(node, life)| earlier_answers.get(node) == Some(life)) {
             let ends = self.ends_by_shard();
+            self.roll_call.callers.insert(self.context.peers.badge.incarnation);
             let (node, directory) = (&mut *self.context, self.replicas.touch(GroupId::DIRECTORY));
             let (timeline, floor) = (TimelineId::draw(node.random.random()), node.peers.clock.floor());
             let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor, ends));

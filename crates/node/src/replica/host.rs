@@ -178,6 +178,10 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
         self.node.trust.is_waived(node)
     }
 
+    fn was_told(&self, node: NodeId) -> bool {
+        self.node.trust.was_told(node)
+    }
+
     fn first_version(&self) -> DiskVersion {
         DiskVersion::first_of(self.node.peers.badge.incarnation)
     }

@@ -239,9 +239,8 @@ fn a_moment_of_failed_writes_does_not_make_a_node_wait_for_one_that_is_away() {
     rig.finish();
 }
 
-/// Bug gates-3, which is open.
+/// Bug gates-3.
 #[test]
-#[should_panic(expected = "calls go on")]
 fn a_moment_of_failed_writes_on_both_remaining_nodes_does_not_stop_the_world() {
     let mut rig = one_zone();
     rig.hosts[2].crash();

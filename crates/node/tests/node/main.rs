@@ -12,6 +12,7 @@ mod fencing;
 mod grey;
 mod isolation;
 mod leases;
+mod names;
 mod old_disks;
 mod payers;
 mod promotions;

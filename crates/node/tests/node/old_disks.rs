@@ -22,12 +22,12 @@ fn stop(rig: &mut Rig, node: usize) {
 }
 
 #[track_caller]
-fn commit_more(rig: &mut Rig) {
+pub fn commit_more(rig: &mut Rig) {
     let before = rig.players.acknowledged.len();
     rig.until("calls commit", ms(10_000), |rig| rig.players.acknowledged.len() > before + 50);
 }
 
-fn stop_waiting(rig: &mut Rig, lost: usize) {
+pub fn stop_waiting(rig: &mut Rig, lost: usize) {
     rig.running()
         .into_iter()
         .for_each(|node| _ = rig.order(node, Order::Override { without: vec![id(lost)] }));

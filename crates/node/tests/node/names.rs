@@ -1,0 +1,159 @@
+//! For how long a node stays named, once `zonedb stop-waiting` has named it as away.
+
+use crate::doubts::{start_adopted, start_in_place};
+use crate::fencing::{core, one_zone};
+use crate::old_disks::{commit_more, stop_waiting};
+use crate::rig::{Rig, Shape, ms};
+use zonedb_format::map::Group;
+use zonedb_format::operator::Role;
+use zonedb_node::Recovered;
+use zonedb_node::trust::Trust;
+
+/// How a named node is away.
+#[derive(Clone, Copy)]
+enum Absence {
+    Down,
+    Frozen,
+}
+
+fn take_away(rig: &mut Rig, node: usize, absence: Absence) {
+    match absence {
+        Absence::Down => rig.hosts[node].crash(),
+        Absence::Frozen => (rig.hosts[node].paused, rig.hosts[node].deaf) = (true, true),
+    }
+    rig.run(ms(1000));
+}
+
+fn bring_back(rig: &mut Rig, node: usize) {
+    (rig.hosts[node].paused, rig.hosts[node].deaf) = (false, false);
+    if rig.hosts[node].node.is_none() {
+        rig.restart(node);
+    }
+}
+
+fn go_back_unnoticed(rig: &mut Rig, node: usize, mut copy: Recovered) {
+    let mut trust = Trust::restore(&copy);
+    trust.record.versions = Trust::restore(&rig.hosts[node].disk).record.versions;
+    copy.apply(trust.transcribe());
+    start_in_place(rig, node, copy);
+}
+
+/// A disk is copied while a node is named. That node returns while the third is away, and dies. The disk then goes back.
+fn revive_a_name(first: Absence, second: Absence, is_second_named: bool) {
+    let mut rig = one_zone();
+    rig.audited = !is_second_named || matches!(second, Absence::Down);
+    let [restored, behind, named] = rig.cast();
+    take_away(&mut rig, named, first);
+    stop_waiting(&mut rig, named);
+    rig.run(ms(100));
+    let copy = rig.hosts[restored].disk.clone();
+    take_away(&mut rig, behind, second);
+    bring_back(&mut rig, named);
+    rig.run(ms(3000));
+    if is_second_named {
+        stop_waiting(&mut rig, behind);
+        commit_more(&mut rig);
+    }
+    let committed = rig.players.acknowledged.iter().map(|it| it.2).max();
+    [restored, named].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.players.active = false;
+    rig.run(ms(100));
+    bring_back(&mut rig, behind);
+    go_back_unnoticed(&mut rig, restored, copy);
+    rig.run(ms(5000));
+    for writer in rig.nodes_that_are(Role::Writer) {
+        assert!(rig.replica(writer, crate::rig::ZONE).map(|it| it.position) >= committed, "calls were lost");
+    }
+    if is_second_named {
+        assert_eq!(rig.role(restored), Some(Role::Starting));
+    }
+    rig.players.active = true;
+    rig.restart(named);
+    rig.finish();
+}
+
+/// Bug x-revived-word.
+#[test]
+fn a_named_node_that_was_only_frozen_commits_nothing_until_every_voter_knows_of_its_return() {
+    revive_a_name(Absence::Frozen, Absence::Frozen, false);
+}
+
+/// Bug x-revived-word.
+#[test]
+fn replicas_that_have_all_restarted_do_not_go_by_a_stored_name() {
+    revive_a_name(Absence::Down, Absence::Down, true);
+}
+
+/// What is open of bug x-revived-word. The second name was false, and only the disk that has gone back knew of it.
+#[test]
+#[should_panic(expected = "calls were lost")]
+fn a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran() {
+    revive_a_name(Absence::Down, Absence::Frozen, true);
+}
+
+#[test]
+fn a_named_node_that_was_only_frozen_comes_back_by_itself() {
+    let mut rig = one_zone();
+    let [named, other, _] = rig.cast();
+    take_away(&mut rig, named, Absence::Frozen);
+    stop_waiting(&mut rig, named);
+    bring_back(&mut rig, named);
+    rig.run(ms(3000));
+    rig.hosts[other].crash();
+    rig.finish();
+}
+
+fn directory_writer(rig: &mut Rig) -> Option<usize> {
+    (0..rig.hosts.len()).find(|node| {
+        rig.replicas(*node).iter().any(|it| it.group == Group::Directory && it.role == Role::Writer)
+    })
+}
+
+/// Bug disks-9.
+#[test]
+fn a_machine_stays_named_while_another_is_restarted_to_adopt_its_folder() {
+    for (copied, gone) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut rig = one_zone();
+        rig.hosts.iter_mut().for_each(|host| host.crash());
+        rig.hosts[copied].disk.is_copy = true;
+        (0..3).filter(|node| *node != gone).for_each(|node| rig.restart(node));
+        rig.run(ms(3000));
+        stop_waiting(&mut rig, gone);
+        rig.run(ms(1000));
+        let disk = Recovered { is_copy: false, ..rig.hosts[copied].disk.clone() };
+        start_adopted(&mut rig, copied, disk);
+        rig.finish();
+    }
+}
+
+/// The node that remembers the name answers the roll call, and is frozen before it gets the clock. The named one gets it later.
+#[test]
+fn a_name_from_before_the_clock_started_does_not_start_a_second_clock() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(Shape { seed, nodes: 4, columns: 4, ..Shape::default() });
+        let keeps_directory =
+            |rig: &mut Rig, node| rig.replicas(node).iter().any(|it| it.group == Group::Directory);
+        let named = (0..4).find(|node| !keeps_directory(&mut rig, *node)).unwrap();
+        rig.hosts.iter_mut().for_each(|host| host.crash());
+        (0..4).filter(|node| *node != named).for_each(|node| rig.restart(node));
+        rig.run(ms(3000));
+        let caller = directory_writer(&mut rig).unwrap();
+        let late = rig.running().into_iter().find(|node| *node != caller).unwrap();
+        stop_waiting(&mut rig, named);
+        let has_clock = |rig: &Rig, node: usize| core(rig, node).timeline().is_some();
+        (0..5000).for_each(|_| rig.run(ms((!has_clock(&rig, caller)).into())));
+        assert!(has_clock(&rig, caller) && !has_clock(&rig, late));
+        take_away(&mut rig, late, Absence::Frozen);
+        rig.hosts[late].inbox.clear();
+        rig.restart(named);
+        rig.run(ms(3000));
+        assert!(has_clock(&rig, named));
+        take_away(&mut rig, named, Absence::Frozen);
+        rig.running().into_iter().for_each(|node| rig.restart(node));
+        bring_back(&mut rig, late);
+        rig.run(ms(8000));
+        assert!(!has_clock(&rig, late), "a second clock runs");
+        bring_back(&mut rig, named);
+        rig.finish();
+    }
+}
