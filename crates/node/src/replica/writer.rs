@@ -203,7 +203,7 @@ impl Writing<'_> {
         request: &Request,
     ) -> Result<u64, Decline> {
         self.admit(node, request.identity())?;
-        if node.time.may_be_behind(from) {
+        if node.time.is_behind(from) {
             return Err(Decline::Early);
         }
         self.checkpoints.check_log_size(node, self.consensus.log())?;
@@ -224,6 +224,7 @@ impl Writing<'_> {
         let shard = &mut *self.shard;
         shard.set_quota_violations(&node.quota_violations.all);
         shard.set_cluster_version(node.atlas.map().map(|map| map.cluster_version).unwrap_or_default());
+        shard.set_clock_unchecked(node.time.is_cut_off());
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -363,6 +364,7 @@ impl Writing<'_> {
         self.shard.set_log_share(share.max(LITTLE_BYTES));
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.shard.set_tick_rate(rate);
+        self.shard.set_clock_unchecked(node.time.is_cut_off());
         self.shard.set_cluster_version(node.map().cluster_version);
         self.shard.set_quota_violations(&node.quota_violations.all);
     }

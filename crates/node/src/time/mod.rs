@@ -13,7 +13,7 @@
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
-//!    A node that is cut off can have no such news, and declines it.
+//!    A node that is cut off can have no such news, and runs only what does not read the clock.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
@@ -247,11 +247,16 @@ impl Time {
         }
     }
 
-    /// Whether this peer knows of a time that is far ahead, or no machine could tell of one. What the peer asks for must then
-    /// not be dated by this node's clock.
+    /// Whether no machine could tell it of a pause. No run of the game may then read its clock.
     #[inline]
-    pub fn may_be_behind(&self, peer: Peer) -> bool {
-        self.is_cut_off || !self.ahead.is_empty() && self.ahead.contains_key(&peer)
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    /// Whether this peer knows of a time that is far ahead. What it asks for must then not be dated by this node's clock.
+    #[inline]
+    pub fn is_behind(&self, peer: Peer) -> bool {
+        !self.ahead.is_empty() && self.ahead.contains_key(&peer)
     }
 
     /// The map's nodes or placements have changed.
@@ -369,8 +374,8 @@ impl Time {
         let is_cut_off = self.finds_itself_cut_off();
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             tracing::warn!(
-                "this node runs no call, because it hears no other machine that could tell it of a pause. Mend its links, \
-                 or run `zonedb stop-waiting` for the machines that are gone"
+                "this node runs nothing that reads the time or sets a timer, because it hears no other machine that could \
+                 tell it of a pause. Mend its links, or run `zonedb stop-waiting` for the machines that are gone"
             );
         }
     }

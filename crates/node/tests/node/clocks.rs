@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::map::Group;
 use zonedb_format::operator::{Order, Response, Role, StallCause};
-use zonedb_format::request::{Answer, Ask, Call, Decline, Request};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Request};
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{CallId, Cells, Key, NodeId, RowId, SessionId, TableId, Timestamp};
 use zonedb_node::load::LoadControl;
@@ -799,7 +799,10 @@ fn a_node_that_starts_afresh_does_not_make_the_world_accept_a_step() {
 
 /// A cluster whose requests take the path of a real process, and the writer of its first zone.
 fn queueing_on(nodes: u32, replicas: u8) -> (Rig, usize) {
-    let mut rig = Rig::new(Shape { nodes, replicas, columns: 8, ..Shape::default() });
+    queueing(Rig::new(Shape { nodes, replicas, columns: 8, ..Shape::default() }))
+}
+
+fn queueing(mut rig: Rig) -> (Rig, usize) {
     rig.players.active = false;
     rig.hosts.iter_mut().for_each(|host| host.load = Some(LoadControl::new(ms(1))));
     rig.run(ms(1000));
@@ -850,27 +853,99 @@ fn a_node_whose_jurors_have_all_ended_holds_no_call() {
     }
 }
 
-/// Bug leads-7.
+/// Bug waits-4.
 #[test]
-fn a_paused_machine_that_wakes_cut_off_from_all_others_runs_no_call() {
-    for seconds in [12, 0] {
-        let (mut rig, writer) = queueing_on(3, 1);
+fn a_node_whose_jurors_have_all_died_holds_its_calls_only_for_the_first_second() {
+    let (mut rig, writer) = queueing_on(3, 1);
+    (1..3).for_each(|next| rig.hosts[(writer + next) % 3].crash());
+    assert!(time_to_run_call(&mut rig, writer).is_some());
+    assert_eq!(time_to_run_call(&mut rig, writer), Some(ms(1)));
+}
+
+/// Each call but `idle` and `count` has some step read the clock or set a timer, and then count that in the row `dated`.
+const DATED_CALLS: &str = r#"
+    import { everyRow } from "zonedb";
+    export const dated = table({ id: t.key(), count: t.int(0), wanted: t.int(0) });
+    const add = (ctx, more) => void ctx.update(dated, ctx.key, { count: ctx.get(dated, ctx.key).count + 1, ...more });
+    export const idle = call(dated, {}, (ctx) => void (ctx.get(dated, ctx.key) ?? ctx.insert(dated, { id: ctx.key, count: 0, wanted: 0 })));
+    export const count = call(dated, {}, (ctx) => ctx.get(dated, ctx.key).count > 0 ? ctx.reject("dated") : undefined);
+    export const rest = handler({}, () => {});
+    export const note = handler({}, (ctx) => ctx.now > 0 ? add(ctx) : undefined);
+    export const read = call(dated, {}, (ctx) => ctx.now > 0 ? add(ctx) : undefined);
+    export const date = call(dated, {}, (ctx) => Date.now() > 0 ? add(ctx) : undefined);
+    export const wind = call(dated, {}, (ctx) => (ctx.setTimer(dated, ctx.key, rest, 25000, {}), add(ctx)));
+    export const repeat = call(dated, {}, (ctx) => (ctx.setInterval(dated, ctx.key, rest, 25000, {}), add(ctx)));
+    export const post = call(dated, {}, (ctx) => void ctx.send(dated, ctx.key, note, {}));
+    export const want = call(dated, {}, (ctx) => void ctx.update(dated, ctx.key, { wanted: 1 }));
+    export const serve = everyRow(dated, 100, (ctx, row) => row.wanted && ctx.now > 0 ? add(ctx, { wanted: 0 }) : undefined);
+"#;
+
+/// A world of one replica with those calls, and the writer of its first zone.
+fn with_dated_calls() -> (Rig, usize) {
+    let source = [zonedb_script::DRIFTMERE, DATED_CALLS].concat();
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
+    let (mut rig, writer) =
+        queueing(Rig::with_game(Shape { replicas: 1, columns: 8, ..Shape::default() }, game.into()));
+    assert!(commits(&mut rig, writer, "idle"));
+    (rig, writer)
+}
+
+/// Gives a node one of those calls before any other input.
+fn commits(rig: &mut Rig, host: usize, name: &str) -> bool {
+    let map = rig.hosts[host].node.as_ref().unwrap().map().unwrap();
+    let key = (1..).map(Key).find(|key| map.world.grid.home(*key) == ZONE).unwrap();
+    let mut request = Request { ticket: rig.now.0, ..call_of(rig.now.0, true_time(rig)) };
+    let Ask::Call(call) = &mut request.ask else { unreachable!() };
+    (call.name, call.row) = (name.into(), RowId::new(map.game.schema.table_named("dated").unwrap().id, key));
+    let ticket = request.ticket;
+    rig.hosts[host].inbox.insert(0, (GATEWAY, Message::Request(request)));
+    rig.run(ms(1500));
+    let result = rig.received.drain(..).find_map(|message| match message {
+        Message::Reply(reply) if reply.ticket == ticket => Some(reply.result),
+        _ => None,
+    });
+    matches!(result.expect("the call is still held"), Ok(Answer::Done { outcome: Outcome::Committed(_), .. }))
+}
+
+/// Bugs leads-7 and waits-4.
+#[test]
+fn a_paused_machine_that_wakes_cut_off_from_all_others_runs_only_what_needs_no_time() {
+    for (name, seconds) in
+        ["read", "date", "wind", "repeat", "post", "want"].into_iter().flat_map(|it| [(it, 12), (it, 0)])
+    {
+        let (mut rig, writer) = with_dated_calls();
         pause(&mut rig, &[writer], seconds);
         rig.hosts[writer].deaf = true;
         rig.hosts[writer].inbox.clear();
-        assert_eq!(time_to_run_call(&mut rig, writer), None, "it ran the call");
+        let is_dated_later = ["post", "want"].contains(&name);
+        assert_eq!(commits(&mut rig, writer, name), is_dated_later, "{name}");
+        assert!(commits(&mut rig, writer, "count"), "{name}: a step ran by the old time");
         rig.hosts[writer].deaf = false;
         rig.run(ms(3000));
-        assert_eq!(time_to_run_call(&mut rig, writer).is_some(), seconds == 0);
+        assert_eq!(
+            commits(&mut rig, writer, if is_dated_later { "idle" } else { name }),
+            seconds == 0,
+            "{name}"
+        );
+        assert!(!commits(&mut rig, writer, "count"), "{name}: its step has not run");
     }
+}
+
+/// What is open of waits-4. The node has the same input as one that was paused, and has woken cut off.
+#[test]
+#[should_panic(expected = "it declined the call")]
+fn a_node_whose_jurors_are_all_frozen_sets_timers() {
+    let (mut rig, writer) = with_dated_calls();
+    (1..3).for_each(|next| rig.hosts[(writer + next) % 3].paused = true);
+    assert!(commits(&mut rig, writer, "wind"), "it declined the call");
 }
 
 /// What is open of leads-7. The node has the same input as one that was not paused, which L3 obliges to go on.
 #[test]
 #[should_panic(expected = "it ran the call")]
-fn a_paused_machine_whose_jurors_have_all_ended_runs_no_call() {
-    let (mut rig, writer) = queueing_on(3, 1);
+fn a_paused_machine_whose_jurors_have_all_ended_sets_no_timer() {
+    let (mut rig, writer) = with_dated_calls();
     end_the_others(&mut rig, writer);
     pause(&mut rig, &[writer], 12);
-    assert_eq!(time_to_run_call(&mut rig, writer), None, "it ran the call");
+    assert!(!commits(&mut rig, writer, "wind"), "it ran the call");
 }

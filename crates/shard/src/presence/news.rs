@@ -123,7 +123,7 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
         return Err(Decline::Early);
     }
     leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {
-        Obstacle::Unserved => Decline::Early,
+        Obstacle::Unserved | Obstacle::Undated => Decline::Early,
         Obstacle::Quota | Obstacle::RowNotReady | Obstacle::Stay => Decline::Overloaded,
         Obstacle::Limit => {
             tx.log_failure(Entry::Connect, row, &format!("{}. Its player is turned away", hindrance.reason));

@@ -299,6 +299,7 @@ impl Shard {
             table_changes: TableChanges::of(&self.state),
             senders_shared_version: Version::default(),
             has_been_unserved: false,
+            is_clock_unchecked: false,
             last_pruned: Timestamp(0),
             age: Age::default(),
             move_budgets: MoveBudgets::default(),
@@ -359,6 +360,12 @@ impl Shard {
     pub fn set_clock(&mut self, reading: Stamp) {
         let (_, writer) = self.writing();
         (writer.clock, writer.first_clock) = (Some(reading), writer.first_clock.or(Some(reading)));
+    }
+
+    /// Writer: while nothing could show that the wall clock has stood still, a run waits if it reads that or sets a timer.
+    #[inline]
+    pub fn set_clock_unchecked(&mut self, is_unchecked: bool) {
+        self.writing().1.is_clock_unchecked = is_unchecked;
     }
 
     /// Writer: from now on it may log the records of this version.

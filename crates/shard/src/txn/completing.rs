@@ -48,6 +48,8 @@ pub enum Obstacle {
     Stay,
     /// The zone has no copy of the shared tables, or an index is of a table that is being migrated.
     Unserved,
+    /// The run has read the clock, which the node cannot check against any other machine's.
+    Undated,
 }
 
 impl Obstacle {
@@ -58,7 +60,7 @@ impl Obstacle {
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
             Self::RowNotReady => is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit),
-            Self::Stay | Self::Unserved => true,
+            Self::Stay | Self::Unserved | Self::Undated => true,
         }
     }
 }

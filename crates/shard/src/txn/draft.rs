@@ -64,6 +64,7 @@ pub struct Draft<'a> {
     /// The node's copy of the shared tables, and whether the run has read it.
     pub shared: Option<&'a SharedTables>,
     pub has_read_shared: Cell<bool>,
+    pub has_read_clock: Cell<bool>,
     pub searches: Vec<Search>,
     /// What the rows that an index has wrong will be once they are migrated. See `revisions`.
     pub migrated: BTreeMap<RowId, Cells>,
@@ -99,6 +100,7 @@ impl<'a> Draft<'a> {
             neighbours_read: Frontier::default(),
             shared: None,
             has_read_shared: Cell::new(false),
+            has_read_clock: Cell::new(false),
             searches: Vec::new(),
             migrated: BTreeMap::new(),
             effects: Effects::default(),
@@ -483,6 +485,7 @@ impl Host for Draft<'_> {
     }
 
     fn now(&self) -> Timestamp {
+        self.has_read_clock.set(true);
         self.wall
     }
 
@@ -702,7 +705,7 @@ impl Host for Draft<'_> {
         self.check_dead_letters(handler, &args).or_else(|reason| self.over_quota(reason))?;
         let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
         let payer = self.scene.origin.map(|call| call.caller);
-        let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        let due = self.now() + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
         self.add_timer(
             on,
             Timer { handler: handler.to_owned(), due, args, repeat_micros: None, unfired: Vec::new(), payer },
@@ -719,7 +722,7 @@ impl Host for Draft<'_> {
         args: Cells,
     ) -> Result<(), String> {
         let interval = interval.clamp(SHORTEST_DELAY, LONGEST_DELAY);
-        let (due, interval_micros) = (self.wall + interval, interval.as_micros() as u64);
+        let (due, interval_micros) = (self.now() + interval, interval.as_micros() as u64);
         self.add_timer(
             on,
             Timer {

@@ -68,6 +68,7 @@ impl<'a> Transaction<'a> {
                     self.writer.lines.truncate(lines);
                     self.writer.has_been_unserved = true;
                 }
+                _ if obstacle == Some(Obstacle::Undated) => self.writer.lines.truncate(lines),
                 // An index is built when a run first needs it, and that time is not the run's own.
                 // Ticks and start hooks run in every zone, so they are not repeated where that time is next to none.
                 Err(why)
@@ -117,6 +118,9 @@ impl<'a> Transaction<'a> {
         draft.is_for_zone = scene.is_for_zone(entry);
         let value = context.logic.run(entry, args, &mut draft);
         let value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
+        if draft.writer.is_clock_unchecked && draft.has_read_clock.get() {
+            draft.meet(Obstacle::Undated, "it needs the time, and its node hears no other machine".into());
+        }
         if version.is_none() && draft.has_read_shared.get() {
             rare!("shard: a run waits for the shared tables");
             draft.meet(

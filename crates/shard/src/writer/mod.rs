@@ -76,6 +76,8 @@ pub struct Writer {
     pub senders_shared_version: Version,
     /// Whether a run has been unserved since the zone last had a copy of them.
     pub has_been_unserved: bool,
+    /// See [`crate::Shard::set_clock_unchecked`].
+    pub is_clock_unchecked: bool,
     pub last_pruned: Timestamp,
     pub age: Age,
     pub move_budgets: MoveBudgets,
