@@ -316,6 +316,10 @@ pub enum Item {
     /// Goes before the answer to an inquiry if the header has only a stand-in's version of the receiver's disk. It is the last
     /// other version that the sender has heard. It takes cluster version 2.
     WholeDiskHeard(DiskVersion),
+    /// The sender runs on a stand-in with this version, which has caught up in these groups. It takes cluster version 2.
+    CaughtUp(DiskVersion, Vec<GroupId>),
+    /// Says that back, before the answer to an inquiry in this group.
+    CaughtUpHeard(DiskVersion, GroupId),
 }
 
 /// A question about the logical clock, or an answer that repeats its `nonce`.

@@ -1,5 +1,6 @@
 //! The record by which a node tells whether its disk is its latest.
 
+use crate::replica::GroupId;
 use crate::replication::DiskVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,13 +36,22 @@ pub struct TrustRecord {
 /// the [`TrustRecord`] unless it is empty.
 pub type WholeVersions = BTreeMap<NodeId, DiskVersion>;
 
+/// For each peer that runs on a stand-in, the shared groups in which that has caught up, and its version when it last said so.
+/// It takes cluster version 2, and is stored after the [`WholeVersions`] unless it is empty.
+pub type CaughtUp = BTreeMap<NodeId, BTreeMap<GroupId, DiskVersion>>;
+
 impl TrustRecord {
-    pub fn encode(&self, whole: &WholeVersions) -> Vec<u8> {
-        if whole.is_empty() { codec::encode(self) } else { codec::encode(&(self, whole)) }
+    pub fn encode(&self, whole: &WholeVersions, caught_up: &CaughtUp) -> Vec<u8> {
+        match (whole.is_empty(), caught_up.is_empty()) {
+            (true, true) => codec::encode(self),
+            (false, true) => codec::encode(&(self, whole)),
+            (_, false) => codec::encode(&(self, whole, caught_up)),
+        }
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions), codec::Malformed> {
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions, CaughtUp), codec::Malformed> {
         let record = codec::take(&mut bytes)?;
-        Ok((record, if bytes.is_empty() { WholeVersions::new() } else { codec::decode(bytes)? }))
+        let whole = if bytes.is_empty() { WholeVersions::new() } else { codec::take(&mut bytes)? };
+        Ok((record, whole, if bytes.is_empty() { CaughtUp::new() } else { codec::decode(bytes)? }))
     }
 }

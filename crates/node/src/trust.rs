@@ -7,6 +7,7 @@
 //! A disk that is doubted or adopted only *stands in* for its node until all its replicas are sound, since an earlier disk may
 //! still have the last copy of a call. Its versions say so. `zonedb adopt` is the operator's word against a copy, a move and
 //! a stand-in's versions, unless those are from since the adopted disk began to run. No word counts against a whole disk's.
+//! Nor does any count in a group in which a stand-in has caught up, so a stand-in tells its peers of those groups.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::writes::Writes;
@@ -15,8 +16,9 @@ use std::time::Duration;
 use zonedb_consensus::LogView;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::Incarnation;
+use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Versions};
-use zonedb_format::trust::{TrustRecord, WholeVersions};
+use zonedb_format::trust::{CaughtUp, TrustRecord, WholeVersions};
 use zonedb_model::{Moment, NodeId};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +29,9 @@ const VERSIONS_KEPT: usize = 8;
 pub struct Trust {
     pub record: TrustRecord,
     pub heard_whole: WholeVersions,
+    caught_up: CaughtUp,
+    /// The last version with which it has told its peers where it has caught up.
+    announced: DiskVersion,
     pub check: Check,
     /// The waived nodes that an operator has named to this process, and not only to an earlier one.
     told: BTreeSet<NodeId>,
@@ -73,16 +78,17 @@ pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
     let mut trust = Trust::adopted(disk, address);
     trust.record.heard.clear();
     trust.heard_whole.clear();
+    trust.caught_up.clear();
     trust.transcribe()
 }
 
 impl Trust {
     pub fn restore(disk: &Recovered) -> Self {
-        let (mut record, heard_whole) =
+        let (mut record, heard_whole, caught_up) =
             disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
-        Self { record, heard_whole, ..Self::default() }
+        Self { record, heard_whole, caught_up, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
@@ -174,12 +180,33 @@ impl Trust {
         let heard = self.heard_of(node);
         if version > heard && !version.is_of_stand_in() {
             self.heard_whole.remove(&node);
+            self.caught_up.remove(&node);
         } else if version > heard && !heard.is_of_stand_in() && heard != DiskVersion::default() {
             self.heard_whole.insert(node, heard);
         }
     }
 
+    /// Returns each durable version of a stand-in once.
+    pub(crate) fn take_stand_in_version(&mut self, writes: &Writes) -> Option<DiskVersion> {
+        let version = self.synced_version(writes);
+        (version.is_of_stand_in() && std::mem::replace(&mut self.announced, version) != version)
+            .then_some(version)
+    }
+
+    pub(crate) fn on_caught_up(&mut self, node: NodeId, version: DiskVersion, groups: Vec<GroupId>) {
+        if version >= self.heard_of(node) {
+            self.caught_up.entry(node).or_default().extend(groups.into_iter().map(|group| (group, version)));
+            self.has_news = true;
+        }
+    }
+
+    /// The last version with which a stand-in for that node has said that it has caught up in this group.
+    pub(crate) fn caught_up_as(&self, node: NodeId, group: GroupId) -> Option<DiskVersion> {
+        self.caught_up.get(&node)?.get(&group).copied()
+    }
+
     pub(crate) fn inherit(&mut self, earlier: &Self) {
+        self.caught_up.clone_from(&earlier.caught_up);
         self.heard_whole.clone_from(&earlier.heard_whole);
         self.record.waived.clone_from(&earlier.record.waived);
         self.told.clone_from(&earlier.told);
@@ -219,9 +246,9 @@ impl Trust {
     }
 
     pub(crate) fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
-        match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
+        match self.last_of_process(heard) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
-            None if self.is_superseded_by(heard) => Some(Doubt::RolledBack),
+            None if heard.is_of_whole_disk() && self.has_missed(heard) => Some(Doubt::RolledBack),
             None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
             None if self.is_adopted() && heard.moves != self.record.adopted_as.moves => None,
@@ -232,9 +259,15 @@ impl Trust {
         }
     }
 
-    /// Whether a process that this disk does not know of came after one that it does, and had all that this disk has.
-    fn is_superseded_by(&self, heard: DiskVersion) -> bool {
-        heard.is_of_whole_disk() && self.record.versions.first().is_some_and(|first| *first < heard)
+    /// Whether a process that this disk does not know of came after one that it does.
+    pub(crate) fn has_missed(&self, heard: DiskVersion) -> bool {
+        self.last_of_process(heard).is_none()
+            && self.record.versions.first().is_some_and(|first| *first < heard)
+    }
+
+    /// The last version that this disk has from the process which gave that one.
+    fn last_of_process(&self, version: DiskVersion) -> Option<&DiskVersion> {
+        self.record.versions.iter().find(|own| (own.moves, own.start) == (version.moves, version.start))
     }
 
     /// Whether an earlier disk may have what this one lacks, for as long as any of its replicas is not sound.
@@ -314,6 +347,6 @@ impl Trust {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        DiskOp::Trust(self.record.encode(&self.heard_whole).into())
+        DiskOp::Trust(self.record.encode(&self.heard_whole, &self.caught_up).into())
     }
 }

@@ -142,6 +142,8 @@ impl Network {
                     | Item::Preloading
                     | Item::Clock(_)
                     | Item::WholeDiskHeard(_)
+                    | Item::CaughtUp(..)
+                    | Item::CaughtUpHeard(..)
                     | Item::QuotaViolations(_) => false,
                 };
                 (

@@ -232,13 +232,13 @@ impl Node {
             // First, so that a replica is never deleted without the map that says why.
             self.cluster.save_map(&mut self.context);
             if !self.context.trust.check.unanswered.is_empty() {
-                self.claimant().ask_all_about_disk();
+                self.disk_judge().ask_all_about_disk();
             }
             self.games.load_game(&mut self.context);
             let is_latest = self.stager().end_staging() || self.context.trust.is_adopted();
             let stored = std::mem::take(&mut self.cluster.unclaimed);
             let damaged = self.replicas.recover(&mut self.context, stored, is_latest);
-            self.claimant().doubt_moved_disk();
+            self.disk_judge().doubt_moved_disk();
             self.replicas.follow_map(&mut self.context);
             for group in damaged {
                 match self.replicas.get_mut(group) {

@@ -38,7 +38,11 @@ impl Node {
     pub(crate) fn unwrap(&mut self, now: Moment, from: Peer, message: Message) -> Received {
         self.context.detours.hear(now, from, &message);
         match message {
-            Message::Detour(_) if !self.identity.is_held() || !self.may_take(from, &message) => None,
+            Message::Detour(_)
+                if !self.identity.is_held() || !self.identity.may_take(&self.context, from, &message) =>
+            {
+                None
+            }
             Message::Detour(detour) => self.context.detours.receive(now, from, detour),
             message => Some((from, message)),
         }

@@ -11,18 +11,18 @@
 //!   every voter, as if it had restarted, and they can all tell an old disk that the name is out of date.
 
 use super::Node;
+use super::disk_judge::DiskJudge;
 use crate::context::NodeContext;
 use crate::replicas::Replicas;
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
-use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::{Fencing, Incarnation, MOVES_OF_A_TAKEOVER};
 use zonedb_format::members::GroupMember;
 use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Order};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{DiskVersion, Header, Item, ReplicaMessage, Versions};
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
@@ -95,6 +95,30 @@ impl Identity {
         }
     }
 
+    /// Whether it may act on a request.
+    pub(super) fn may_serve(&self) -> bool {
+        matches!(self.state, State::Holding | State::Undecided)
+    }
+
+    /// Whether it may act on this message. One that has a map but not its id deals only with fencing and maps.
+    pub(super) fn may_take(&self, node: &NodeContext, from: Peer, message: &Message) -> bool {
+        let is_server = matches!(from, Peer::Node(_) | Peer::Starting(_));
+        match (&self.state, message) {
+            // A gateway or an operator would follow such a map to the original of a copied cluster.
+            (State::Holding, Message::MapWanted { .. }) => {
+                let is_vouched_for = matches!(from, Peer::Operator(_))
+                    && node.trust.was_adopted_for(node.peers.badge.incarnation);
+                is_server || is_vouched_for || !node.lists_vacated_replicas()
+            }
+            // A gateway that has a map already has it from before the cluster moved.
+            (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !node.lists_vacated_replicas(),
+            (State::Holding | State::Undecided, _) => true,
+            (State::Probing(_), Message::Fencing(_) | Message::Map(_)) => true,
+            (State::Probing(_), Message::MapWanted { .. } | Message::Ping(_)) => is_server,
+            (State::Probing(_) | State::Fenced(_), _) => false,
+        }
+    }
+
     pub fn is_held(&self) -> bool {
         matches!(self.state, State::Holding)
     }
@@ -152,43 +176,6 @@ impl Node {
         let known = &self.context.incarnations;
         let vacated = known.vacated().iter().map(|(_, address)| address);
         vacated.filter(|address| !known.reused().contains(address)).map(String::as_str)
-    }
-
-    /// Whether it may act on a request.
-    pub(super) fn may_serve(&self) -> bool {
-        matches!(self.identity.state, State::Holding | State::Undecided)
-    }
-
-    /// Whether it may act on this message. One that has a map but not its id deals only with fencing and maps.
-    pub(super) fn may_take(&self, from: Peer, message: &Message) -> bool {
-        let is_server = matches!(from, Peer::Node(_) | Peer::Starting(_));
-        match (&self.identity.state, message) {
-            // A gateway or an operator would follow such a map to the original of a copied cluster.
-            (State::Holding, Message::MapWanted { .. }) => {
-                let is_vouched_for = matches!(from, Peer::Operator(_))
-                    && self.context.trust.was_adopted_for(self.incarnation());
-                is_server || is_vouched_for || !self.context.lists_vacated_replicas()
-            }
-            // A gateway that has a map already has it from before the cluster moved.
-            (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.context.lists_vacated_replicas(),
-            (State::Holding | State::Undecided, _) => true,
-            (State::Probing(_), Message::Fencing(_) | Message::Map(_)) => true,
-            (State::Probing(_), Message::MapWanted { .. } | Message::Ping(_)) => is_server,
-            (State::Probing(_) | State::Fenced(_), _) => false,
-        }
-    }
-
-    /// At every tick.
-    pub(super) fn tend_trust(&mut self) {
-        let node = &mut self.context;
-        if self.identity.is_held() && !self.stopped {
-            node.trust.check.unanswered.retain(|other| {
-                node.peers.share_with(*other);
-                node.peers.is_up(*other)
-            });
-            let logs = self.replicas.iter().map(|replica| replica.consensus.log_view());
-            node.trust.tick(node.now, node.peers.badge.incarnation, logs, &mut node.writes);
-        }
     }
 
     pub(super) fn on_fencing(&mut self, from: Peer, message: Fencing) {
@@ -265,7 +252,7 @@ impl Claimant<'_> {
         node.peers.badge.incarnation = incarnation;
         node.map_reshaped = true;
         node.trust.hold(incarnation, &mut node.writes);
-        self.ask_all_about_disk();
+        DiskJudge { context: self.context, replicas: self.replicas }.ask_all_about_disk();
         self.identity.state = State::Holding;
         self.identity.accepted_by.clear();
     }
@@ -283,13 +270,6 @@ impl Claimant<'_> {
             let same = earlier.replicas.get(replica.group()).filter(|it| it.id == replica.id);
             same.into_iter().for_each(|it| replica.consensus.inherit(&it.consensus));
         }
-    }
-
-    /// Any node may have heard of a later state of this disk, whether or not it shares a group with this one now.
-    pub(super) fn ask_all_about_disk(&mut self) {
-        let me = self.context.me();
-        let nodes = self.context.atlas.map().into_iter().flat_map(|map| map.nodes.keys().copied());
-        self.context.trust.check.ask(nodes.filter(|other| *other != me));
     }
 
     fn fence(&mut self, why: Fenced) {
@@ -351,53 +331,6 @@ impl Claimant<'_> {
                 node.send(peer, Message::MapWanted { have: node.atlas.version() });
             }
         }
-    }
-
-    /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
-    pub(super) fn doubt_moved_disk(&mut self) {
-        if std::mem::take(&mut self.context.trust.record.has_moved) {
-            self.doubt_disk(Doubt::Moved, None);
-            self.context.trust.store(&mut self.context.writes);
-        }
-    }
-
-    /// Takes the versions in a peer's header, and returns those to send back.
-    pub(super) fn exchange_versions(&mut self, from: NodeId, header: &Header) -> Versions {
-        if self.context.map().cluster_version >= ClusterVersion::SECOND {
-            self.context.trust.keep_whole_version(from, header.versions.own);
-        }
-        let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
-        // One that hears nothing from this node would never answer it, and so stays named.
-        if header.versions.heard.is_some() && self.context.peers.hears_me(from, header) {
-            self.context.trust.end_waiver(from);
-            // A newer map may name more nodes to ask.
-            if header.map_version <= self.context.atlas.version() {
-                self.context.trust.check.unanswered.remove(&from);
-            }
-        }
-        doubt.into_iter().for_each(|(doubt, lost)| self.doubt_disk(doubt, Some(lost)));
-        answer
-    }
-
-    /// Before the answer to an inquiry, which may come from an adopted folder that is older than that version.
-    pub(super) fn tell_of_whole_disk(&mut self, asker: NodeId) {
-        if let Some(&version) = self.context.trust.heard_whole.get(&asker) {
-            self.context.post(asker, Item::WholeDiskHeard(version));
-        }
-    }
-
-    pub(super) fn on_whole_disk_heard(&mut self, version: DiskVersion) {
-        let doubt = self.context.trust.weigh(version, &mut self.context.writes);
-        doubt.into_iter().for_each(|doubt| self.doubt_disk(doubt, Some(version)));
-    }
-
-    fn doubt_disk(&mut self, doubt: Doubt, lost: Option<DiskVersion>) {
-        rare!("node: a disk was doubted");
-        tracing::info!(
-            "this node's folder {doubt}: its replicas count for nothing until they have caught up"
-        );
-        self.replicas.iter_mut().for_each(|replica| replica.doubt(self.context, doubt, lost));
-        self.replicas.rouse_all(self.context.now);
     }
 
     fn take_over(&mut self) {

@@ -3,6 +3,7 @@
 mod addresses;
 mod backup;
 mod cluster;
+mod disk_judge;
 mod games;
 mod grey;
 mod identity;
@@ -145,7 +146,7 @@ impl Node {
 
     pub(crate) fn on_unwrapped(&mut self, now: Moment, from: Peer, message: Message) {
         self.context.set_time(now);
-        if self.may_take(from, &message) {
+        if self.identity.may_take(&self.context, from, &message) {
             self.route(from, message);
         } else if let (Peer::Operator(_), Message::Order { ticket, order: Order::Introduce }) =
             (from, message)
@@ -180,7 +181,7 @@ impl Node {
     /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
     pub fn run_request(&mut self, now: Moment, from: Peer, request: &Request) -> Cost {
         self.context.set_time(now);
-        if self.may_serve() { self.on_request(from, request) } else { Cost::default() }
+        if self.identity.may_serve() { self.on_request(from, request) } else { Cost::default() }
     }
 
     /// How much more time the request's caller can take, and still have used far less than one in `callers` parts of what
@@ -436,7 +437,9 @@ impl Node {
                 self.follow_map();
             }
         }
-        self.tend_trust();
+        if self.identity.is_held() && !self.stopped {
+            self.disk_judge().tick();
+        }
         if self.identity.is_held() || self.map().is_none() {
             self.addresses.announce(&mut self.context);
             self.keep_in_touch();

@@ -174,7 +174,7 @@ impl Node {
         }
         self.cluster.ask_for_map(&mut self.context, from, header.map_version);
         if self.map().is_some() {
-            let answer = self.claimant().exchange_versions(from, &header);
+            let answer = self.disk_judge().exchange_versions(from, &header);
             self.context.peers.on_header(from, &header, answer, self.context.time.age_of(header.echo));
             header.clock.into_iter().for_each(|reading| self.clock_seeker().on_clock_reading(from, reading));
             self.context.with_time(|time| time.hear(from, header.time, header.echo));
@@ -226,8 +226,10 @@ impl Node {
                 )
             }
             Item::Preload(game) => self.games.preload(&self.context, sender, &game),
+            Item::WholeDiskHeard(version) => self.disk_judge().on_whole_disk_heard(version),
+            Item::CaughtUp(version, groups) => self.context.trust.on_caught_up(sender, version, groups),
+            Item::CaughtUpHeard(version, group) => self.disk_judge().on_caught_up_heard(version, group),
             // Until it has recovered its replicas, it does not know the stamps in their logs.
-            Item::WholeDiskHeard(version) => self.claimant().on_whole_disk_heard(version),
             Item::Clock(ClockMessage::Wanted { .. }) if !self.cluster.unclaimed.is_empty() => {}
             Item::Clock(replica_message) => self.clock_seeker().on_clock_message(sender, replica_message),
             Item::Preloading => self.games.on_preloading(&self.context),
@@ -279,7 +281,7 @@ impl Node {
             if self.claimant().defer_inquiry(group, from, to, &replica_message) {
                 return;
             }
-            self.claimant().tell_of_whole_disk(from.node);
+            self.disk_judge().tell_of_later_disks(from.node, group);
         }
         if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
             self.replicas.give(group, self.context.now, |replica| {

@@ -330,6 +330,30 @@ fn an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up() {
     rig.finish();
 }
 
+/// Bug replication-1046. The replacement has caught up in the zone, and waits in others, which need the former folder.
+#[test]
+fn a_former_folder_is_adopted_only_for_the_shards_in_which_its_replacement_has_not_caught_up() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let cast @ [lost, restored, behind] = rig.cast();
+    let other = (0..5).find(|node| !cast.contains(node)).unwrap();
+    let former = rig.hosts[restored].disk.clone();
+    [restored, other].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
+    rig.until("it has caught up in the zone", ms(10_000), |rig| rig.role(restored) == Some(Role::Follower));
+    rig.run(ms(4000));
+    assert!(core(&rig, restored).logs().any(|log| log.is_doubted));
+    rig.hosts[behind].crash();
+    rig.run(ms(2000));
+    let latest = rig.hosts[lost].disk.clone();
+    start_in_place(&mut rig, lost, Recovered::default());
+    start_adopted(&mut rig, restored, former);
+    rig.restart(behind);
+    assert_is_rolled_back(&mut rig, restored);
+    start_adopted(&mut rig, lost, latest);
+    rig.run(ms(3000));
+    [restored, other].into_iter().for_each(|node| stop_waiting(&mut rig, node));
+    rig.finish();
+}
+
 /// What is open of bug replication-1046. No disk that is left differs from one on which nothing followed the copy.
 #[test]
 #[should_panic(expected = "the zone has gone on")]
