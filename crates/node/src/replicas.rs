@@ -4,9 +4,13 @@ use crate::context::NodeContext;
 use crate::disk::RecoveredGroup;
 use crate::replica::Replica;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use zonedb_format::replica::{GroupId, Origin};
 use zonedb_format::replication::Item;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
+
+/// For the budget to fill, or a congested reader to read.
+const BACKFILL_WAIT: Duration = Duration::from_millis(2);
 
 struct Hosted {
     replica: Replica,
@@ -204,5 +208,41 @@ impl Replicas {
 
     pub fn next_alarm(&self) -> Option<Moment> {
         self.alarms.first().map(|(at, _)| *at)
+    }
+
+    /// Makes new versions of the shared tables if this node writes them, and wakes the zones that wait for one. Returns
+    /// when to go on.
+    pub fn follow_shared_tables(&mut self, node: &mut NodeContext) -> Option<Moment> {
+        let shard = node.atlas.map()?.shared_shard()?;
+        let has_more = self.get(shard.into()).is_some_and(|replica| replica.extract_shared(node));
+        if std::mem::take(&mut node.shared.has_advanced) {
+            self.rouse_all(node.now);
+        }
+        has_more.then_some(node.now)
+    }
+
+    /// Spends this poll's slice on the feeds that are not level. Returns when to go on.
+    pub fn backfill(&mut self, node: &mut NodeContext) -> Option<Moment> {
+        while node.budgets.feed_slice > 0
+            && node.budgets.feed_bytes > 0
+            && let Some(job) = node.backfills.take_next()
+        {
+            // A feed that becomes level is its replica's to look after, so that is advanced.
+            if let Some(owed) = self.touch(job.group).and_then(|replica| replica.backfill(node, job)) {
+                node.backfills.put_back(job, owed);
+            }
+        }
+        let is_only_yielding = node.budgets.feed_slice == 0 && node.budgets.feed_bytes > 0;
+        (node.backfills.len() > 0).then(|| if is_only_yielding { node.now } else { node.now + BACKFILL_WAIT })
+    }
+
+    pub fn directory_writer(&self, node: &NodeContext) -> Option<NodeId> {
+        self.hint(node, GroupId::DIRECTORY).or(node.writer_of(GroupId::DIRECTORY))
+    }
+
+    /// Whether the directory cannot commit, and so keeps a gateway off the map. A stall with none to list misleads nobody.
+    pub fn is_directory_stalled(&self, node: &NodeContext) -> bool {
+        let directory = self.get(GroupId::DIRECTORY);
+        directory.is_some_and(|it| it.is_stalled(node.now) && it.has_gateway_to_list(node))
     }
 }

@@ -302,10 +302,10 @@ impl Node {
             self.row_search().set_stopped(stopped);
             self.claimant().ask_who_has_returned(me);
             self.cluster.report_at = now + report_every(self.context.map());
-            let is_stalled = self.is_directory_stalled();
+            let is_stalled = self.replicas.is_directory_stalled(&self.context);
             return self.cluster.hear_directory(&mut self.context, map_version, is_stalled);
         }
-        let writer = self.directory_writer().expect("the directory is on the map");
+        let writer = self.replicas.directory_writer(&self.context).expect("the directory is on the map");
         self.cluster.awaited = Some(writer);
         if writer != me {
             if join.is_some() {
@@ -315,10 +315,6 @@ impl Node {
             self.context.send(Peer::Node(writer), Message::NodeReport(report.into()));
             self.claimant().ask_who_has_returned(writer);
         }
-    }
-
-    fn directory_writer(&self) -> Option<NodeId> {
-        self.replicas.hint(&self.context, GroupId::DIRECTORY).or(self.context.writer_of(GroupId::DIRECTORY))
     }
 
     fn report(&self) -> NodeReport {
@@ -351,12 +347,6 @@ impl Node {
         }
     }
 
-    /// Whether the directory cannot commit, and so keeps a gateway off the map. A stall with none to list misleads nobody.
-    fn is_directory_stalled(&self) -> bool {
-        let directory = self.replicas.get(GroupId::DIRECTORY);
-        directory.is_some_and(|it| it.is_stalled(self.context.now) && it.has_gateway_to_list(&self.context))
-    }
-
     pub(super) fn on_node_report(&mut self, from: NodeId, report: NodeReport) {
         let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => {
@@ -364,7 +354,7 @@ impl Node {
                 Message::ReportTaken {
                     stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
                     map_version: self.context.atlas.version(),
-                    is_stalled: self.is_directory_stalled(),
+                    is_stalled: self.replicas.is_directory_stalled(&self.context),
                 }
             }
             None => Message::Response {
@@ -397,7 +387,7 @@ impl Node {
     /// A gateway's message is passed on once at most, so that it cannot go round in circles.
     fn pass_to_directory(&mut self, from: Peer, message: Message) {
         if let Peer::Gateway(_) = from
-            && let Some(writer) = self.directory_writer().filter(|writer| *writer != self.context.me())
+            && let Some(writer) = self.replicas.directory_writer(&self.context).filter(|writer| *writer != self.context.me())
         {
             self.context.send(Peer::Node(writer), message);
         }

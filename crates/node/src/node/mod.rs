@@ -50,8 +50,6 @@ const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
 /// About a fifth of a millisecond's work, which is as long as a feed snapshot may keep a quick commit waiting.
 const FEED_BYTES_PER_POLL: usize = 32 << 10;
-/// For the budget to fill, or a congested reader to read.
-const BACKFILL_WAIT: Duration = Duration::from_millis(2);
 
 /// A node is given no writers for this long after its start.
 const WARM_UP: Duration = Duration::from_millis(500);
@@ -351,8 +349,8 @@ impl Node {
         // A commit in one shard may have posted envelopes to another on this node.
         self.route_loopback();
         self.follow_map();
-        let backfill_at = self.backfill();
-        let extract_at = self.follow_shared_tables();
+        let backfill_at = self.replicas.backfill(&mut self.context);
+        let extract_at = self.replicas.follow_shared_tables(&mut self.context);
         self.replicas.advance(&mut self.context);
         if self.context.metrics.entries > entries {
             self.context.seal_at = now + self.round;
@@ -369,34 +367,6 @@ impl Node {
     /// Whether scripts have run for so long that the node must be polled before it is given another request.
     pub fn needs_poll(&self) -> bool {
         self.context.game.as_ref().is_some_and(|game| game.scheduler.is_slice_used())
-    }
-
-    /// Makes new versions of the shared tables if this node writes them, and wakes the zones that wait for one. Returns
-    /// when to go on.
-    fn follow_shared_tables(&mut self) -> Option<Moment> {
-        let (shard, node) = (self.map()?.shared_shard()?, &mut self.context);
-        let has_more = self.replicas.get(shard.into()).is_some_and(|replica| replica.extract_shared(node));
-        if std::mem::take(&mut node.shared.has_advanced) {
-            self.replicas.rouse_all(node.now);
-        }
-        has_more.then_some(node.now)
-    }
-
-    /// Spends this poll's slice on the feeds that are not level. Returns when to go on.
-    fn backfill(&mut self) -> Option<Moment> {
-        let node = &mut self.context;
-        while node.budgets.feed_slice > 0
-            && node.budgets.feed_bytes > 0
-            && let Some(job) = node.backfills.take_next()
-        {
-            // A feed that becomes level is its replica's to look after, so that is advanced.
-            if let Some(owed) = self.replicas.touch(job.group).and_then(|replica| replica.backfill(node, job))
-            {
-                node.backfills.put_back(job, owed);
-            }
-        }
-        let is_only_yielding = node.budgets.feed_slice == 0 && node.budgets.feed_bytes > 0;
-        (node.backfills.len() > 0).then(|| if is_only_yielding { node.now } else { node.now + BACKFILL_WAIT })
     }
 
     fn refill_budgets(&mut self) {

@@ -161,8 +161,19 @@ fn no_wrong_clock_is_confirmed_while_most_are_right() {
         if machines.confirmed().contains(&false) {
             let standings =
                 Vec::from_iter((0..count).map(|index| machines.poll(index).unwrap().own.standing()));
-            let stepped = standings.iter().filter(|it| it.has_stepped()).count();
-            assert!(2 * stepped >= count && !standings.contains(&Standing::Steady), "seed {seed} is stuck");
+            let are_most_suspect =
+                2 * standings.iter().filter(|it| **it == Standing::Suspect).count() > count;
+            for (index, standing) in standings.into_iter().enumerate() {
+                // A clock that starts beside so many suspect ones shares their wait, though not their standing.
+                let shares_their_wait =
+                    are_most_suspect && matches!(standing, Standing::Suspect | Standing::Plausible);
+                assert!(standing == Standing::Stepped || shares_their_wait, "seed {seed} is stuck");
+                let doubt = machines.poll(index).unwrap().doubt();
+                assert!(
+                    matches!(doubt, Some(ClockDoubt::Stepped { .. })),
+                    "seed {seed}: {index} has {doubt:?}"
+                );
+            }
             assert!(machines.poll(0).unwrap().accept());
             machines.talk();
             assert!(
