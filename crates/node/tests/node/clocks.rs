@@ -11,7 +11,7 @@ use zonedb_model::{CallId, Cells, Key, NodeId, RowId, SessionId, TableId, Timest
 use zonedb_node::load::LoadControl;
 
 const NOBODY: [usize; 0] = [];
-const HOUR: Duration = Duration::from_secs(3600);
+pub const HOUR: Duration = Duration::from_secs(3600);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 fn true_time(rig: &Rig) -> Timestamp {
@@ -148,7 +148,7 @@ fn a_world_that_was_off_for_a_year_serves_and_forgets_as_usual_once_its_time_is_
 }
 
 /// A cluster of one zone, whose tick takes effect every 100 ms.
-fn ticking() -> Rig {
+pub fn ticking() -> Rig {
     let mut rig = ticking_in(Shape { columns: 1, ..Shape::default() });
     assert_eq!(beats(&mut rig), 20);
     rig
@@ -171,7 +171,7 @@ fn ticking_in(shape: Shape) -> Rig {
 }
 
 /// How often the tick runs in the next two seconds.
-fn beats(rig: &mut Rig) -> u64 {
+pub fn beats(rig: &mut Rig) -> u64 {
     // A period in which it waits counts as a failed run.
     let so_far = |rig: &Rig| rig.total(|metrics| metrics.ticks.runs - metrics.ticks.failed);
     let before = so_far(rig);
@@ -186,7 +186,7 @@ fn ticking_on(nodes: u32, replicas: u8) -> Rig {
     rig
 }
 
-fn restart_with(rig: &mut Rig, host: usize, clock_error: Duration) {
+pub fn restart_with(rig: &mut Rig, host: usize, clock_error: Duration) {
     rig.hosts[host].clock_error = clock_error;
     rig.restart(host);
 }
@@ -221,7 +221,7 @@ fn seconds_ahead(rig: &mut Rig, host: usize) -> i64 {
 
 /// Runs the cluster, and checks that no tick runs by a wrong time. Returns the nodes on which any has run.
 #[track_caller]
-fn write_on_time(rig: &mut Rig, millis: u64) -> Vec<usize> {
+pub fn write_on_time(rig: &mut Rig, millis: u64) -> Vec<usize> {
     let (hosts, mut writers) = (rig.running(), std::collections::BTreeSet::new());
     for _ in 0..millis {
         let before: Vec<_> = hosts.iter().map(|host| rig.metrics(*host).ticks.runs).collect();

@@ -12,6 +12,7 @@ mod fencing;
 mod grey;
 mod isolation;
 mod leases;
+mod limits;
 mod names;
 mod old_disks;
 mod payers;

@@ -14,7 +14,7 @@ fn id(node: usize) -> NodeId {
     NodeId(node as u32)
 }
 
-fn stop(rig: &mut Rig, node: usize) {
+pub fn stop(rig: &mut Rig, node: usize) {
     rig.hosts[node].node.as_mut().unwrap().begin_shutdown(rig.now);
     rig.until("it has stopped", ms(6000), |rig| core(rig, node).has_stopped());
     rig.hosts[node].crash();

@@ -439,3 +439,16 @@ fn a_row_that_leaves_a_zone_which_has_gone_back_is_kept_for_a_restore() {
     restore_stopped(&mut world);
     assert_eq!(world.holder(player(giver)), Some(B));
 }
+
+/// Bug x-history-lost, which is a limit. No zone can tell by itself what else has been lost.
+#[test]
+#[should_panic(expected = "the zone has stopped")]
+fn a_zone_goes_on_without_a_restore_after_its_neighbour_has_lost_transactions() {
+    let (mut world, giver, taker) = pair();
+    forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));
+    begin(&mut world, A, giver, "give", &to(taker, 10)).unwrap();
+    world.commit(A);
+    world.carry(A, B);
+    world.commit(B);
+    assert_eq!(world.zone(B).writer.lost_history(), None, "the zone has stopped");
+}
