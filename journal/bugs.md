@@ -580,7 +580,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-13](bugs/stores-13-claims-file-is-loaded-without-asking.md) | `load claims.ndjson` does not ask for `--accounts`, and locks this world's users out | fixed |
 | [stores-7](bugs/stores-7-original-issuer-was-a-guess.md) | A flag for the issuer of old keys locks out new users whose number some scenery has | fixed |
 | [stores-9](bugs/stores-9-loss-of-a-longer-kept-timeline-is-no-gap.md) | The loss of a timeline that is kept for longer than the present one was no gap | fixed |
-| [waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md) | With one replica, two silent machines stop the third one's zones | open |
+| [waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md) | With one replica, two silent machines stop the third one's zones | partly fixed |
 | [waits-5](bugs/waits-5-repeated-answer-puts-off-refusals.md) | Answers that a stopped zone repeats put off the refusal of new calls | fixed |
 | [waits-7](bugs/waits-7-harmless-cycle-is-refused.md) | A publish is refused for a cycle of files that has only one way in | fixed |
 | [waits-8](bugs/waits-8-hook-that-moves-a-detained-player-is-late.md) | A detained player's `onDisconnect` is late if it moves the player | fixed |

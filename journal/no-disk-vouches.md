@@ -57,7 +57,7 @@ In each row, the disks and messages are the same in both histories. A, B and C a
 |---|---|---|
 | The new wait, and a false `stop-waiting` | C is down. A crashes, and B is emptied | C is down. A and B commit, A goes back to before that, and B is emptied |
 | Two unnoticed rollbacks, or one with a single replica | C is down, and A and B crash | C is down. A and B commit, and both go back to before that |
-| A stored `stop-waiting` | B is cut off, and C is down and named. A restarts | The same, but meanwhile C comes back, commits with A and dies, and A goes back to before that |
+| A stored `stop-waiting` | B is frozen, and C is down and named. A restarts | The same, but meanwhile B is named too. C comes back, commits with A and dies, and A goes back to before that |
 | A false `adopt` | C is down. A stops, its folder is copied and adopted, and B is emptied | The same, but A and B commit between the copy and the stop |
 
 The first needs two faults, so it waits for a word. The second is every power cut, so it cannot wait.

@@ -78,9 +78,10 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 | Go on once the rest have been silent for a second | Built first. A machine that woke cut off then wrote by its old time |
 | Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop whenever half of the nodes were stopped |
 | Count as unconfirmed while most machines are silent | Built and dropped. It failed three fault tests, in which links are seconds late or most machines are down |
-| Decline requests while every other machine is silent, unless they refuse connections | Built. It costs only zones with one replica, since no other can commit then |
+| Decline requests while every other machine is silent, unless they refuse connections | Built next. It refused calls that a pause cannot harm ([waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md)) |
+| In that state, hold only the runs that read the clock or set a timer | Built. It costs only zones with one replica, since no other can commit then |
 
-Timers and ticks do not wait. Running one just after a pause by the old time is the same as running it just before.
+Timers and ticks wait for no echo. Running one just after a pause by the old time is the same as running it just before.
 
 ## How it is checked
 

@@ -1,30 +1,32 @@
 # disks-9: A machine that `stop-waiting` has named does not stay named
 
-**Status:** open
-
-## Where it stands
-
-The wait remains. The status says to run `zonedb stop-waiting` again, which ends it, and the runbook no longer says that the machine stays named. A restarted node cannot tell these histories apart (reasoned):
-
-- Node 3 is named, and stays down. Node 1 restarts.
-- Node 3 is named, and the logical clock starts. Node 3 comes back and gets that clock while node 1 is down. It is then cut off, and nodes 1 and 2 restart.
-
-A stored name would start a second clock in the second history, and two clocks misorder the zones that they stamp. Passing the name on from another node's memory has the same flaw if that node was cut off throughout. Neither was built.
+**Status:** fixed
 
 ## How it showed
 
-An independent tester of disks and clocks (a model) found it on real processes. This is that report, whose cause and direction for a fix come from reading.
+An independent tester of disks and clocks (a model) cut the power of three real nodes, lost one machine and copied another's folder. As the runbook says, the tester named the lost machine, and then restarted the other node to adopt its folder.
+If that node came to write the directory, the world waited for the named machine again.
 
-**Class:** PROMISE. **It takes:** a power cut, a lost machine and a doubted folder, with an operator who follows the runbook.
+A developer (a model) then found the opposite fault on the cores. A node answered a roll call, and was frozen before it got the clock. The named machine came back, got the clock and was frozen too, and the rest restarted. The first node woke, left that machine out of its own roll call, and started a second logical clock.
 
-**Promise.** `docs/operating/stopped-shards.md`: "If the command fails because some shard has no writer after 30 s, go to the next section. The machine stays named."
+## Cause
 
-**Seen,** with `9_named_machine_does_not_stay_named.py`. The next section says to stop a node, adopt its folder and start it. If that node then writes the directory, the world waits for the named machine. The status does say to run `stop-waiting` again. It showed in 3 of 3 runs. In the control the other node is adopted, and the world goes on.
+The roll call kept names only in the memory of one process, and for as long as that process lacked the clock.
 
-**Cause.** `Order::Override` in `crates/node/src/node/cluster.rs` stores the name in `Trust`, but `RollCall::waived` (`roll_call.rs`) is only in memory.
+## Fix
 
-**Direction.** Store it until the next timeline begins, or pass it on in the answers to a roll call. Otherwise the runbook must say to run the command again.
+A name holds for one outage. A node passes its names on to the first process whose roll call it answers, since no other can have started a clock meanwhile. The caller uses those that its own disk has too.
+Every answer also has its sender's crash vector, which ends the name of a node that has run since. Both take cluster version 2.
+
+If every node that was told has restarted, or one caller has given way to another, the status may ask for `zonedb stop-waiting` again. A stored name alone cannot tell these histories apart:
+
+- Node 3 is named, and stays down. Nodes 1 and 2 restart.
+- Node 3 is named, and the clock starts. Node 3 comes back and gets it from node 2, and is cut off. Nodes 1 and 2 lose power before either has stored that.
 
 ## Test
 
-`testing/known-bugs/disks/9_named_machine_does_not_stay_named.py` is expected to fail.
+`a_machine_stays_named_while_another_is_restarted_to_adopt_its_folder` and `a_name_from_before_the_clock_started_does_not_start_a_second_clock`, in `crates/node/tests/node/names.rs`.
+
+## Cost
+
+Each answer to a roll call has some tens of bytes more for each node.

@@ -1,6 +1,6 @@
 # gates-3: A moment of failed writes on both remaining nodes stops the world
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An independent tester of the newest fixes (a model) killed one node of three, an
 
 ## Cause
 
-By reading, `Node::inherit` does not hand on the logical clock, so the two new cores wait for a roll call of all nodes.
+`Node::inherit` did not hand on the logical clock, so the two new cores waited for a roll call of all nodes.
 
 ## Fix
 
-None has been tried. The failed core keeps its clock running, so the new one could take it over.
+The new core takes over the clock, which the failed one has kept running. It also takes over the names from `zonedb stop-waiting`, which the failed disk could neither store nor drop.
 
 ## Test
 
-`a_moment_of_failed_writes_on_both_remaining_nodes_does_not_stop_the_world`, in `crates/node/tests/node/bad_disks.rs`, is expected to fail.
+`a_moment_of_failed_writes_on_both_remaining_nodes_does_not_stop_the_world`, in `crates/node/tests/node/bad_disks.rs`.
 
 ## Cost
 
-None, since nothing has changed.
+None.

@@ -5,6 +5,15 @@
 [A node now goes only by its own clock](../time.md). A stepped node needs half of its jury, hands its zones to confirmed followers, and can be released by `zonedb stop-waiting` and `zonedb accept-time`. That it waits when it has no witness is the fault model, since hooks-1580 shows that no choice of a time is safe.
 In `crates/node/tests/node/clocks.rs`, see `a_suspended_node_needs_only_half_of_its_jury_and_not_the_directory` and `one_with_no_witness_waits_until_an_operator_gives_the_others_up_and_accepts_its_time`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
+## The wait that stays
+
+With C down, A has the same input in these histories:
+
+- B's clock steps ahead by mistake. A is right, and could go on.
+- A and B are paused with their clocks, and B's is then corrected. A is behind, and its timers would fire early.
+
+A header that told a step from a suspension would not help, since both of these are steps. `one_clock_that_steps_ahead_while_a_machine_is_down_stops_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+
 ## How it showed
 
 An independent tester found it on real processes, while attacking the fixes of [hooks-1580](hooks-1580-suspension-is-taken-for-a-jump.md) and [hooks-1680](hooks-1680-miscounted-suspension-passes-for-true-time.md), which caused it.

@@ -5,6 +5,12 @@
 [A node now goes only by its own clock](../time.md). No tick runs by a clock that has stepped by over 5 s and is not confirmed, even on one machine, so none waits when it is corrected. A time that an operator accepts is outside the fault model.
 In `crates/node/tests/node/clocks.rs`, see `a_tick_carries_on_after_most_clocks_or_the_only_one_have_been_fast`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
+## The wait that stays
+
+A zone has run its ticks up to noon, and an accepted time then says eleven. Either the clocks were ahead and have been corrected, or they were right and have been set back by mistake.
+The zone has the same input in both, and in both those periods have had their runs, so T1 forbids another. Likewise, a call that was born before a forgotten session may be new or resent, and C5 forbids running it.
+`a_tick_carries_on_once_the_clocks_of_a_world_that_has_run_ahead_are_corrected`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+
 ## How it showed
 
 A clock ran a minute fast for over a minute, and was corrected. The zone's ticks did not run for that minute. Release 0.2.0 said that a tick then "carries on from the new time and does not wait".

@@ -6,6 +6,8 @@
 No server can detect the first of those. In one history all machines are without power for ten hours. In the other they reboot at once with clocks ten hours ahead. Their disks, monotonic clocks and packets are the same, and a power cut must heal with no operator.
 In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_started_with_such_a_clock_however_often`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
+`clocks_that_all_start_an_hour_ahead_write_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+
 ## How it showed
 
 A node and a gateway shared a clock that was a year ahead, and was then corrected. Afterwards 20 of 20 new players had their first call answered *unknown*, also after a restart of every server.

@@ -2,6 +2,15 @@
 
 **Status:** fixed
 
+## The wait that stays
+
+A power cut that destroys one machine stops the world until `zonedb stop-waiting`. Nodes A and B have the same input in these histories:
+
+- All three machines lose power, and C never returns.
+- A and B restart while C is cut off. C keeps its logical clock, and may have a call that A's disk has lost by going back.
+
+Going on in the second makes two clocks, or loses that call. `a_world_goes_on_after_a_power_cut_that_destroys_one_machine`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+
 ## How it showed
 
 It follows from the fix of [promises-2](promises-2-readmitted-member-reads-between.md), and needs the column and the rows that it names to be in different shards.

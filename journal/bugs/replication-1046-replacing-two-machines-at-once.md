@@ -10,12 +10,14 @@
 In a cluster of over three nodes, a replacement's versions used to erase that evidence, since a peer kept only the greatest. From cluster version 2 it also keeps the last version of a whole disk, and sends that with each answer to an inquiry.
 `an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up` shows it. The stored record has about 20 more bytes for each node that is being refilled.
 
-A false adoption beside a second bad disk still loses calls in two cases:
+A replacement may have caught up in some shards while it waits in others, which need the former folder. From cluster version 2 it tells its peers of the first kind once a second, and they store that.
+An adopted folder that has missed that process is then doubted in just those shards. `a_former_folder_is_adopted_only_for_the_shards_in_which_its_replacement_has_not_caught_up` shows it. A peer stores about 15 bytes for each such shard, until the node is whole.
 
-- No node that answers has heard of a later state. [Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) then leave the same disks, and the command exists for the harmless one. No fix is possible. `a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail.
-- The folder was the node's latest until a replacement began, which has since caught up in some shards but waits in others. The waiting shards need this very folder, and no peer knows which the others are. The runbook says to put it back only while those have all their other replicas.
+A false adoption beside a second bad disk still loses calls if no node that answers has heard of a later state. [Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) then leave the same disks, and the command exists for the harmless one. No fix is possible.
+`a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail. Until an upgrade is finalized, peers cannot store or send the evidence that release 0.3 does not know.
 
-Two lost disks of three need a restore even if the third has everything, since that disk is the same whether or not the other two committed without it.
+Two lost disks of three need a restore even if the third has everything. In one history, C is cut off from A and B, whose disks are then lost. In the other, A and B commit a call in between. C's disk and memory are the same in both.
+`two_lost_disks_are_filled_from_a_third_that_has_everything`, in `crates/node/tests/node/limits.rs`, is expected to fail.
 
 ## How the first cases ended
 

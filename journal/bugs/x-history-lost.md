@@ -8,10 +8,15 @@ A reviewer of the repository and its history (a model) listed it. A gateway or b
 
 The promises concerned: L1; documented.
 
-## What is left to try
+## Why it stays
 
-Deliberate. It follows only from a loss in section 1.
+It follows only from a loss that the fault model lists. A zone whose neighbour sends a message under a number that it has used before has the same input in these histories:
+
+- The neighbour has lost only the transaction that sent the earlier message.
+- It has also lost one that sent a row to a third zone, so that row now exists twice, and both copies can be spent.
+
+Going on would spread the damage in the second. A restore sees all shards, and so can mend them together.
 
 ## Test
 
-Tests demand the stop.
+`a_zone_goes_on_without_a_restore_after_its_neighbour_has_lost_transactions`, in `crates/shard/tests/shard/reconciliation.rs`, is expected to fail. The other tests there demand the stop.

@@ -17,10 +17,22 @@ The command both writes a disk off and excuses an absent node. The second part w
 
 A node that is up and in touch is not excused, so nothing about it is stored. Its disk is written off in memory alone.
 
+The name of a node that is away is still stored, so that the others can restart without it. An unnoticed rollback could revive that name after the node had come back. Two rules now prevent that:
+
+- A named process that was only frozen or cut off is ignored by the nodes that share its groups, until it has taken a new incarnation. So it must hear every other voter, as after a restart, and each stores that incarnation. This takes cluster version 2.
+- A restarted replica goes by a stored name only once a voter that has started has answered it. That answer's crash vector ends a name that is out of date.
+
+One case is left, in which the operator has also named a node that was running. These histories leave the same disks, and B the same memory:
+
+- C is down and named. B freezes, A restarts, and B wakes. The shard must go on, which is what naming C was for.
+- While B is frozen, C comes back and B is named. A and C commit, C dies, and A's disk goes back unnoticed to when only C was named.
+
 ## Test
 
 `a_disk_that_has_gone_back_does_not_revive_the_naming_of_a_running_node`, in `crates/node/tests/node/old_disks.rs`.
+In `names.rs` beside it, `a_named_node_that_was_only_frozen_commits_nothing_until_every_voter_knows_of_its_return` lost calls without the first rule, and `replicas_that_have_all_restarted_do_not_go_by_a_stored_name` shows the second.
+`a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran` is expected to fail. The model of memberships has no stored names, so both rules are only reasoned and tested.
 
 ## Cost
 
-None. The name of a node that is really away is still stored, so that the others can restart without it. An unnoticed rollback can revive that one, which is the second case in [the guarantees](../../docs/guarantees.md#disks).
+If all of a shard's remaining nodes restart together, the absent one must be named again. A named node that wakes waits for every voter, like one that has restarted.

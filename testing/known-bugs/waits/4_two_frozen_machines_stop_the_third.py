@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With one replica, the zones of a healthy machine refuse all calls while the two other machines are frozen.
+"""With one replica, the zones of a healthy machine refuse calls that read the time while the two other machines are frozen.
 
 --control: the two other nodes are killed instead.
 """
@@ -15,7 +15,7 @@ GAME = """
 import { call, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position(), n: t.u32().default(0) });
 export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.key, at }));
-export const fidget = call(player, {}, (ctx) => void ctx.update(player, ctx.key, { n: 1 }));
+export const fidget = call(player, {}, (ctx) => void ctx.update(player, ctx.key, { n: ctx.now % 1000 }));
 """
 ZONES = 3
 
