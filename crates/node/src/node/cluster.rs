@@ -8,6 +8,7 @@ use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
 use crate::gateway_roster::GatewayRoster;
 use crate::replica::Replica;
+use crate::replicas::Replicas;
 use crate::time::Time;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -347,52 +348,6 @@ impl Node {
         }
     }
 
-    pub(super) fn on_node_report(&mut self, from: NodeId, report: NodeReport) {
-        let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
-            Some(planner) => {
-                planner.on_node_report(self.context.now, report);
-                Message::ReportTaken {
-                    stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
-                    map_version: self.context.atlas.version(),
-                    is_stalled: self.replicas.is_directory_stalled(&self.context),
-                }
-            }
-            None => Message::Response {
-                ticket: 0,
-                response: Response::NotWriter(self.replicas.hint(&self.context, GroupId::DIRECTORY)),
-            },
-        };
-        self.context.send(Peer::Node(from), answer);
-    }
-
-    pub(super) fn on_gateway_report(&mut self, from: Peer, report: GatewayReport) {
-        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
-            Some(planner) => planner.on_gateway_report(self.context.now, report),
-            None => self.pass_to_directory(from, Message::GatewayReport(report)),
-        }
-    }
-
-    pub(super) fn on_gateway_game(
-        &mut self,
-        from: Peer,
-        gateway: zonedb_model::GatewayId,
-        game_version: u64,
-    ) {
-        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
-            Some(planner) => planner.on_gateway_game(gateway, game_version),
-            None => self.pass_to_directory(from, Message::GatewayGame { gateway, game_version }),
-        }
-    }
-
-    /// A gateway's message is passed on once at most, so that it cannot go round in circles.
-    fn pass_to_directory(&mut self, from: Peer, message: Message) {
-        if let Peer::Gateway(_) = from
-            && let Some(writer) = self.replicas.directory_writer(&self.context).filter(|writer| *writer != self.context.me())
-        {
-            self.context.send(Peer::Node(writer), message);
-        }
-    }
-
     pub(super) fn on_order(&mut self, from: Peer, ticket: u64, order: Order) {
         let is_own_join =
             matches!(order, Order::Directory(DirectoryOrder::Join(id, _)) if from == Peer::Node(id));
@@ -459,6 +414,67 @@ impl Node {
         match self.context.map() {
             map if map.world.history == history => Response::Done { map_version: map.version },
             _ => Response::Failed("this node already belongs to a cluster, which was founded before".into()),
+        }
+    }
+}
+
+/// The parts of a node that taking reports for the directory needs.
+pub(super) struct ReportTaker<'a> {
+    context: &'a mut NodeContext,
+    replicas: &'a mut Replicas,
+}
+
+impl Node {
+    pub(super) fn report_taker(&mut self) -> ReportTaker<'_> {
+        ReportTaker { context: &mut self.context, replicas: &mut self.replicas }
+    }
+}
+
+impl ReportTaker<'_> {
+    pub(super) fn on_node_report(&mut self, from: NodeId, report: NodeReport) {
+        let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => {
+                planner.on_node_report(self.context.now, report);
+                Message::ReportTaken {
+                    stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
+                    map_version: self.context.atlas.version(),
+                    is_stalled: self.replicas.is_directory_stalled(self.context),
+                }
+            }
+            None => Message::Response {
+                ticket: 0,
+                response: Response::NotWriter(self.replicas.hint(self.context, GroupId::DIRECTORY)),
+            },
+        };
+        self.context.send(Peer::Node(from), answer);
+    }
+
+    pub(super) fn on_gateway_report(&mut self, from: Peer, report: GatewayReport) {
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_report(self.context.now, report),
+            None => self.pass_to_directory(from, Message::GatewayReport(report)),
+        }
+    }
+
+    pub(super) fn on_gateway_game(
+        &mut self,
+        from: Peer,
+        gateway: zonedb_model::GatewayId,
+        game_version: u64,
+    ) {
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_game(gateway, game_version),
+            None => self.pass_to_directory(from, Message::GatewayGame { gateway, game_version }),
+        }
+    }
+
+    /// A gateway's message is passed on once at most, so that it cannot go round in circles.
+    fn pass_to_directory(&mut self, from: Peer, message: Message) {
+        if let Peer::Gateway(_) = from
+            && let Some(writer) =
+                self.replicas.directory_writer(self.context).filter(|writer| *writer != self.context.me())
+        {
+            self.context.send(Peer::Node(writer), message);
         }
     }
 }

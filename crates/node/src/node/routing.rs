@@ -56,10 +56,12 @@ impl Node {
             (Message::Response { response, .. }, Peer::Node(from)) => {
                 self.cluster.on_response(&mut self.context, from, response)
             }
-            (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, *report),
-            (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
+            (Message::NodeReport(report), Peer::Node(from)) => {
+                self.report_taker().on_node_report(from, *report)
+            }
+            (Message::GatewayReport(report), _) => self.report_taker().on_gateway_report(from, report),
             (Message::GatewayGame { gateway, game_version }, _) => {
-                self.on_gateway_game(from, gateway, game_version)
+                self.report_taker().on_gateway_game(from, gateway, game_version)
             }
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
