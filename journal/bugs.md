@@ -422,7 +422,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-27](bugs/leads-27-repairs-fill-the-disk-for-good.md) | Repairs fill the disk for good | fixed |
 | [leads-29](bugs/leads-29-subscribe-once-waits-in-silence.md) | `subscribe --once` waits in silence for a stopped zone | fixed |
 | [marks-1](bugs/marks-1-corrected-clock-stops-the-world-after-a-power-cut.md) | After a power cut, one node's old step stops a world whose clocks are all right | fixed |
-| [gates-3](bugs/gates-3-failed-writes-lose-the-logical-clock.md) | A moment of failed writes on both remaining nodes stops the world | open |
+| [gates-3](bugs/gates-3-failed-writes-lose-the-logical-clock.md) | A moment of failed writes on both remaining nodes stops the world | fixed |
 | [kits-1](bugs/kits-1-retyped-parameter-refuses-every-publish.md) | After release 0.3 has retyped a parameter, every publish is refused | fixed |
 | [kits-5](bugs/kits-5-failed-migration-bans-players.md) | A publish whose migration fails for one row ends a zone's connections as banned | fixed |
 | [ledger-10](bugs/ledger-10-held-requests-delay-a-bystander.md) | Requests that wait for a detained player hold up a bystander's exchange | fixed |
@@ -548,7 +548,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [apps-7](bugs/apps-7-edge-with-a-fast-clock-refuses-json-calls.md) | An edge whose clock is ahead gets all JSON calls without `born` refused | fixed |
 | [streams-2](bugs/streams-2-gift-comes-without-its-insert.md) | After a partition, a query by owner misses a gift's insert, with no reset (seed 440102321) | fixed |
 | [disks-4](bugs/disks-4-writer-without-majority-takes-calls.md) | A writer whose only live follower is waiting takes calls that it must refuse | fixed |
-| [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | open |
+| [disks-9](bugs/disks-9-named-machine-does-not-stay-named.md) | A machine that `stop-waiting` has named does not stay named | fixed |
 | [record-6](bugs/record-6-resent-call-is-refused-although-it-ran.md) | A call that has committed is refused when it is sent again | fixed |
 | [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | fixed |
 | [tools-8](bugs/tools-8-survivor-takes-over-the-nodes-of-a-restore.md) | A surviving old node takes over the new nodes of a restore | fixed |
