@@ -143,10 +143,16 @@ impl Cluster {
 
     /// The shard's next replica after `node`, passing over silent ones if it can.
     pub fn replica_after(&self, shard: ShardId, node: NodeId) -> NodeId {
+        self.replica_other_than(shard, node, &[])
+    }
+
+    /// The same, but one of `avoided` only if all the others are silent.
+    pub fn replica_other_than(&self, shard: ShardId, node: NodeId, avoided: &[NodeId]) -> NodeId {
         let replicas = &self.map.as_ref().expect("shards come from the map").placement(shard).replicas;
         let start = replicas.iter().position(|(_, other)| *other == node).map_or(0, |index| index + 1);
         let mut turn = replicas.iter().cycle().skip(start).take(replicas.len()).map(|(_, node)| *node);
-        turn.clone().find(|node| !self.is_silent(*node)).or(turn.next()).unwrap_or(node)
+        let mut heard = turn.clone().filter(|node| !self.is_silent(*node));
+        heard.clone().find(|node| !avoided.contains(node)).or(heard.next()).or(turn.next()).unwrap_or(node)
     }
 
     pub fn hear(&mut self, node: NodeId) {

@@ -32,6 +32,8 @@ pub struct Reading {
     pub feed_filter: FeedFilter,
     /// How much of the past its feed snapshot is to have.
     pub since: Option<Since>,
+    /// The nodes that are known to lack that past. It waits for a busy replica before it asks them again.
+    pub lacking: Vec<NodeId>,
     /// From its first part to its last.
     feed_snapshot: Option<Box<FeedSnapshot>>,
     /// From then until it is a mirror.
@@ -79,6 +81,7 @@ impl Reading {
             node,
             feed_filter,
             since,
+            lacking: Vec::new(),
             feed_snapshot,
             development,
             tip: None,
@@ -331,7 +334,7 @@ impl Reading {
     fn try_elsewhere(&mut self, cx: &mut Context) {
         rare!("gateway: a picture is asked for elsewhere");
         self.refusals += 1;
-        self.node = cx.cluster.replica_after(self.shard(), self.node);
+        self.node = cx.cluster.replica_other_than(self.shard(), self.node, &self.lacking);
         match self.refusals / u32::from(cx.map().world.replicas) {
             0 => self.reopen(cx),
             tours => {

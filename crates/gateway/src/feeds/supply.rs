@@ -56,7 +56,8 @@ pub struct Supply {
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
 #[derive(Default)]
 struct Past {
-    short_feed_snapshots: u8,
+    /// The node of each feed snapshot that has lacked it.
+    lacking: Vec<NodeId>,
     ask_next: Option<NodeId>,
     /// No replica has more than the mirror does.
     is_all: bool,
@@ -253,12 +254,12 @@ impl Supply {
         });
         if is_short {
             rare!("gateway: a replica lacks the past");
-            self.past.short_feed_snapshots = self.past.short_feed_snapshots.saturating_add(1);
-            if self.past.short_feed_snapshots >= world.replicas {
+            self.past.lacking.push(coming.node);
+            if self.past.lacking.len() >= world.replicas.into() {
                 let changed_until = self.past.changed_until.max(unchanged_since);
                 self.past = Past { is_all: true, changed_until, ..Past::default() };
             }
-            self.past.ask_next = Some(cx.cluster.replica_after(self.shard, coming.node));
+            self.past.ask_next = Some(cx.cluster.replica_other_than(self.shard, coming.node, &self.past.lacking));
         }
         let adds_nothing = self.mirror().is_some_and(|old| {
             old.feed_filter == coming.feed_filter && (old.history.oldest()..=old.head()).contains(&oldest)
@@ -354,6 +355,8 @@ impl Supply {
             old.discard(cx);
         }
         self.is_accepted = false;
-        (self.coming, self.goal) = (Some(Box::new(Reading::start(cx, id, node, feed_filter, since))), None);
+        let mut coming = Reading::start(cx, id, node, feed_filter, since);
+        coming.lacking.clone_from(&self.past.lacking);
+        (self.coming, self.goal) = (Some(Box::new(coming)), None);
     }
 }

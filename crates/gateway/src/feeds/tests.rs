@@ -292,3 +292,27 @@ fn a_pin_that_keeps_too_many_bytes_is_given_up_for_good_and_a_later_one_is_not()
     assert_eq!((oldest[&95], oldest[&125]), (10, 40));
     assert!(oldest[&160] > 90, "{oldest:?}");
 }
+
+/// The bug stress-10. The first replica has been rebuilt, and the third may have been.
+#[test]
+fn the_past_is_not_given_up_while_a_replica_that_may_have_it_is_only_busy() {
+    for busy in [&[2, 3][..], &[2], &[]] {
+        let (mut rig, _) = Rig::new();
+        let is_given_up = (0..3000).any(|millisecond| {
+            rig.0.now = Moment(millisecond * 1000);
+            let is_sought = rig.1.want_past(&mut rig.0, ZONE, Since::Position(Position(5)));
+            rig.1.supply(ZONE).unwrap().readings().last().unwrap().tend(&mut rig.0);
+            while let Some((node, feed)) = rig.feed_snapshot_asked_of() {
+                let (position, stamp) = (Position(10), Stamp(10));
+                let part = Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
+                let event = match busy.contains(&node.0) {
+                    true => FeedEvent::Ended { feed, why: Ending::Busy },
+                    false => FeedEvent::Part { feed, index: 0, part, game_version: 0 },
+                };
+                rig.1.on_event(&mut rig.0, node, event);
+            }
+            !is_sought
+        });
+        assert_eq!(is_given_up, busy.is_empty(), "the past was given up while {busy:?} were busy");
+    }
+}
