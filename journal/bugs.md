@@ -414,6 +414,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backups-8](bugs/backups-8-one-cut-link-stops-the-backup.md) | One cut link stops the whole backup, and the standby does not take over | fixed |
 | [leads-19](bugs/leads-19-full-backup-cannot-expire.md) | A backup on a full disk cannot expire anything | fixed |
 | [stress-9](bugs/stress-9-steady-subscribing-starves-every-snapshot.md) | A client that keeps subscribing gets no snapshot until it stops | fixed |
+| [stress-10](bugs/stress-10-one-replica-answers-for-all.md) | One rebuilt replica could get clients reset within the retention | fixed |
 | [leads-23](bugs/leads-23-new-gateway-shows-no-steps-for-seconds.md) | After a restart, players see none of their own steps for up to 16 s | fixed |
 | [cuts-2](bugs/cuts-2-new-subscription-to-a-stopped-zone-freezes-the-others.md) | A new subscription to a stopped zone freezes the connection's other queries for the whole outage | fixed |
 | [tools-13](bugs/tools-13-restore-waits-for-a-founding-that-a-power-cut-undid.md) | A restore waits for a founding that a power cut has undone, and then says that the world is restored | fixed |
