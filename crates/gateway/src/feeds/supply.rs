@@ -259,7 +259,8 @@ impl Supply {
                 let changed_until = self.past.changed_until.max(unchanged_since);
                 self.past = Past { is_all: true, changed_until, ..Past::default() };
             }
-            self.past.ask_next = Some(cx.cluster.replica_other_than(self.shard, coming.node, &self.past.lacking));
+            self.past.ask_next =
+                Some(cx.cluster.replica_other_than(self.shard, coming.node, &self.past.lacking));
         }
         let adds_nothing = self.mirror().is_some_and(|old| {
             old.feed_filter == coming.feed_filter && (old.history.oldest()..=old.head()).contains(&oldest)

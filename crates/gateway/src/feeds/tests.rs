@@ -304,7 +304,8 @@ fn the_past_is_not_given_up_while_a_replica_that_may_have_it_is_only_busy() {
             rig.1.supply(ZONE).unwrap().readings().last().unwrap().tend(&mut rig.0);
             while let Some((node, feed)) = rig.feed_snapshot_asked_of() {
                 let (position, stamp) = (Position(10), Stamp(10));
-                let part = Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
+                let part =
+                    Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
                 let event = match busy.contains(&node.0) {
                     true => FeedEvent::Ended { feed, why: Ending::Busy },
                     false => FeedEvent::Part { feed, index: 0, part, game_version: 0 },
