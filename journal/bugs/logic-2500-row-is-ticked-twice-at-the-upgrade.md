@@ -41,6 +41,7 @@ On real processes, with release 0.2 killed, the tester's two players who had cro
 
 In `crates/shard/tests/shard/ticks.rs`, `a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade` failed with the earlier fix. It and the other tests of upgrades there start from checkpoints that commit 501c02f wrote.
 `the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_ticked_once` is in the node's tests.
+`a_row_that_release_0_2_has_not_run_is_run_in_the_period_of_the_upgrade` shows the cost, and is expected to fail.
 
 ## Cost
 

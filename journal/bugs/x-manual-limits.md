@@ -23,3 +23,5 @@ An independent reader (a model) found [documents that disagreed](../disagreeing-
 ## Test
 
 In the gateway's tests, `a_frame_ends_at_one_time_although_a_feed_lacks_some_stamps` (S1) and `a_result_that_meets_a_failed_row_misses_no_change_itself` (S6) are expected to fail.
+For C11, `a_follow_up_runs_although_a_publish_has_removed_it` in `crates/shard/tests/shard/shortfalls.rs` is expected to fail. The removed code cannot run, since it was written for the earlier game's tables.
+To wait for its return would break C11's other half, that an exchange ends once its zones are running. The wait at a limit is [logic-204](logic-204-stuffed-table-fails-a-reply.md).

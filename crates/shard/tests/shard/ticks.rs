@@ -746,6 +746,16 @@ fn a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tic
     assert_eq!(counts(&world, B), [1]);
 }
 
+/// What is open of bug logic-2500.
+#[test]
+#[should_panic(expected = "it has missed a period")]
+fn a_row_that_release_0_2_has_not_run_is_run_in_the_period_of_the_upgrade() {
+    let (mut world, _) = upgraded(&CROSSED);
+    world.join(SHARDS[2], SHARDS[2]);
+    publish(&mut world, WAGE);
+    assert_eq!(counts(&world, SHARDS[2]), [1], "it has missed a period");
+}
+
 #[test]
 fn only_ticks_of_rows_skip_the_period_of_an_upgrade() {
     let (mut world, _) = upgraded(&CROSSED);
