@@ -196,11 +196,16 @@ impl Logic for Runtime {
             let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
             if let Entry::Tick(_) | Entry::ZoneStart { .. } = entry {
                 let elapsed = convert.to_js(&args.get(ColumnId(0)).unwrap_or_default())?;
-                match run.own_row()? {
+                let returned = match run.own_row()? {
                     Some(row) => raw.call(function, [ctx, &row, &elapsed])?,
                     None => raw.call(function, [ctx, &elapsed])?,
                 };
-                return Ok(Value::Null);
+                // See `Sources::at_rest`.
+                return Ok(if raw::identity(&returned) == raw::identity(ctx) {
+                    Value::Bool(true)
+                } else {
+                    Value::Null
+                });
             }
             let args = convert.arguments(&routine.params, args)?;
             let returned = match &third {

@@ -418,14 +418,15 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
                 context.wall..if is_stay { tx.writer.stays.end() } else { context.wall + TICK_RETRY };
         }
     };
-    let plan =
-        tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall).map(|(_, plan)| plan);
-    if plan.is_none() && Bug::EndTickAtException.is_planted() {
+    let ended = tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall);
+    if ended.is_none() && Bug::EndTickAtException.is_planted() {
         *interval = Interval(1 << 40);
     }
-    let Some(plan) = plan.filter(|plan| !plan.changes_nothing(tx.state, &tx.writer.agenda)) else {
+    let Some((value, plan)) = ended else { return };
+    // A run whose value is true uses up its period even if it changes nothing, as while another world's rows are loaded.
+    if !matches!(value, Value::Bool(true)) && plan.changes_nothing(tx.state, &tx.writer.agenda) {
         return;
-    };
+    }
     let period = tick.period.expect("a pass has a period");
     if let Some(index) = pass.record {
         tx.note(SystemChange::TickContinued(index, row));

@@ -117,6 +117,30 @@ async fn a_world_with_a_past_and_a_start_hook_moves_unchanged_to_a_larger_grid()
     assert!(rows(&new, "chest").await == rows(&old, "chest").await);
 }
 
+/// Bug crew-3. `pay` has had its turn in the old world. `visit` comes after it, and shows that the new writer runs ticks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_moved_world_repeats_no_ticks_period_after_a_restart() {
+    let game = "const YEAR = 365 * 86400000;
+        export const player = table({ id: t.key(), seen: t.float().default(0) });
+        export const payout = table({ id: t.key(), year: t.u32() });
+        const payOut = (ctx) => void ctx.insert(payout, { year: Math.floor(ctx.now / YEAR) });
+        export const pay = everyRow(player, YEAR, payOut), payZone = everyZone(YEAR, payOut);
+        export const visit = everyRow(player, 200, (ctx, { id }) => ctx.update(player, id, { seen: ctx.now }));";
+    let game = format!("import {{ everyRow }} from 'zonedb'; {game}");
+    let mut cluster = Cluster::start(bare()).await;
+    let year = super::now().0 / (365 * 86_400_000_000);
+    stdout(publish(&cluster, &game, &["--for-load"]).await);
+    stdout(give(&cluster, &["load", "player.csv"], "id\n1\n").await);
+    stdout(publish(&cluster, &game, &[]).await);
+    cluster.nodes[0].kill();
+    let killed_ms = (super::now().0 / 1000) as f64;
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    let has_ticked = async || (rows(&cluster, "player").await[0]["seen"].as_f64()? > killed_ms).then_some(());
+    eventually("a tick", has_ticked).await;
+    assert!(rows(&cluster, "payout").await.iter().all(|it| it["year"] != year), "it has paid again");
+}
+
 /// Bugs backups-11 and leads-25.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default() {
