@@ -5,6 +5,7 @@
 
 mod clocks;
 mod error;
+mod finalize;
 mod hub;
 mod job_cuts;
 mod job_file;

@@ -112,14 +112,6 @@ impl Operator {
         Ok(())
     }
 
-    /// Raises the cluster's version for good. It fails, and changes nothing, unless every server supports that version.
-    pub async fn finalize(&self, version: ClusterVersion) -> Result<()> {
-        match self.direct(DirectoryOrder::Finalize(version)).await? {
-            Response::Done { .. } => Ok(()),
-            other => Err(failure(other)),
-        }
-    }
-
     /// The directory's own map, so with the game that a publish would replace.
     pub async fn latest_map(&self) -> Result<Arc<Map>> {
         match self.direct(DirectoryOrder::Overview).await? {

@@ -11,8 +11,8 @@ use crate::wakeups::LinkId;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::Instant;
-use zonedb_format::Message;
 use zonedb_format::versions::{ClusterVersion, Unsupported};
+use zonedb_format::{Message, Peer};
 use zonedb_model::{HistoryId, codec};
 
 /// A peer that finds this release too new may have missed a finalizing, so the others get this long to let it in.
@@ -27,6 +27,13 @@ impl Net {
     /// It is set once this process's release is known not to support the cluster's version. The process should then stop.
     pub fn unsupported(&self) -> &Arc<OnceLock<Unsupported>> {
         &self.unsupported
+    }
+
+    /// Why some connected command would be shut out, if the cluster went to the newest version of this peer's release.
+    pub fn command_older_than(&self, peer: Peer) -> Option<Unsupported> {
+        let version = self.links.get(self.routes.get(&peer)?)?.versions?.release.newest;
+        let commands = self.links.values().filter(|link| matches!(link.peer, Peer::Operator(_)));
+        commands.filter_map(|link| link.versions?.release.check(version).err()).find(|why| why.is_too_old())
     }
 
     /// From now on no peer is heard, or sent anything, whose release lacks this version.

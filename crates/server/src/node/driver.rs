@@ -19,7 +19,8 @@ use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep};
 use zonedb_format::backup::BackupOrder;
 use zonedb_format::map::{Map, MapUpdate};
-use zonedb_format::operator::{Order, Response};
+use zonedb_format::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::versions::{ClusterVersion, Unsupported};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, NodeId, Timestamp};
 use zonedb_net::{Event, Net};
@@ -298,6 +299,14 @@ impl Driver {
                     let response = self.already_founded();
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
+                // An order to finalize the present version asks whether a connected command would hold up the next.
+                Event::Message(
+                    from,
+                    Message::Order { ticket, order: Order::Directory(DirectoryOrder::Finalize(version)) },
+                ) if let Some(why) = self.outdated_command(from, version) => {
+                    let response = Response::Failed(why.to_string());
+                    self.net.lock().send(from, &Message::Response { ticket, response });
+                }
                 Event::Message(from, Message::Map(MapUpdate::Whole(map)))
                     if self.node.map().is_none()
                         && self.folder.cluster().is_none()
@@ -314,6 +323,11 @@ impl Driver {
         }
         self.load.time_queues(now);
         load::turn(self)
+    }
+
+    fn outdated_command(&self, asker: Peer, version: ClusterVersion) -> Option<Unsupported> {
+        let net = self.net.lock();
+        net.command_older_than(asker).filter(|_| net.cluster_version() == Some(version))
     }
 
     fn already_founded(&self) -> Response {

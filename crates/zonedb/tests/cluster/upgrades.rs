@@ -168,3 +168,23 @@ async fn old_servers_hold_a_finalizing_up_and_are_shut_out_after_it_and_backups_
     cluster.nodes.iter_mut().for_each(Process::kill);
     assert_stops(&mut cluster.nodes[0], OLD, "is too old").await;
 }
+
+/// Bug crew-4. The old agent reports nothing, as one that stands by does, because its store refuses every request.
+#[tokio::test]
+async fn an_old_agent_that_reports_nothing_holds_a_finalizing_up() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    play_in_thread(Some(rehearsal::NEXT));
+    cluster.operator = zonedb_operator::Operator::new(vec![cluster.join()], ADMIN_TOKEN);
+    restart_as(&mut cluster.nodes[0], NEXT).await;
+    let store = Store::in_folder();
+    fs::create_dir(&store.location).unwrap();
+    std::os::unix::fs::symlink("cluster", Path::new(&store.location).join("cluster")).unwrap();
+    let mut agent = store.agent(&cluster);
+    agent.start();
+    agent.wait_for_log("the cluster's nodes are at").await;
+    let error = stderr_of_failure(command(&cluster, NEXT, &["finalize"]).await);
+    assert!(error.contains("a standby") && error.contains("is too old"), "{error}");
+    agent.kill();
+    let finalized = async || command(&cluster, NEXT, &["finalize"]).await.status.success().then_some(());
+    eventually("the finalizing", finalized).await;
+}
