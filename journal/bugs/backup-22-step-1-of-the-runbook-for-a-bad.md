@@ -17,6 +17,9 @@ The system is unchanged. Step 1 of the runbook now says to copy the bad version'
 
 Running earlier logic on a later schema would be a new feature. A game's program must declare the schema that comes with it, and the earlier source has no function for the timers and messages of a new handler.
 
+Keeping the additions in the schema without declaring them was considered again. The earlier logic could then insert no row that needs a new column without a default, and would read values beyond the width that it declares. Doing so unasked would also accept a table that was deleted by mistake.
+The last good source can be published unchanged if the operator gives up the additions with `--drop` and `--break-handlers`, which the runbook now says. That was followed on real processes. A wider type must still be copied.
+
 ## Test
 
 `testing/known-bugs/backup/last_good_source_refused.py` showed the refusal up to commit 77cd9168. It was deleted, because the runbook describes that refusal.

@@ -93,6 +93,11 @@ impl Shard {
         }
     }
 
+    /// How many of its players have had their connect hook, and are owed their disconnect hook.
+    pub fn online_count(&self) -> usize {
+        self.state().system_state.leases.values().filter(|leases| leases.online).count()
+    }
+
     /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
     /// way between two of them has the value with which it departed.
     pub fn rows_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {

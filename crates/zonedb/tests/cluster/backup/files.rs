@@ -141,6 +141,24 @@ async fn a_moved_world_repeats_no_ticks_period_after_a_restart() {
     assert!(rows(&cluster, "payout").await.iter().all(|it| it["year"] != year), "it has paid again");
 }
 
+/// Bug crew-5.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_warns_of_players_who_are_owed_their_disconnect_hook() {
+    let game = "import { onConnect, onDisconnect } from 'zonedb';
+        export const player = table({ id: t.key() });
+        export const came = onConnect(player, (ctx) => void ctx.insert(player, { id: ctx.key }));
+        export const went = onDisconnect(player, (ctx) => ctx.delete(player, ctx.key));";
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, game, &[]).await);
+    cluster.add_gateway().start();
+    cluster.wait_ready().await;
+    let warnings = async || String::from_utf8(cluster.cli(&["export", "out"]).await.stderr).unwrap();
+    assert!(!warnings().await.contains("online"));
+    let _client = cluster.client(Key(1)).await;
+    eventually("the hook", async || rows(&cluster, "player").await.pop()).await;
+    assert!(warnings().await.contains("1 players were online"));
+}
+
 /// Bugs backups-11 and leads-25.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default() {
