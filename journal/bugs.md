@@ -247,6 +247,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
 | [tally-1](bugs/tally-1-lost-shared-rows-pass-at-a-cold-gateway.md) | A token of lost shared rows was believed if their mirror came late | fixed |
+| [tally-3](bugs/tally-3-events-lost-behind-an-unmigrated-row.md) | A query that was aimed through an unmigrated row lost events in silence | partly fixed |
 | [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | fixed |
 | [gates-4](bugs/gates-4-refused-drain-takes-effect.md) | A drain that was reported as refused took effect | fixed |
 | [kits-2](bugs/kits-2-late-file-writes-to-a-typed-array.md) | A lazily required file's writes to a typed array are wiped | fixed |
@@ -301,6 +302,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-2](bugs/edges-2-one-signed-in-player-stops-every-gateway-for.md) | One signed-in player stops every gateway for seconds with 500 made-up tokens of 9 KB | fixed |
 | [edges-3](bugs/edges-3-one-slow-reader-with-nearest-k-queries-stops.md) | One slow reader with nearest-K queries stops every gateway in turn, even where the mirrors are warm | fixed |
 | [edges-14](bugs/edges-14-json-token-stalls-an-edge.md) | One JSON player could make its edge write a token of 5 MB into every frame, which delayed everybody on that edge | fixed |
+| [x-closings-without-quota](bugs/x-closings-without-quota.md) | One guest could make 64 zones commit 30 times a second each | fixed |
 | [queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md) | One guest stops a gateway for everybody by carrying many small rows over a border | partly fixed |
 | [queries-6](bugs/queries-6-one-resume-by-a-guest-who-has-a.md) | One resume by a guest who has a `q.row()` query stops the gateway for everybody | fixed |
 | [queries-7](bugs/queries-7-one-guest-leaves-hundreds-of-sorted-indexes-in.md) | One guest leaves hundreds of sorted indexes in a gateway, which then falls behind for everybody | fixed |
@@ -575,7 +577,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
 | [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
 | [ledger-4](bugs/ledger-4-search-expires-a-quiet-token.md) | Another client's subscription expires a quiet token | fixed |
-| [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | fixed |
+| [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | partly fixed |
 | [ops-11](bugs/ops-11-publish-removes-a-migration-of-a-moving-row.md) | A publish removed a migration that a moving row still needed | fixed |
 | [ops-12](bugs/ops-12-drain-takes-a-machine-for-an-id.md) | `drain 2` emptied node 2, although a machine was named `2` too | fixed |
 | [ops-8](bugs/ops-8-start-without-a-disk-forks-the-backup.md) | A node that once started before its disk was mounted forked the backup for good | fixed |
@@ -589,6 +591,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-3](bugs/laps-3-publish-holds-a-crowds-calls.md) | Every publish holds a calling crowd's calls for seconds, so refusals come late | fixed |
 | [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
 | [x-snapshot-waits-for-the-sweep](bugs/x-snapshot-waits-for-the-sweep.md) | A new subscription waited a round of the sweep for each of its steps | fixed |
+| [tally-4](bugs/tally-4-expired-token-expires-a-good-one.md) | One client's expired token got another's good token reset | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | fixed |
 | [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | fixed |
 | [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | partly fixed |

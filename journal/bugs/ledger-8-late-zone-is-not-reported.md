@@ -1,6 +1,6 @@
 # ledger-8: A stream falls far behind over one slow link, and is never told
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -16,9 +16,11 @@ A gateway holds each batch's stamp against its own clock. If batches take 2 s lo
 
 A lag that has not grown for 10 s is taken for a step of a clock, and no longer reported. A link that is equally slow from the start is not noticed.
 
+The view still stays behind. A gateway cannot tell one narrow link from three until it has tried another. That link then gets the whole backlog ahead of its answers to pings, and counts as silent. A safe move needs flow control on feeds, which has not been built.
+
 ## Test
 
-`a_stream_of_one_zone_is_told_while_its_feed_falls_behind` in the gateway's `cuts`.
+`a_stream_of_one_zone_is_told_while_its_feed_falls_behind` in the gateway's `cuts`. `a_feed_whose_one_link_is_too_narrow_finds_a_better_one` in its `feeds` is expected to fail.
 
 ## Cost
 

@@ -15,16 +15,15 @@ A stream searched the frame's history once for each moving row and each subscrip
 An owner's changes are read once and sorted by row (`ChangesByRow` in `stream/owned.rs`). A survey stops between queries, and so does a draft. A mirror indexes its rows in transit, and those that it has released.
 The bystander then waited 0.2 s.
 
-What is left: one query's pass over one owner's moving rows is still done in one turn. It is linear, and takes 27 ms of counted work for 60,000 rows, near the most that an owner may add itself. Its findings refer to the mirrors, so they cannot be kept for a later turn, and slicing it has not been tried. `the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices` shows this, and is expected to fail.
-A later reading found no small way to slice it. Dividing the rows among turns would repeat the passes over the changes, each of which takes about as long as a turn may.
-So five passes and the section's list of changes would each need a cursor, and findings that name changes by number. That has not been built.
+A walk now takes a large transaction about 2,000 changes at a time, by their numbers within it. If a mirror with a wider filter replaces the old one meanwhile, the frame begins again.
+For 60,000 rows, near the most that an owner may add itself, that cut the longest turn from 27 ms of counted work to 6 ms.
 
-A third reading found that a walk's step could go through its transaction by the numbers of the changes. But a mirror with another feed filter numbers them differently, and one can replace the old between two turns.
-`Owner::read`, `Owner::whereabouts` and `Mirror::lost_at` would also still pass over all the moving rows in one turn, since their indexes cannot be resumed at a row.
+What is left: `Cursor::read`, `Owner::read`, `Owner::whereabouts` and `Mirror::lost_at` each pass over all the moving rows in one turn, since their indexes cannot be resumed at a row.
+`the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices` shows this, and is expected to fail.
 
 ## Test
 
-`the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time` and `a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others` in `crates/gateway/tests/gateway/long_work.rs`.
+`a_large_transaction_is_walked_in_slices`, `the_rows_that_an_owner_carries_over_a_border_are_followed_in_linear_time_and_a_query_at_a_time` and `a_followed_row_that_is_in_transit_is_found_without_a_look_at_the_others` in `crates/gateway/tests/gateway/long_work.rs`.
 
 ## Cost
 

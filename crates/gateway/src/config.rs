@@ -42,6 +42,8 @@ pub struct Config {
     pub late_after: Duration,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,
+    /// A stream asks for no further closings for this long for each zone that it has just wanted closed.
+    pub rest_a_closing: Duration,
     /// The work to which each identity is entitled in one tick of the sweep. Any more is done in spare time.
     pub entitlement: Duration,
     /// While the frames that are being written hold more memory than this, only the largest of them goes on.
@@ -78,6 +80,7 @@ impl Config {
             least_calls_a_second: 1000,
             late_after: zonedb_protocol::STREAM_LATE_AFTER,
             slice: Duration::from_micros(250),
+            rest_a_closing: Duration::from_millis(4),
             entitlement: Duration::from_micros(50),
             draft_bytes: 128 << 20,
             client_bytes: zonedb_edge::CLIENT_BYTES_MAX - PINNED_BYTES,

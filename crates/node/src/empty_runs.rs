@@ -34,10 +34,11 @@ impl EmptyRun {
         }
     }
 
-    /// The lulls that lead from `position` through the entry `index`, if all in between was empty.
+    /// The lulls that lead through the entry `index`, if that is beyond `position`. A gateway takes their start for the
+    /// last change, so it needs them even if they begin after that position.
     pub fn between(&self, log: &Log, position: Position, index: u64) -> Option<Vec<Lull>> {
         log.base_at(index).filter(|end| position < end.position)?;
-        Some(self.ending_at(log, index)?.lulls).filter(|lulls| lulls.iter().any(|it| it.covers(position)))
+        Some(self.ending_at(log, index)?.lulls).filter(|lulls| lulls.len() > 1 || lulls.iter().any(|it| it.after < it.last))
     }
 
     fn ending_at(&self, log: &Log, index: u64) -> Option<Self> {

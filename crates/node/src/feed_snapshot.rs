@@ -48,8 +48,11 @@ impl FeedSnapshot {
         self.lulls.iter().any(|lull| lull.covers(position))
     }
 
-    /// Has it tell of the empty transactions that lead up to its past.
+    /// Has it tell of the empty transactions that lead up to its past, unless its own lulls reach as far back.
     pub fn begin_after(&mut self, lulls: Vec<Lull>, version: ClusterVersion) {
+        if self.has_lull_at(lulls[0].after) {
+            return;
+        }
         if version >= ClusterVersion::SECOND {
             self.lulls = lulls.into();
         } else if let blanks @ Some(_) = blanks_for(&lulls, self.outline.stamp_before_past) {

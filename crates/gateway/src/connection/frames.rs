@@ -25,6 +25,8 @@ const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 /// A stream passes the transactions that mean nothing to its client after this long. With the wait for an empty frame, that
 /// is within `RETENTION_SLACK`.
 const PASSED_AFTER: Duration = Duration::from_millis(1000);
+/// Each closing costs a zone a commit, so a stream of many quiet zones advances less often, but at least this often.
+const CLOSING_REST_MAX: Duration = Duration::from_millis(250);
 /// Each attempt at a frame that waits for a migration reads all that the stream has missed, so it rests in between.
 const MIGRATION_REST: Duration = Duration::from_millis(200);
 /// A result that holds up a connection's other queries is dropped after this long. Its query then misses events.
@@ -47,6 +49,7 @@ pub struct Pace {
     /// When the client last got a frame, or was found to need no empty one.
     beat: Moment,
     next_upkeep: Moment,
+    next_closing: Moment,
     /// See [`MIGRATION_REST`].
     rests_until: Moment,
     /// When its identity's rates will have earned the snapshots that it has asked for.
@@ -80,6 +83,7 @@ impl Pace {
         Self {
             beat: now,
             next_upkeep: now + UPKEEP_EVERY,
+            next_closing: now,
             rests_until: now,
             snapshots_paid_at: now,
             is_ahead_of_client: false,
@@ -294,7 +298,13 @@ impl Connection {
         self.pace.unclosed.clear();
         let overdue = Moment(cx.now.0.saturating_sub(PASSED_AFTER.as_micros() as u64));
         if let Some(closing) = self.stream.closing(&services.feeds, overdue) {
-            self.want_closing(cx, &mut services.feeds, &closing);
+            if cx.now >= self.pace.next_closing {
+                let rest = cx.config.rest_a_closing * closing.zones.len() as u32;
+                self.pace.next_closing = cx.now + rest.min(CLOSING_REST_MAX);
+                self.want_closing(cx, &mut services.feeds, &closing);
+            } else {
+                self.pace.unclosed = closing.zones;
+            }
         }
         let mut waiting_for = None;
         for wait in waits {
@@ -447,6 +457,7 @@ impl Connection {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
+            Wait::UnknownAim(id) => self.stream.replace_result(id),
             Wait::FalseToken => self.stream.disown_token(),
             Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {

@@ -317,3 +317,10 @@ fn the_past_is_not_given_up_while_a_replica_that_may_have_it_is_only_busy() {
         assert_eq!(is_given_up, busy.is_empty(), "the past was given up while {busy:?} were busy");
     }
 }
+
+/// Bug ledger-8 is open in part.
+#[test]
+#[should_panic(expected = "no other replica was tried")]
+fn a_feed_whose_one_link_is_too_narrow_finds_a_better_one() {
+    assert_ne!(moves_of_a_slow_feed(300, false), [], "no other replica was tried");
+}

@@ -565,3 +565,21 @@ fn a_frame_ends_at_one_time_although_a_feed_lacks_some_stamps() {
     assert_eq!(world.heard(), ["in the east"]);
     assert_eq!(world.token().frontier.get(WEST), Some(earlier), "the frame stops short");
 }
+
+/// Bug x-closings-without-quota. Here two zones cost as much as a guest's 64 do by default.
+#[test]
+fn a_stream_of_many_quiet_zones_closes_them_only_a_few_times_a_second() {
+    let mut world = World::new(GAME, |it| it.rest_a_closing = Duration::from_millis(125));
+    world.insert(WEST, world.row("player", 1, &[("at", at(256))]));
+    world.subscribe("around", []);
+    world.subscribe("near", [at(1024)]);
+    world.pass(1);
+    let (_, before) = world.head(EAST);
+    for _ in 0..200 {
+        shout(&mut world, 256, "busy");
+        world.pass_briefly(1);
+    }
+    world.pass_briefly(50);
+    assert_eq!((world.heard().len(), stalls(&world).len()), (200, 0));
+    assert!(world.head(EAST).1.0 - before.0 <= 10, "{:?}", world.head(EAST));
+}

@@ -431,7 +431,13 @@ fn crossing(pebbles: u64, queries: u32) -> (Duration, Duration) {
     (scene.catch_up(next), scene.world.worst.1)
 }
 
-/// The bug queries-5 is open in part: one query's pass over an owner's moving rows is not sliced.
+#[test]
+fn a_large_transaction_is_walked_in_slices() {
+    let (_, longest_poll) = crossing(60_000, 1);
+    assert!(longest_poll < Duration::from_millis(7), "{longest_poll:?}");
+}
+
+/// The bug queries-5 is open in part: a search among an owner's rows in transit is not sliced.
 #[test]
 #[should_panic(expected = "one poll followed all the rows")]
 fn the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices() {

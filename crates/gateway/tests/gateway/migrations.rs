@@ -20,7 +20,8 @@ const FIRST: &str = r#"import { migrate, query, t, table } from "zonedb";
     export const places = query({}, (q) => near(q, letter.with("at")));
     export const around = query({}, (q) => q.from(letter.with("text")).within(5).of(letter, q.caller));
     export const own = query({}, (q) => q.from(letter.with("text")).keys(q.caller));
-    export const reply = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.caller).next));"#;
+    export const reply = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.caller).next));
+    export const chain = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.row(letter, q.caller).next).next));"#;
 const MIGRATION: &str = "export const convert = migrate(letter, () => ({}));";
 
 fn compile(source: &str, previous: Option<&Game>) -> Game {
@@ -266,4 +267,39 @@ fn a_result_that_meets_a_failed_row_misses_no_change_itself() {
     world.migrate(2, &[]);
     world.pass(1);
     assert!(world.heard().contains(&"passing".to_owned()), "an unchanged query has missed a change");
+}
+
+/// Bug tally-3. Letter 1 comes to name letter 2, which lacks the migration, and which names letter 3.
+#[test]
+fn a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence() {
+    for (comes_and_goes, is_altered) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::with_letters(&[(HERE, 9, ""), (HERE, 9, ""), (HERE, 9, "first")]);
+        let aim = |world: &mut World, key, next| world.update(world.row("letter", key, &[("next", next)]));
+        aim(&mut world, 2, Value::Int(if is_altered { 4 } else { 3 }));
+        world.publish_migration(FIRST);
+        [1, 3].into_iter().for_each(|key| world.migrate(key, &[]));
+        world.subscribe("chain", []);
+        world.pass(1);
+        aim(&mut world, 1, Value::Int(2));
+        ["passing", "lasting"].into_iter().for_each(|words| world.write(3, words));
+        if comes_and_goes { aim(&mut world, 1, Value::Null) } else { world.pass(1) }
+        world.migrate(2, &[("next", Value::Int(3))]);
+        world.pass(2);
+        assert_eq!(world.heard().contains(&"passing".to_owned()), !is_altered);
+        assert_eq!(world.frames().any(|frame| frame.reset.is_some()), is_altered);
+    }
+}
+
+/// This part of tally-3 is open.
+#[test]
+#[should_panic(expected = "it was never shown")]
+fn a_row_that_comes_and_goes_before_its_migration_is_shown() {
+    let mut world = World::with_letters(&[(HERE, 9, "passing")]);
+    world.publish_migration(FIRST);
+    world.subscribe("texts", []);
+    world.pass(1);
+    [500, 9].into_iter().for_each(|x| world.update(world.row("letter", 1, &[("at", at(x))])));
+    world.migrate(1, &[]);
+    world.pass(1);
+    assert_eq!(world.heard(), ["passing"], "it was never shown");
 }

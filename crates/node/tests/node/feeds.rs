@@ -183,6 +183,7 @@ fn assert_it_is_told(cluster_version: ClusterVersion) {
         read(&mut rig, follower, Start::After(end))[..],
         [FeedEvent::Ended { why: Ending::Trimmed, .. }]
     ));
+    // Bug tally-4. A gateway remembers where they begin, so it is told that for an expired token too.
     for (opening, since, is_served) in [(1, end, true), (2, Position(1), false)] {
         let (feed, start) =
             (FeedId { shard: ZONE, track: 0, opening }, Start::FeedSnapshot(Some(Since::Position(since))));
@@ -191,9 +192,9 @@ fn assert_it_is_told(cluster_version: ClusterVersion) {
         rig.run(ms(100));
         messages.append(&mut rig.received);
         let events = Vec::from_iter(messages.into_iter().filter_map(feed_event));
-        let has_lull = events
-            .iter()
-            .any(|it| matches!(it, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(since)));
+        let [has_lull, has_whole_lull] = [since, end].map(|position| {
+            events.iter().any(|it| matches!(it, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(position)))
+        });
         let past = Vec::from_iter(events.into_iter().flat_map(|event| match event {
             FeedEvent::Part { part: Part::Past(batches), .. } => batches,
             _ => Vec::new(),
@@ -201,6 +202,7 @@ fn assert_it_is_told(cluster_version: ClusterVersion) {
         assert_consecutive(&past);
         let is_old = cluster_version == ClusterVersion::FIRST;
         assert_eq!([past[0].first == since.next(), has_lull], [is_served && is_old, is_served && !is_old]);
+        assert_eq!([past[0].first == end.next(), has_whole_lull], [is_old, !is_old]);
     }
 }
 

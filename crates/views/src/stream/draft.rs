@@ -284,6 +284,7 @@ impl Draft {
             });
             migrations::check_live_queries(stream, end, self, request.mirrors.grid())
                 .map_err(|wait| with_closing(wait, end, request))?;
+            self.findings.unknown_aim.map_or(Ok(()), |id| Err(Wait::UnknownAim(id)))?;
             if stream.anchor_count() > 1 {
                 request.check_budget()?;
             }

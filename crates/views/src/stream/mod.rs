@@ -317,6 +317,18 @@ impl Stream {
         }
     }
 
+    /// After `Wait::UnknownAim`. The next frame has a snapshot in the place of the changes that it may have missed.
+    pub fn replace_result(&mut self, id: SubscriptionId) {
+        self.discard_work();
+        if !self.takes_partial_resets {
+            self.reset(Reset::Redefined);
+        } else if let Some(query) = self.remove(id) {
+            self.cut.push(id);
+            self.owes_frame = true;
+            self.start(query.subscription, query.plan);
+        }
+    }
+
     fn start(&mut self, subscription: Subscription, plan: Plan) {
         let round = self.starting.round;
         plan.anchors().for_each(|row| self.starting.searches.entry(row).or_default().wanted = round);

@@ -88,6 +88,8 @@ impl Time {
 /// What the selections of one draft have found out together.
 #[derive(Default)]
 pub struct Findings {
+    /// See `Wait::UnknownAim`.
+    pub unknown_aim: Option<zonedb_protocol::SubscriptionId>,
     /// The mirrors that the frame must read, and that its end lacks or has too narrow a feed filter for.
     pub mirrors: Vec<Want>,
     /// The rows that columns name, and that no search has found yet.

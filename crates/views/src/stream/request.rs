@@ -57,6 +57,8 @@ pub enum Wait {
     Rows(Vec<RowId>),
     /// A column names more rows than this subscription, or its stream, may follow.
     TooManyRows(SubscriptionId),
+    /// A row that lacked a migration has aimed this subscription for a time, and nothing shows what it named.
+    UnknownAim(SubscriptionId),
     /// The token that the stream began with is of transactions that the logs do not have.
     FalseToken,
     /// That token ends at several times, and the client has been shown what follows a change that it is still owed.

@@ -25,6 +25,7 @@ use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::Followed;
+use std::ops::Range;
 use zonedb_model::{FastSet, Rect, RowId, ShardId};
 use zonedb_protocol::SubscriptionId;
 
@@ -79,11 +80,15 @@ struct Step {
     time: Time,
     before: Binding,
     phase: Phase,
+    /// How many of the transaction's changes the phase has taken, and of how many.
+    taken: (usize, usize),
 }
 
 enum Phase {
     Binding,
+    Following,
     Ranking(Option<Box<Loader>>),
+    Sending,
     /// Noting the rows of a former owner that the client holds.
     Dropping(Box<Scan>),
 }
@@ -155,7 +160,7 @@ impl Walk {
                     let only_ranks = disturbed.is_some()
                         && matches!(self.binding.target, Target::Area(_) | Target::Shared);
                     let phase = if only_ranks { Phase::Ranking(None) } else { Phase::Binding };
-                    Step { time, before: self.binding.clone(), phase }
+                    Step { time, before: self.binding.clone(), phase, taken: (0, 0) }
                 }
             };
             if let Err(stop) = self.take_step(&mut step, cx) {
@@ -230,6 +235,11 @@ impl Walk {
                     }
                     _ if is_watched(mark.to) || is_watched(mark.from) => events.push((mark, event)),
                     _ => {}
+                }
+                if events.spilled() && events.len() > changes_at_once(cx) {
+                    self.band = None;
+                    cx.out.take_back_copies(time, earlier_runs);
+                    return Ok(Some(time));
                 }
             }
             if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
@@ -330,23 +340,35 @@ impl Walk {
 
     fn take_step<'a>(&mut self, step: &mut Step, cx: &mut Context<'_, '_, 'a>) -> Result<(), Stop> {
         let time = step.time;
-        // A transaction may be large, so a turn that only goes on with a search does not list its changes.
-        let (mut changes, mut are_listed) = (Changes::new(), false);
+        // The transaction's changes, if this turn has listed them all.
+        let mut listed = None;
         if let Phase::Binding = step.phase {
             self.rebind(time, cx)?;
-            let events = self.events_at(time, cx);
+            step.phase = Phase::Following;
+        }
+        while let Phase::Following = step.phase {
+            let is_first = step.taken.0 == 0;
+            let (events, is_last) = self.next_events(step, cx)?;
             self.follow_rows(time, &events, cx)?;
-            self.list_changes(time, &events, cx, &mut changes);
-            self.band = self.band.take().and_then(|band| self.carry_rim(band, &step.before, &changes, cx));
-            (step.phase, are_listed) = (Phase::Ranking(None), true);
+            let band = self.band.take();
+            if is_first && is_last {
+                let changes = listed.insert(Changes::new());
+                self.list_changes(time, &events, cx, changes);
+                self.band = band.and_then(|band| self.carry_rim(band, &step.before, changes, cx));
+            }
+            if is_last { step.phase = Phase::Ranking(None) } else { cx.reader.request.check_budget()? }
         }
         if let Phase::Ranking(loader) = &mut step.phase {
             if !cx.reader.is_probing() {
                 self.rank(loader, time, cx)?;
-                if !are_listed {
-                    self.list_changes(time, &self.events_at(time, cx), cx, &mut changes);
-                }
-                self.send(time, &changes, Some(&step.before), cx)?;
+            }
+            step.phase = Phase::Sending;
+        }
+        if let Phase::Sending = step.phase {
+            match &listed {
+                _ if cx.reader.is_probing() => {}
+                Some(changes) => self.send(time, changes, Some(&step.before), cx)?,
+                None => self.send_in_slices(step, cx)?,
             }
             self.drop_lost_keys(&step.before, time, cx);
             if step.before.target.owner().is_none_or(|owner| Some(owner) == self.binding.target.owner()) {
@@ -360,21 +382,47 @@ impl Walk {
         Ok(())
     }
 
-    /// All the events in the selection's tables of the transaction at `time`, if it is in a shard that the walk reads.
-    fn events_at<'a>(&self, time: Time, cx: &Context<'_, '_, 'a>) -> Events<'a> {
+    fn send_in_slices(&mut self, step: &mut Step, cx: &mut Context) -> Result<(), Stop> {
+        loop {
+            let ((events, is_last), mut changes) = (self.next_events(step, cx)?, Changes::new());
+            self.list_changes(step.time, &events, cx, &mut changes);
+            self.send(step.time, &changes, Some(&step.before), cx)?;
+            if is_last {
+                return Ok(());
+            }
+            cx.reader.request.check_budget()?;
+        }
+    }
+
+    /// The next few events of a step's transaction, and whether they are its last. After those it begins again.
+    fn next_events<'a>(&self, step: &mut Step, cx: &Context<'_, '_, 'a>) -> Result<(Events<'a>, bool), Stop> {
+        let (taken, expected) = step.taken;
+        let end = taken + changes_at_once(cx);
+        let (events, total) = self.events_at(step.time, taken..end, cx);
+        // A mirror with a wider feed filter has replaced the one by which they were counted.
+        if taken > 0 && total != expected {
+            return Err(Stop::Lacks { mirrors: Vec::new(), rows: Vec::new() });
+        }
+        step.taken = if end < total { (end, total) } else { (0, 0) };
+        Ok((events, end >= total))
+    }
+
+    /// The events in the selection's tables among some changes of the transaction at `time`, and how many changes that
+    /// has in all. There are none unless the walk reads its shard.
+    fn events_at<'a>(&self, time: Time, among: Range<usize>, cx: &Context<'_, '_, 'a>) -> (Events<'a>, usize) {
         let is_read = |shard: &ShardId| self.counts_from(*shard, cx.reader) != Time::END;
-        let Some(shard) = time.shard().filter(is_read) else { return Events::new() };
+        let Some(shard) = time.shard().filter(is_read) else { return (Events::new(), 0) };
         let (after, upto) = (cx.reader.position(shard, time.just_before()), cx.reader.position(shard, time));
-        let (history, tables) = (&cx.reader.end.at(shard).0.history, &cx.selection.tables);
+        let (history, clue) = (&cx.reader.end.at(shard).0.history, Clue::Tables(&cx.selection.tables));
+        let all = history.numbers(after, upto);
+        let mut hits = history.hits_among(all.start + among.start..all.start + among.end.min(all.len()));
         let mut events = Events::new();
-        for (mark, event) in
-            super::cut::counted_marks(history, after, upto, Clue::Tables(tables), cx.reader.end.work)
-        {
+        while let Some(mark) = hits.next(&clue, cx.reader.end.work) {
             if cx.selection.reads(mark.id) {
-                events.push((mark, event));
+                events.push((mark, hits.event()));
             }
         }
-        events
+        (events, all.len())
     }
 
     /// The client keeps a former owner's rows until the frame's end. The walk no longer sees them, so it lists them now.
@@ -398,13 +446,19 @@ impl Walk {
         request.mirrors.work().add(Price::Change, self.exceptions.len());
         // The step itself may have given rows to the new owner, and the client has had those.
         let owner = self.binding.target.owner().map(Spot::with);
-        let events = self.events_at(time, cx).into_iter();
+        let events = self.events_at(time, 0..usize::MAX, cx).0.into_iter();
         let gained: FastSet<_> =
             events.filter(|(mark, _)| Some(mark.to) == owner).map(|(mark, _)| mark.id).collect();
         cx.section(&mut self.exceptions).lose_sight_of(|row| !gained.contains(&row));
         self.base = nothing;
         Ok(())
     }
+}
+
+/// A transaction with more changes than this is taken as a step, so many at a time.
+#[inline]
+fn changes_at_once(cx: &Context) -> usize {
+    Price::Lookup.within(cx.reader.request.longest_budget)
 }
 
 impl Context<'_, '_, '_> {

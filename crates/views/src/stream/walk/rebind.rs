@@ -4,7 +4,7 @@ use super::super::Wait;
 use super::super::area::Region;
 use super::super::band::Band;
 use super::super::binding::{Binding, Keys, Target};
-use super::super::cut::Cut;
+use super::super::cut::{Cut, counted_marks};
 use super::super::follow::{Anchor, Trace, Whereabouts, find_all};
 use super::super::reader::{Reader, Time};
 use super::super::request::Stop;
@@ -20,7 +20,7 @@ use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
-use zonedb_model::{Point, Position, Rect, RowId, rare};
+use zonedb_model::{Cells, Point, Position, Rect, RowId, rare};
 
 /// The base gets a ring of its own once it would make the walk's this many times wider.
 const LONG_STEP_TIMES: f64 = 1.25;
@@ -204,9 +204,23 @@ impl Walk {
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<Option<Resolved>, Stop> {
         let Some(reference) = &cx.selection.reference else { return Ok(None) };
+        let mut columns = reference.columns.iter();
         let named = reference.resolve(|row| -> Result<_, Stop> {
-            let anchor = self.bind_by(row, time, cut, cx)?;
-            Ok(anchor.and_then(|it| it.whereabouts.find(row, whole_cut(cut, time, cx.reader))))
+            let (_, column, min_revision) = columns.next().expect("each row is read for one column");
+            let Some(anchor) = self.bind_by(row, time, cut, cx)? else { return Ok(None) };
+            let cells = anchor.whereabouts.find(row, whole_cut(cut, time, cx.reader));
+            match cells.zip(*min_revision) {
+                Some((cells, min)) if time != Time::END && !min.admits(cells.view()) => {
+                    // A call may have written the column along with the migration, so only an unchanged value is certain.
+                    let migrated = once_migrated(anchor, min, time, cx.reader);
+                    let same = migrated.filter(|migrated| column.read(migrated) == column.read(cells));
+                    if same.is_none() {
+                        cx.reader.findings.unknown_aim = Some(cx.subscription);
+                    }
+                    Ok(same)
+                }
+                _ => Ok(cells),
+            }
         })?;
         cx.reader.end.work.add(Step::Change, named.keys.len() + self.keys.len());
         if named.keys.len() > cx.reader.request.limits.keys_a_query {
@@ -357,6 +371,15 @@ impl Walk {
         self.base.target =
             Target::Keys(self.base.target.rows().iter().copied().filter(|row| !is_lost(*row)).collect());
     }
+}
+
+/// A row's first value after `time` that has been through a revision, if the mirror of its shard has one yet.
+fn once_migrated<'a>(anchor: Anchor, revision: MinRevision, time: Time, reader: &Reader<'_, 'a>) -> Option<&'a Cells> {
+    let shard = anchor.whereabouts.shard();
+    let (Mirror { history, .. }, _) = reader.end.get(shard)?;
+    let later = counted_marks(history, reader.position(shard, time), history.head(), Clue::Row(anchor.row), reader.end.work);
+    let mut values = later.filter(|(mark, _)| mark.id == anchor.row).map_while(|(_, event)| event.new.as_ref());
+    values.find(|cells| revision.admits(cells.view()))
 }
 
 /// All the shards of the frame's end, as they were at `time`.
