@@ -38,7 +38,8 @@ impl EmptyRun {
     /// last change, so it needs them even if they begin after that position.
     pub fn between(&self, log: &Log, position: Position, index: u64) -> Option<Vec<Lull>> {
         log.base_at(index).filter(|end| position < end.position)?;
-        Some(self.ending_at(log, index)?.lulls).filter(|lulls| lulls.len() > 1 || lulls.iter().any(|it| it.after < it.last))
+        Some(self.ending_at(log, index)?.lulls)
+            .filter(|lulls| lulls.len() > 1 || lulls.iter().any(|it| it.after < it.last))
     }
 
     fn ending_at(&self, log: &Log, index: u64) -> Option<Self> {

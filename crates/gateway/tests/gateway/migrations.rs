@@ -282,7 +282,11 @@ fn a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence() {
         world.pass(1);
         aim(&mut world, 1, Value::Int(2));
         ["passing", "lasting"].into_iter().for_each(|words| world.write(3, words));
-        if comes_and_goes { aim(&mut world, 1, Value::Null) } else { world.pass(1) }
+        if comes_and_goes {
+            aim(&mut world, 1, Value::Null)
+        } else {
+            world.pass(1)
+        }
         world.migrate(2, &[("next", Value::Int(3))]);
         world.pass(2);
         assert_eq!(world.heard().contains(&"passing".to_owned()), !is_altered);

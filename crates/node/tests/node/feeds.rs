@@ -193,7 +193,9 @@ fn assert_it_is_told(cluster_version: ClusterVersion) {
         messages.append(&mut rig.received);
         let events = Vec::from_iter(messages.into_iter().filter_map(feed_event));
         let [has_lull, has_whole_lull] = [since, end].map(|position| {
-            events.iter().any(|it| matches!(it, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(position)))
+            events.iter().any(
+                |it| matches!(it, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(position)),
+            )
         });
         let past = Vec::from_iter(events.into_iter().flat_map(|event| match event {
             FeedEvent::Part { part: Part::Past(batches), .. } => batches,

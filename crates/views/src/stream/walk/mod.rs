@@ -409,7 +409,12 @@ impl Walk {
 
     /// The events in the selection's tables among some changes of the transaction at `time`, and how many changes that
     /// has in all. There are none unless the walk reads its shard.
-    fn events_at<'a>(&self, time: Time, among: Range<usize>, cx: &Context<'_, '_, 'a>) -> (Events<'a>, usize) {
+    fn events_at<'a>(
+        &self,
+        time: Time,
+        among: Range<usize>,
+        cx: &Context<'_, '_, 'a>,
+    ) -> (Events<'a>, usize) {
         let is_read = |shard: &ShardId| self.counts_from(*shard, cx.reader) != Time::END;
         let Some(shard) = time.shard().filter(is_read) else { return (Events::new(), 0) };
         let (after, upto) = (cx.reader.position(shard, time.just_before()), cx.reader.position(shard, time));

@@ -374,11 +374,23 @@ impl Walk {
 }
 
 /// A row's first value after `time` that has been through a revision, if the mirror of its shard has one yet.
-fn once_migrated<'a>(anchor: Anchor, revision: MinRevision, time: Time, reader: &Reader<'_, 'a>) -> Option<&'a Cells> {
+fn once_migrated<'a>(
+    anchor: Anchor,
+    revision: MinRevision,
+    time: Time,
+    reader: &Reader<'_, 'a>,
+) -> Option<&'a Cells> {
     let shard = anchor.whereabouts.shard();
     let (Mirror { history, .. }, _) = reader.end.get(shard)?;
-    let later = counted_marks(history, reader.position(shard, time), history.head(), Clue::Row(anchor.row), reader.end.work);
-    let mut values = later.filter(|(mark, _)| mark.id == anchor.row).map_while(|(_, event)| event.new.as_ref());
+    let later = counted_marks(
+        history,
+        reader.position(shard, time),
+        history.head(),
+        Clue::Row(anchor.row),
+        reader.end.work,
+    );
+    let mut values =
+        later.filter(|(mark, _)| mark.id == anchor.row).map_while(|(_, event)| event.new.as_ref());
     values.find(|cells| revision.admits(cells.view()))
 }
 
