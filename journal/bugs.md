@@ -450,6 +450,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
 | [plugs-10](bugs/plugs-10-test-cannot-publish-the-running-game.md) | `world.publish` of the running game failed the test | fixed |
 | [plugs-12](bugs/plugs-12-page-is-refused-after-an-upgrade.md) | An upgraded gateway refused a page that had worked | fixed |

@@ -234,14 +234,14 @@ fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
 }
 
 fn parse_arguments(words: &[String]) -> Result<Json> {
-    if let [object] = words
-        && object.trim_start().starts_with('{')
-    {
-        return serde_json::from_str(object).context("the arguments are not valid JSON");
-    }
     let member = |word: &String| {
         let (name, value) = word.split_once('=').with_context(|| format!("write `{word}` as NAME=VALUE"))?;
-        Ok((name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| json!(value))))
+        let is_json = serde_json::from_str::<Json>(value).is_ok();
+        Ok(format!("{}:{}", json!(name), if is_json { value.into() } else { json!(value).to_string() }))
     };
-    words.iter().map(member).collect()
+    let object = match words {
+        [object] if object.trim_start().starts_with('{') => object.clone(),
+        _ => format!("{{{}}}", words.iter().map(member).collect::<Result<Vec<_>>>()?.join(",")),
+    };
+    json::read_unambiguous(&object).map_err(anyhow::Error::msg).context("the arguments are not valid JSON")
 }

@@ -1,5 +1,6 @@
 //! What a JSON client sends. Whatever a simple script has no use for may be left out.
 
+use super::unambiguous::unambiguous;
 use super::whole::whole;
 use super::{Bookmark, Translator, arguments};
 use crate::{
@@ -20,7 +21,7 @@ enum Incoming {
         #[serde(deserialize_with = "whole")]
         number: u64,
         name: String,
-        #[serde(default)]
+        #[serde(default, deserialize_with = "unambiguous")]
         args: Json,
         #[serde(default, deserialize_with = "whole")]
         settled_below: Option<u64>,
@@ -31,7 +32,7 @@ enum Incoming {
         #[serde(deserialize_with = "whole")]
         id: SubscriptionId,
         query: String,
-        #[serde(default)]
+        #[serde(default, deserialize_with = "unambiguous")]
         args: Json,
     },
     Unsubscribe {
@@ -218,4 +219,14 @@ fn whole_numbers_may_have_a_point() {
         assert!(matches!(*decode(&text.replace("2.0", "2.5")).unwrap_err(), ServerMessage::Goodbye(_)));
     }
     assert!(decode(r#"{"type":"hello","connection":9007199254740993.0}"#).is_err());
+}
+
+/// Bug x-argument-twice.
+#[test]
+fn an_argument_that_is_named_twice_is_refused() {
+    for head in [r#""call","number":1,"name":"f""#, r#""subscribe","id":1,"query":"q""#] {
+        let error =
+            serde_json::from_str::<Incoming>(&format!(r#"{{"type":{head},"args":{{"a":1,"a":2}}}}"#)).err();
+        assert!(error.unwrap().to_string().contains("`a` is named twice"));
+    }
 }

@@ -1,4 +1,4 @@
-//! JSON from a file, in which no object names a member twice. The library's own values keep only the last of the two.
+//! JSON in which no object names a member twice. The library's own values keep only the last of the two.
 
 use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json};
@@ -7,8 +7,12 @@ pub struct Unambiguous(pub Json);
 
 impl<'de> Deserialize<'de> for Unambiguous {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(Builder).map(Self)
+        unambiguous(deserializer).map(Self)
     }
+}
+
+pub fn unambiguous<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Json, D::Error> {
+    deserializer.deserialize_any(Builder)
 }
 
 struct Builder;

@@ -99,7 +99,11 @@ fn read(
     })?;
     let hash = digest(&SHA256, &codec::encode(&(&name, key)));
     let session = SessionId(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes")));
-    let args = if body.is_empty() { Ok(Value::Null) } else { serde_json::from_slice(body) };
+    let args = if body.is_empty() {
+        Ok(Value::Null)
+    } else {
+        serde_json::from_slice(body).map(|json::Unambiguous(args)| args)
+    };
     let args =
         args.map_err(|error| Error::new(ErrorCode::BadArguments, format!("the body is not JSON: {error}")))?;
     let claims = std::sync::Arc::unwrap_or_clone(claims);

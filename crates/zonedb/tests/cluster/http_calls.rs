@@ -26,14 +26,20 @@ pub fn headers(roles: Json, key: &str) -> Headers {
 }
 
 /// The status and the body, or `None` without a response.
-pub async fn post(gateway: SocketAddr, name: &str, headers: &Headers, args: Json) -> Option<(u16, Json)> {
+pub async fn post(
+    gateway: SocketAddr,
+    name: &str,
+    headers: &Headers,
+    args: impl ToString,
+) -> Option<(u16, Json)> {
     let request = ureq::post(format!("http://{gateway}/zonedb/call/{name}"));
     let mut request = request.config().http_status_as_error(false).proxy(None).build();
     for (name, value) in headers {
         request = request.header(*name, value);
     }
+    let body = args.to_string();
     let send = move || {
-        let mut response = request.send(args.to_string()).ok()?;
+        let mut response = request.send(body).ok()?;
         Some((
             response.status().as_u16(),
             serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()?,
@@ -80,6 +86,10 @@ async fn a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it() {
         let message = response.1["error"]["message"].as_str().unwrap_or_default();
         assert!(response.0 == status && message.contains(says), "{response:?} does not say {says}");
     }
+    // Bug x-argument-twice.
+    let (status, body) =
+        post(gateway, "grant", &service("c"), r#"{"who":7,"gold":5,"gold":500}"#).await.unwrap();
+    assert!(status == 400 && body.to_string().contains("`gold` is named twice"), "{body}");
 }
 
 /// Each grant returns the new total, so one that ran twice or was lost leaves a gap among the totals.

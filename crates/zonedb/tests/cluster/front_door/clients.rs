@@ -211,6 +211,9 @@ async fn call_and_subscribe_work_from_the_command_line() {
             .contains("not enough gold")
     );
     assert!(run(&["call", "give", "8"]).await.unwrap_err().contains("NAME=VALUE"));
+    for args in [&["call", "give", "to=8", "to=9"][..], &["call", "give", r#"{"to":8,"to":9}"#]] {
+        assert!(run(args).await.unwrap_err().contains("`to` is named twice"));
+    }
 
     let mut command = tokio::process::Command::from(zonedb());
     command.args([
