@@ -63,18 +63,22 @@ impl Group {
         }
     }
 
-    /// The witness stores the listener's start before it answers, and the listener drops the answers of earlier processes.
+    /// The witness stores the listener's start before it answers, and the listener takes the witness's vector.
     pub fn exchange_crash_vectors(&self, state: &mut State, listener: Who, witness: Who) {
         let asker = self.replica_of(state, listener);
         let start = state.replicas[listener].crash_vector[asker];
-        let theirs = &mut state.replicas[witness].crash_vector;
-        theirs[asker] = start.max(theirs[asker]);
-        let (theirs, me) = (*theirs, &mut state.replicas[listener]);
+        Self::learn_of_start(&mut state.replicas[witness], asker, start);
+        let theirs = state.replicas[witness].crash_vector;
         for replica in self.everyone().filter(|replica| *replica != asker) {
-            if theirs[replica] > me.crash_vector[replica] {
-                me.crash_vector[replica] = theirs[replica];
-                me.hearing.iter_mut().for_each(|it| Arc::make_mut(it).forget(group_member(replica).node));
-            }
+            Self::learn_of_start(&mut state.replicas[listener], replica, theirs[replica]);
+        }
+    }
+
+    /// However it learns of a later process, it drops the earlier one's answer, as the server's `Claimant::learn` does.
+    fn learn_of_start(me: &mut Replica, replica: Who, start: u8) {
+        if start > me.crash_vector[replica] {
+            me.crash_vector[replica] = start;
+            me.hearing.iter_mut().for_each(|it| Arc::make_mut(it).forget(group_member(replica).node));
         }
     }
 
