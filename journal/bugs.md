@@ -570,7 +570,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
 | [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | open |
 | [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | open |
-| [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | open |
+| [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | partly fixed |
 | [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
 | [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | fixed |

@@ -46,7 +46,7 @@ Its old acknowledgement cannot count once the leader has answered, so by the sec
 | The second with waivers | 1,602,545 | |
 | Two losses during a move, as far as its second membership, with forgotten commits | 12,897,755 | |
 
-All of those pass, and the first two are ordinary tests. **The other four wide bounds with two losses during a move have not been run to their end.** We stopped two of them after some minutes on a busy machine, with nothing found.
+All of those pass, and the first two are ordinary tests. [The other four wide bounds with two losses during a move](bugs/x-model-bounds.md) pass too.
 The model's earlier short bounds have as many states as before. It takes every loss to be noticed, and has three voters, so `trust.rs` and five replicas have only direct tests and the simulator.
 
 The simulator's fault `Disaster` empties, copies or rolls back the disks of two machines at once, while the operator keeps waiving them. In the end one machine's true disks are put back and adopted.

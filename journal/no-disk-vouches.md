@@ -17,7 +17,7 @@ An operator ends the new wait with `zonedb stop-waiting` for the doubted node, o
 | With the wait, but sound below the floor | A committed entry is lost, by the history of trades-3 |
 | Both halves | Holds in 1.7 million states |
 
-It also holds with three losses (15.8 million states), with slow syncs (2.8 million), with three terms and two campaigns (12.4 million), and during the first two steps of a move (94.6 million). **The other wide bounds have not been run to their end with this rule.**
+It also holds with three losses (15.8 million states), with slow syncs (2.8 million), with three terms and two campaigns (12.4 million), and during the first two steps of a move (94.6 million). [Most other bounds with two losses](bugs/x-model-bounds.md) hold too. **The rest have not been run to their end with this rule.**
 A doubted replica's second round of answers is now missed only after an operator's word, so the bounds of that test have waivers.
 
 An unnoticed clone beside an emptied disk lost an entry at first, and the fault was the model's. The clone of A hears B, which promises to ignore the original. B is emptied, forgets that, and starts on the answers of the original and C.
