@@ -143,13 +143,14 @@ impl Usage {
     }
 }
 
-/// How long a process's threads have been ready to run, and have waited for a core.
-pub fn time_without_core(pid: u32) -> Duration {
+/// How long each of a process's threads has run or waited for a core, by its id.
+pub fn thread_demands(pid: u32) -> std::collections::BTreeMap<u32, Duration> {
     let of_thread = |thread: std::fs::DirEntry| {
-        std::fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+        let times = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let nanos = times.split(' ').take(2).map(|it| it.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some((thread.file_name().to_str()?.parse().ok()?, Duration::from_nanos(nanos)))
     };
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    Duration::from_nanos(threads.filter_map(of_thread).sum())
+    std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(of_thread).collect()
 }
 
 /// Touches this much memory, or a quarter of what is free, and gives it back. A new virtual machine may get each page

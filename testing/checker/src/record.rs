@@ -58,6 +58,8 @@ pub struct Setting {
     /// For S4 and S6, in a run in which gateways or edges may have been overloaded: how far behind a connected client must
     /// be before it may be reset. `None` in a calm run.
     pub late_after: Option<Duration>,
+    /// Its shards must also have made more changes since than this, which is what fits in a frame.
+    pub changes_a_frame: usize,
     /// For L2. The highest peak of any server, and what it may be.
     pub memory_peak_and_limit_bytes: Option<(u64, u64)>,
     /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
@@ -92,6 +94,7 @@ impl Setting {
             outages: Vec::new(),
             patience: None,
             late_after: None,
+            changes_a_frame: 4096,
             memory_peak_and_limit_bytes: None,
             audited: None,
             carried_rows: None,

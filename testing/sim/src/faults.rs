@@ -203,7 +203,7 @@ const MISHAPS: [Mishap; 11] = {
 };
 
 const THROTTLE_PERIOD: Duration = Duration::from_millis(250);
-const THROTTLED_FOR: Duration = Duration::from_micros(237_500);
+pub const THROTTLED_FOR: Duration = Duration::from_micros(237_500);
 
 pub const HARMS: [Harm; 5] =
     [Harm::Wipe, Harm::RollBack, Harm::RollBack, Harm::CorruptLog, Harm::CorruptCheckpoint];

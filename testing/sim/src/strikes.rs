@@ -33,7 +33,11 @@ impl Sim {
                 self.nodes[node].rewrites_log = self.nodes[node].stopping.is_some();
             }
             What::PauseThread(host) => has_struck = self.pause_one_thread(host, until),
-            What::Pause(host) => self.pause(host, until),
+            What::Pause(host) => {
+                let is_throttled = lasts == crate::faults::THROTTLED_FOR;
+                self.has_overloaded_streams |= is_throttled && !matches!(host, Host::Node(_));
+                self.pause(host, until)
+            }
             What::Starve(host, by) => {
                 self.process(host).starved = (until, by);
                 self.note_trouble(host, until + by);

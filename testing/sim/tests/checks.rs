@@ -824,17 +824,23 @@ fn forbids_reset_ahead_of_changes(
 
 #[test]
 fn s6_allows_a_reset_within_the_retention_only_to_a_late_client_in_an_overload() {
-    let overload = Some(zonedb_protocol::STREAM_LATE_AFTER);
-    for (late_after, missed, is_allowed) in
-        [(None, 1000, false), (overload, 5000, false), (overload, 1000, true)]
-    {
+    let is_allowed = |is_overload: bool, since: u64, changes: u64, full_until: u64| {
         let mut scene = Scene::new(GAME);
-        scene.0.setting.late_after = late_after;
+        scene.0.setting.late_after = is_overload.then_some(zonedb_protocol::STREAM_LATE_AFTER);
+        scene.0.setting.changes_a_frame = 3;
         scene.subscribe("me");
-        scene.commit(ms(missed), ZONES[0], Change::Insert(player(Key(2), ZONES[0])));
+        for key in 2..2 + changes {
+            scene.commit(ms(since + key), ZONES[0], Change::Insert(player(Key(key), ZONES[0])));
+        }
+        scene.0.clients[0].push(ms(8000), &zonedb_checker::Event::LinkFull(ms(3000), ms(full_until)));
         scene.snapshot(ms(9000), "me", Some(Reset::Expired));
-        assert_eq!(scene.breaks(Promise::S6), !is_allowed, "{late_after:?}, {missed}");
-    }
+        !scene.breaks(Promise::S6)
+    };
+    assert!(is_allowed(true, 1000, 4, 5000));
+    assert!(!is_allowed(false, 1000, 4, 5000), "the run is calm");
+    assert!(!is_allowed(true, 5000, 4, 3000), "it is four seconds behind");
+    assert!(!is_allowed(true, 1000, 3, 5000), "it has missed one frame");
+    assert!(!is_allowed(true, 1000, 4, 7000), "it has waited for its own link");
 }
 
 /// Bug promises-980.

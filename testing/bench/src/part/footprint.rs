@@ -5,6 +5,7 @@ use crate::cluster::Instance;
 use crate::host::{self, Usage};
 use crate::trade::Trade;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub struct Footprint {
     pub stages: Histograms,
     #[serde(skip)]
     last_histograms: Histograms,
+    #[serde(skip)]
+    last_demands: BTreeMap<u32, Duration>,
     samples: Vec<Sample>,
     last: Option<(u32, Duration)>,
 }
@@ -34,8 +37,8 @@ struct Sample {
     at: f64,
     /// Seconds in all, so far.
     cpu: f64,
-    /// The seconds for which its present process has waited for a core.
-    starved: f64,
+    /// The same for the busiest thread between each two samples, with its waits for a core.
+    demand: f64,
     memory_bytes: u64,
     disk_bytes: Option<u64>,
 }
@@ -101,6 +104,7 @@ impl Footprint {
             stages,
             last_histograms,
             samples,
+            last_demands: BTreeMap::new(),
             last: None,
         }
     }
@@ -148,9 +152,11 @@ impl Footprint {
     pub fn sample(&mut self, at: f64, pid: Option<u32>, data: Option<&Path>) {
         let last = self.samples.last();
         let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
-        let starved = pid.map_or(0.0, |pid| host::time_without_core(pid).as_secs_f64());
+        let earlier = std::mem::replace(&mut self.last_demands, pid.map(host::thread_demands).unwrap_or_default());
+        let growths = self.last_demands.iter().filter_map(|(id, total)| total.checked_sub(*earlier.get(id)?));
+        let demand = last.map_or(0.0, |last| last.demand) + growths.max().unwrap_or_default().as_secs_f64();
         let mut sample =
-            Sample { at, cpu: last.map_or(0.0, |last| last.cpu), starved, memory_bytes: 0, disk_bytes };
+            Sample { at, cpu: last.map_or(0.0, |last| last.cpu), demand, memory_bytes: 0, disk_bytes };
         if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
             let before = self.last.replace((pid, usage.cpu)).filter(|(last, _)| *last == pid);
             sample.cpu +=
@@ -166,9 +172,9 @@ impl Footprint {
         self.rate(window, |sample| sample.cpu)
     }
 
-    /// The same, with those that it waited for.
+    /// How much of a core its busiest thread had or waited for.
     pub fn cores_wanted(&self, window: &Range<f64>) -> f64 {
-        self.rate(window, |sample| sample.cpu + sample.starved)
+        self.rate(window, |sample| sample.demand)
     }
 
     fn rate(&self, window: &Range<f64>, total: fn(&Sample) -> f64) -> f64 {

@@ -235,12 +235,30 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
     }
 }
 
-/// Whether the run was an overload, and the client had been connected and behind for long enough to be cut.
+/// Whether the run was an overload, and the client had been connected and over a frame behind for long enough to be cut.
+/// The time for which it was stalled, or its link was full, does not count.
 fn was_late(step: &Step) -> bool {
-    step.stream.history.setting.late_after.is_some_and(|age| {
-        step.stream.connected_at + age <= step.now
-            && step.stream.frontier.iter().any(|had| is_next_older(step, had, age))
-    })
+    let (stream, history) = (step.stream, step.stream.history);
+    let Some(mut age) = history.setting.late_after else { return false };
+    let ends = stream.stalls.iter().skip(1).map(|(at, _)| *at).chain([step.now]);
+    let stalls = stream.stalls.iter().zip(ends).filter(|((_, shards), _)| !shards.is_empty());
+    let mut waits = Vec::from_iter(stalls.map(|((from, _), until)| (*from, until)));
+    waits.extend(&stream.link_full);
+    waits.sort_by_key(|(_, until)| std::cmp::Reverse(*until));
+    let mut counted_from = step.now;
+    for (from, until) in waits {
+        if step.now - until < age {
+            age += until.min(counted_from) - from;
+            counted_from = counted_from.min(from);
+        }
+    }
+    let missed = stream.frontier.iter().filter_map(|(shard, had)| {
+        let timeline = history.timeline(shard)?;
+        Some(timeline.edits_between(had, step.end.get(shard).unwrap_or(timeline.last())).len())
+    });
+    stream.connected_at + age <= step.now
+        && stream.frontier.iter().any(|had| is_next_older(step, had, age))
+        && missed.sum::<usize>() > history.setting.changes_a_frame
 }
 
 /// Whether the transaction after this position was at least so old when the frame came.
