@@ -12,6 +12,8 @@ The promises concerned: Unknown; probably L1 and S5, possibly R1.
 
 Three full-size runs of ff2859ff on a quiet machine broke no promise.
 
+At a fifth of its size, on servers that got about 30% of a core each, it broke L1 and S5 because clients were still behind at the end. That is [edges-21](edges-21-three-armies-on-the-march-put-gateways-so.md). It does not prove what the first runs broke.
+
 ## Test
 
 None shows it.
