@@ -150,7 +150,12 @@ pub fn thread_demands(pid: u32) -> std::collections::BTreeMap<u32, Duration> {
         let nanos = times.split(' ').take(2).map(|it| it.parse::<u64>().ok()).sum::<Option<_>>()?;
         Some((thread.file_name().to_str()?.parse().ok()?, Duration::from_nanos(nanos)))
     };
-    std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(of_thread).collect()
+    std::fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(of_thread)
+        .collect()
 }
 
 /// Touches this much memory, or a quarter of what is free, and gives it back. A new virtual machine may get each page

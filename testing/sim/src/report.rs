@@ -117,7 +117,9 @@ fn judge(sim: &mut Sim) -> Report {
             .then_some(scenario.limits.shard.carried_bytes / 512),
         outages: std::mem::take(&mut sim.outages.record),
         patience: scenario.is_timed.then_some(PATIENCE),
-        late_after: sim.late_after().filter(|_| rare.iter().any(|(path, _)| *path == "gateway: a late stream is reset")),
+        late_after: sim
+            .late_after()
+            .filter(|_| rare.iter().any(|(path, _)| *path == "gateway: a late stream is reset")),
         changes_a_frame: scenario.changes_a_frame,
         due: sim.failure.is_none().then_some(sim.now),
         ..Setting::new(scenario.grid, schema, rules, scenario.retention, EPOCH)

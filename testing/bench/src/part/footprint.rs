@@ -152,7 +152,8 @@ impl Footprint {
     pub fn sample(&mut self, at: f64, pid: Option<u32>, data: Option<&Path>) {
         let last = self.samples.last();
         let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
-        let earlier = std::mem::replace(&mut self.last_demands, pid.map(host::thread_demands).unwrap_or_default());
+        let earlier =
+            std::mem::replace(&mut self.last_demands, pid.map(host::thread_demands).unwrap_or_default());
         let growths = self.last_demands.iter().filter_map(|(id, total)| total.checked_sub(*earlier.get(id)?));
         let demand = last.map_or(0.0, |last| last.demand) + growths.max().unwrap_or_default().as_secs_f64();
         let mut sample =
