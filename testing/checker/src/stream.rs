@@ -142,7 +142,9 @@ pub struct Stream<'h> {
     /// When it last gave up a result of shared tables.
     pub gave_up_shared_at: Option<Moment>,
     /// When it gave up each of `unsubscribed`.
-    pub unsubscribed_at: BTreeMap<SubscriptionId, Moment>,
+    unsubscribed_at: BTreeMap<SubscriptionId, Moment>,
+    /// Those of them that a frame has ended, with that time.
+    pub given_up: Vec<(Moment, Rc<Watch>)>,
     pub connected_at: Moment,
     pub away: bool,
     /// When its link last became good, or `None` while it is slow.
@@ -221,6 +223,7 @@ impl<'h> Stream<'h> {
             unsubscribed: Vec::new(),
             gave_up_shared_at: None,
             unsubscribed_at: BTreeMap::new(),
+            given_up: Vec::new(),
             connected_at: Moment(0),
             link_full: Vec::new(),
             away: false,
@@ -315,6 +318,7 @@ impl<'h> Stream<'h> {
         self.asked.clear();
         self.unsubscribed.clear();
         self.unsubscribed_at.clear();
+        self.given_up.clear();
         let Some(token) = hello.token else {
             self.go_back_to(Frontier::default(), &[], hello.floors);
             self.presented = Presented::Nothing;
@@ -407,6 +411,8 @@ impl<'h> Stream<'h> {
                 (it.answered, it.game_version) = (self.answered_at_hello.clone(), watch.game_version)
             });
         }
+        let given_up = |id| Some((*self.unsubscribed_at.get(id)?, self.watches.get(id)?.0.clone()));
+        self.given_up.extend(frame.ended.iter().filter_map(given_up));
         let end: Frontier = frame.frontier.iter().chain(frame.left.iter()).collect();
         let to = self.history.cut(&frame.frontier);
         let reach = self.reach(now, frame, &end);

@@ -250,26 +250,32 @@ fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_i
 }
 
 /// The client's friend leaves for the second zone. The client gives up its query of that friend at `gives_up` ms,
-/// and at 8 s gets a reset with a change of its own row that was made at 1 s.
-fn blames_a_stream_that_gave_up_a_query(stopped: ShardId, gives_up: u64) -> bool {
+/// and at 8 s gets a reset with a change of its own row that was made at 1 s. With `is_split`, a frame just before that ends
+/// the query, as when a backlog takes several frames.
+fn blames_a_stream_that_gave_up_a_query(stopped: ShardId, gives_up: u64, is_split: bool) -> bool {
     let (mut scene, friend) = (Scene::new(GAME), key_at_home_in(ZONES[0]));
     scene.commit(ms(2), ZONES[0], Change::Insert(player(friend, ZONES[0])));
     scene.update(ms(3), 1, [Value::Null, Value::Int(friend.0 as i64)]);
     let (frontier, id) = (scene.subscribe("me").frontier, SubscriptionId(2));
     scene.send(ms(30), ClientMessage::Subscribe(Subscription { id, ..subscription("friend") }));
     let sections = vec![Section { subscription: id, fresh: true, ops: Ops::default() }];
-    scene.receive(ms(40), ServerMessage::Frame(Frame { frontier, sections, ..Frame::default() }));
+    let empty = Frame { frontier, ..Frame::default() };
+    scene.receive(ms(40), ServerMessage::Frame(Frame { sections, ..empty.clone() }));
 
     scene.stop(stopped);
     let transit = Transit { row: player(friend, ZONES[1]), to: ZONES[1], seq: Seq(1) };
     scene.commit(ms(950), ZONES[0], Change::Depart { transit, old: Some(player(friend, ZONES[0]).cells) });
     scene.update(ms(1000), 0, [500, 600].map(|x| Value::Point(Point { x, y: 500 })));
     scene.send(ms(gives_up), ClientMessage::Unsubscribe(id));
+    let mut ended = vec![id];
+    if is_split {
+        scene.receive(ms(8000), ServerMessage::Frame(Frame { ended: std::mem::take(&mut ended), ..empty }));
+    }
     let frame = Frame {
         reset: Some(Reset::Expired),
         frontier: Frontier::from_iter([(ZONES[0], Position(5))]),
         sections: vec![Section { subscription: SubscriptionId(1), fresh: true, ops: Ops::default() }],
-        ended: vec![id],
+        ended,
         ..Frame::default()
     };
     scene.receive(ms(8000), ServerMessage::Frame(frame));
@@ -279,14 +285,18 @@ fn blames_a_stream_that_gave_up_a_query(stopped: ShardId, gives_up: u64) -> bool
 /// Bug checks-2560.
 #[test]
 fn l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone() {
-    let is_blamed = blames_a_stream_that_gave_up_a_query(ZONES[1], 7970);
-    assert!(!is_blamed, "a stream that touched the stopped zone was blamed");
+    for is_split in [false, true] {
+        let is_blamed = blames_a_stream_that_gave_up_a_query(ZONES[1], 7970, is_split);
+        assert!(!is_blamed, "a stream that touched the stopped zone was blamed");
+    }
 }
 
 #[test]
 fn l3_is_broken_if_a_query_was_given_up_long_before_or_touched_no_stopped_zone() {
-    assert!(blames_a_stream_that_gave_up_a_query(ZONES[1], 4500));
-    assert!(blames_a_stream_that_gave_up_a_query(ZONES[2], 7970));
+    for is_split in [false, true] {
+        assert!(blames_a_stream_that_gave_up_a_query(ZONES[1], 4500, is_split));
+        assert!(blames_a_stream_that_gave_up_a_query(ZONES[2], 7970, is_split));
+    }
 }
 
 #[test]

@@ -271,12 +271,9 @@ fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> 
         positions.map(|position| timeline.stamp(Position(position)))
     });
     let stamps: BTreeSet<_> = later.chain([first]).collect();
-    // A query that this frame ends counts if it outlasted `until`, and the frame came promptly once it was given up.
-    let counts = |id: &&_| {
-        let given_up = step.stream.unsubscribed_at.get(*id).zip(setting.patience);
-        given_up.is_some_and(|(when, patience)| until <= *when && step.now <= *when + patience)
-    };
-    let ended = step.frame.ended.iter().filter(counts).filter_map(|id| Some(&step.stream.watches.get(id)?.0));
+    // A query that has ended counts if it outlasted `until`, and the frame came promptly once it was given up.
+    let counts = |when: Moment| until <= when && setting.patience.is_some_and(|it| step.now <= when + it);
+    let ended = step.stream.given_up.iter().filter(|(when, _)| counts(*when)).map(|(_, watch)| watch);
     let watches: Vec<_> = step.parts.iter().map(|part| &part.watch).chain(ended).collect();
     let mut shards = BTreeSet::new();
     for cut in stamps.into_iter().filter_map(|stamp| history.cut(&history.frontier_by_stamp(stamp))) {
