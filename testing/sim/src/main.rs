@@ -55,6 +55,10 @@ fn bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if args.focus == Some(Focus::Upgrade) && !planted::ARE_COMPILED {
+        eprintln!("a release build cannot play the next release: build with --profile sim");
+        return ExitCode::FAILURE;
+    }
     // A release build stops at a panic, so the seed must be named first.
     let usual_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
