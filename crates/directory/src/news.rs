@@ -18,6 +18,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(3);
 const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 /// A shard's load is an average over about this long, so that a burst moves nothing.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
+/// A copy costs far more than a change of writers, so replicas follow an average over this long.
+const LASTING_LOAD_WINDOW: Duration = Duration::from_secs(60);
 /// About what a writer spends on replicating a transaction, answering it and feeding it to gateways. Nodes do that for all
 /// their shards together, so they cannot time it for one.
 const TRANSACTION_TIME: Duration = Duration::from_micros(10);
@@ -80,6 +82,7 @@ pub struct GroupNews {
     pub voters: Vec<ReplicaId>,
     pub map_version: u64,
     pub load: Load,
+    pub lasting_load: Load,
     term: u64,
     position: Position,
     run_time: Duration,
@@ -173,25 +176,38 @@ impl News {
         run_time: Duration,
     ) {
         let ReplicaReport { group, term, position, voters, .. } = report;
-        let load = match self.groups.get(&group) {
+        let [load, lasting_load] = match self.groups.get(&group) {
             // A deposed writer, unless the later one has long been silent: an override may take a term back.
             Some(old) if old.term > term && now - old.heard <= SILENT_AFTER => return,
             Some(old) => {
-                let (span, window) = ((now - old.heard).as_secs_f64(), LOAD_WINDOW.as_secs_f64());
-                let average = |rate: f64, added: f64| (rate * window + added) / (window + span);
+                let span = (now - old.heard).as_secs_f64();
                 let transactions = position.0.saturating_sub(old.position.0) as f64;
                 // Each process counts its own time. The shard keeps its load until a new writer has reported twice.
                 let ran = run_time.checked_sub(old.run_time).filter(|_| old.writer == writer);
-                Load {
-                    transactions_a_second: average(old.load.transactions_a_second, transactions),
-                    running: ran.map_or(old.load.running, |ran| average(old.load.running, ran.as_secs_f64())),
-                }
+                [(old.load, LOAD_WINDOW), (old.lasting_load, LASTING_LOAD_WINDOW)].map(|(load, window)| {
+                    let window = window.as_secs_f64();
+                    let average = |rate: f64, added: f64| (rate * window + added) / (window + span);
+                    Load {
+                        transactions_a_second: average(load.transactions_a_second, transactions),
+                        running: ran.map_or(load.running, |ran| average(load.running, ran.as_secs_f64())),
+                    }
+                })
             }
-            None => Load::default(),
+            None => Default::default(),
         };
         self.groups.insert(
             group,
-            GroupNews { writer, voters, map_version, load, term, position, run_time, heard: now },
+            GroupNews {
+                writer,
+                voters,
+                map_version,
+                load,
+                lasting_load,
+                term,
+                position,
+                run_time,
+                heard: now,
+            },
         );
     }
 

@@ -1,7 +1,8 @@
 //! Moving the replicas of the busiest shards apart.
 //!
 //! A node is founded with one patch of the world, so a city's zones all begin on the same few nodes, and passing
-//! writers among those is not enough. A node's heat is the processor time of the shards that it writes or follows.
+//! writers among those is not enough. A node's heat is the processor time of the shards that it writes or follows,
+//! over about a minute.
 
 use super::replicas::MOVES_AT_ONCE;
 use super::{Layout, Slot};
@@ -17,7 +18,7 @@ const MARGIN: f64 = 0.2;
 
 impl Slot {
     pub(super) fn heat(&self, node: NodeId) -> f64 {
-        let load = self.activity.map(|activity| activity.load).unwrap_or_default();
+        let load = self.activity.map(|activity| activity.lasting_load).unwrap_or_default();
         if self.placement.writer == node { load.of_writer() } else { load.of_follower() }
     }
 }

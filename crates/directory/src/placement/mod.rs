@@ -36,6 +36,7 @@ impl Placer {
             Some(Activity {
                 writer: news.writer,
                 load: news.load,
+                lasting_load: news.lasting_load,
                 settled: news.voters.len() == placement.replicas.len()
                     && placement.replicas.iter().all(arrived)
                     && (!was_taken_back || news.map_version >= map.version),
@@ -63,7 +64,13 @@ impl Placer {
 pub fn settle(map: &mut Map) {
     loop {
         let idle = |_, placement: &Placement| {
-            Some(Activity { writer: placement.writer, load: Load::default(), settled: true, resting: false })
+            Some(Activity {
+                writer: placement.writer,
+                load: Load::default(),
+                lasting_load: Load::default(),
+                settled: true,
+                resting: false,
+            })
         };
         let mut layout = Layout::new(map, |_| Health::Well, idle);
         if layout.spread_replicas(f64::INFINITY) == 0 && layout.spread_writers().is_empty() {
@@ -109,6 +116,7 @@ struct Slot {
 struct Activity {
     writer: NodeId,
     load: Load,
+    lasting_load: Load,
     /// Its voters are those of its placement.
     settled: bool,
     resting: bool,

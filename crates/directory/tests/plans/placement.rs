@@ -284,6 +284,21 @@ fn a_few_busy_shards_come_to_rest_whatever_their_loads() {
     }
 }
 
+/// Bug x-sweep-c8. Every four seconds, two other zones of twelve are the busy ones.
+#[test]
+fn a_load_that_keeps_shifting_has_no_shard_copied_over_and_over() {
+    let mut stage = Stage::new(4, 3, 5);
+    for turn in 0..14 {
+        stage
+            .loads
+            .extend((0..12).map(|zone| (ShardId(zone), if zone % 6 == turn % 6 { 30_000 } else { 2500 })));
+        stage.run(4);
+    }
+    let copies = Vec::from_iter(stage.map().placements.iter().map(|it| it.newest.0 - 3));
+    // Two are for the load, and one may even out the counts of replicas.
+    assert!((1..=3).contains(copies.iter().max().unwrap()), "copies in a minute: {copies:?}");
+}
+
 #[test]
 fn a_node_with_a_wrong_clock_keeps_its_replicas_and_writes_only_what_no_other_can() {
     let (mut stage, wrong) = (Stage::new(3, 3, 3), NodeId(1));
