@@ -6,7 +6,8 @@ use crate::queries::{Keys, Scope, Select};
 use crate::world::GRID;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use zonedb_model::{Key, Point, ShardId, Value};
+use zonedb_model::planted::{self, Bug};
+use zonedb_model::{Key, Point, ShardId, Stamp, Value};
 use zonedb_protocol::Op;
 
 const CALLS_OF_A_GUILD: &str = "
@@ -124,6 +125,32 @@ impl Play {
         assert_eq!(crate::first_violation(self).map(|it| it.what), None);
         assert_eq!(heard, zones);
     }
+}
+
+/// The member leaves, and its guild then makes a decree. The guild's zone stamps that above all the times that it has
+/// closed, as it would if a majority had echoed them. If it `restarts` first, with a slow clock, it knows only its log.
+/// Returns whether the oracle and the checker each reject a frame.
+fn judges_reject_a_decree(bug: Option<Bug>, restarts: bool) -> [bool; 2] {
+    planted::plant(bug);
+    let (mut play, zone) = (Play::scene(the_members_guild(), 1000), usize::from(FIRST.0));
+    play.enlist(Some(GUILD));
+    play.finish();
+    play.enlist(None);
+    play.finish();
+    let clock = if restarts { 0 } else { play.world.closings[zone].0 + 1 };
+    play.world.shards[zone].set_clock(Stamp(clock));
+    play.call(FIRST, "march", "guild", GUILD, [Value::Int(FIRST.0.into())]);
+    play.finish();
+    planted::plant(None);
+    let verdict = judge(&play, &mut Counts::default(), false);
+    [verdict.is_err_and(|why| why.starts_with("frame")), crate::first_violation(&play).is_some()]
+}
+
+#[test]
+fn both_judges_find_that_an_echoed_watermark_does_not_survive_a_restart() {
+    assert_eq!(judges_reject_a_decree(Some(Bug::CloseTimeWithoutLogging), false), [false; 2]);
+    assert_eq!(judges_reject_a_decree(Some(Bug::CloseTimeWithoutLogging), true), [true; 2]);
+    assert_eq!(judges_reject_a_decree(None, true), [false; 2]);
 }
 
 #[test]

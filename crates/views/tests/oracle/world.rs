@@ -25,6 +25,8 @@ pub struct World {
     pub now: Moment,
     /// Whether the game has the calls of `crowd.ts`.
     pub is_crowded: bool,
+    /// The latest time that each shard has been asked to close.
+    pub closings: Vec<Stamp>,
     logic: Box<dyn Logic>,
     /// How far each writer's clock is ahead, in microseconds.
     skews: Vec<u64>,
@@ -47,6 +49,7 @@ impl World {
             logs: vec![Vec::new(); SHARDS],
             now: Moment(0),
             is_crowded: false,
+            closings: vec![Stamp(0); SHARDS],
             logic: zonedb_script::load(game).unwrap(),
             skews: (0..SHARDS).map(|_| 1000 * random.random_range(0..=most)).collect(),
             calls: 0,
@@ -112,6 +115,10 @@ impl World {
     }
 
     pub fn ask(&mut self, shard: ShardId, awaiting: Option<Receipt>, ask: Ask) -> Result<Answer, Decline> {
+        if let Ask::Close(_, stamp) = ask {
+            let latest = &mut self.closings[usize::from(shard.0)];
+            *latest = stamp.max(*latest);
+        }
         let request = Request { ticket: 0, shard, awaiting: awaiting.map(Into::into), ask };
         self.lend(shard, |shard, context| shard.request(context, &request).result)
     }
