@@ -237,6 +237,11 @@ pub trait Host {
     fn on_migration_failed(&mut self) {}
     /// Says that some of the run's time and memory has gone into migrating a row.
     fn on_migrated(&mut self) {}
+    /// Whether that has been said. If such a run uses up its budget, the game may not be at fault: the sweep will spare a
+    /// later run the work of migrating, and only that run shows what the game's own takes.
+    fn has_migrated(&self) -> bool {
+        false
+    }
 
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;

@@ -3,6 +3,9 @@
 use std::time::Duration;
 use zonedb_model::{FastMap, ShardId};
 
+/// The name that the sweep of a zone's migrations is charged to.
+pub const SWEEP: &str = "migrate()";
+
 struct Debt {
     function: String,
     owed: Duration,
@@ -44,14 +47,17 @@ impl Debts {
     }
 
     /// Divides the share of the time that has passed equally among the zones, and then among each zone's functions.
+    /// A sweep gets as much as the zone's other functions together, since they may be slow only until it has ended.
     pub fn pay(&mut self, elapsed: Duration) {
         if self.by_zone.is_empty() {
             return;
         }
         let share = self.terms.zone_share.min(self.terms.total_share / self.by_zone.len() as f64);
         self.by_zone.retain(|_, debts| {
-            let payment = elapsed.mul_f64(share) / debts.len() as u32;
-            debts.iter_mut().for_each(|debt| debt.owed = debt.owed.saturating_sub(payment));
+            let others = (debts.len() as u32 - 1).max(1);
+            let weight = |debt: &Debt| if debt.function == SWEEP { others } else { 1 };
+            let payment = elapsed.mul_f64(share) / debts.iter().map(weight).sum::<u32>();
+            debts.iter_mut().for_each(|debt| debt.owed = debt.owed.saturating_sub(payment * weight(debt)));
             debts.retain(|debt| !debt.owed.is_zero());
             !debts.is_empty()
         });

@@ -9,6 +9,7 @@
 //! - **A share for slow runs.** A function that owes too much for them waits, and the zone's other functions do not.
 //!   For a call or `onAdmit`, its heavy callers wait first, so one caller who can make it slow does not take it from the rest.
 //! - **A far smaller share for runs that run away**, which are those that use up a whole budget. See [`Suspended`].
+//!   A run that has migrated rows counts only as slow, or its debt would outlast the sweep many times over.
 //! - **A share for the first tries of start hooks.** Each zone makes only one, so the node's zones have one debt for them.
 //!
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
@@ -16,7 +17,7 @@
 mod debts;
 mod ticks;
 
-use debts::{Debts, Terms};
+use debts::{Debts, SWEEP, Terms};
 use std::time::Duration;
 use ticks::TickShares;
 use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, Suspended};
@@ -165,7 +166,8 @@ impl Logic for Scheduler {
         let ((shard, work), took) = (self.current, self.logic.last_run_time());
         self.run_time += took;
         if took >= SLOW_RUN {
-            self.charge_slow_run(shard, entry, took, result.as_ref().is_err_and(RunError::has_run_away));
+            let has_run_away = result.as_ref().is_err_and(RunError::has_run_away) && !host.has_migrated();
+            self.charge_slow_run(shard, entry, took, has_run_away);
         }
         match entry {
             Entry::Tick(_) | Entry::Migration => self.ticks.charge_tick(shard, took),
@@ -236,7 +238,7 @@ fn function_of(entry: Entry<'_>) -> &str {
         Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name, _) | Entry::Tick(name) => name,
         Entry::Request(name) | Entry::Replied(name, _) | Entry::Failed(name, _) => name,
         Entry::ZoneStart { name, .. } => name,
-        Entry::Migration => "migrate()",
+        Entry::Migration => SWEEP,
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",

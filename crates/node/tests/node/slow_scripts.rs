@@ -56,6 +56,15 @@ impl World {
         world
     }
 
+    /// Replaces the first game with one that has `more` in place of its hooks.
+    fn publish(&mut self, more: &str) {
+        let map = self.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+        let sources = Sources::single(&format!("{DRIFTMERE}{EXTRAS}{more}"));
+        let game = Arc::new(zonedb_script::compile(&sources, Some(&map.game)).unwrap());
+        let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
+        self.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    }
+
     pub fn keys(&self, home: ShardId) -> impl Iterator<Item = Key> + use<> {
         let grid = self.grid;
         (100..).map(Key).filter(move |key| grid.home(*key) == home)
@@ -267,18 +276,14 @@ fn endless_quick_messages_take_turns_with_timers_and_other_zones() {
     assert!(world.rig.players.longest_wait < ms(500), "a call took {:?}", world.rig.players.longest_wait);
 }
 
+const SLOW_START_HOOK: &str = "import { onZoneStart } from 'zonedb';
+    export const plant = onZoneStart((ctx) => spend(ctx, { ms: 100 }));";
+
 /// A node once ran the hook for all its zones in one turn, lost its elections, and the next writers did the same.
 #[test]
 fn start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long() {
     let mut world = World::new(48, "");
-    let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
-    let source = format!(
-        "import {{ onZoneStart }} from 'zonedb';\n{DRIFTMERE}{EXTRAS}
-        export const plant = onZoneStart((ctx) => spend(ctx, {{ ms: 100 }}));"
-    );
-    let game = Arc::new(zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap());
-    let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
-    world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    world.publish(SLOW_START_HOOK);
     world.rig.until("each zone has tried three times", ms(60_000), |rig| World::logged(rig, "ran") >= 3 * 48);
     assert!(world.rig.hosts.iter().all(|host| host.longest_turn <= ms(200)));
     assert_eq!(world.rig.total(|metrics| metrics.elections_started), world.elections);
@@ -289,18 +294,51 @@ fn start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long() {
 #[test]
 fn the_first_tries_of_a_slow_start_hook_take_half_of_the_thread() {
     let mut world = World::new(48, "");
-    let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
-    let source = format!(
-        "import {{ onZoneStart }} from 'zonedb';\n{DRIFTMERE}{EXTRAS}
-        export const plant = onZoneStart((ctx) => spend(ctx, {{ ms: 100 }}));"
-    );
-    let game = Arc::new(zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap());
-    let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
     let began = world.rig.now;
-    world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    world.publish(SLOW_START_HOOK);
     world.rig.until("each zone has tried", ms(60_000), |rig| World::logged(rig, "ran") >= 48);
     let took = world.rig.now - began;
     assert!(took >= ms(3000), "logic-2412: 1.6 s of slow runs were made in {took:?}");
+}
+
+/// Functions that read all of a zone's pebbles, and then log their names.
+const READERS: [&str; 6] = ["tick", "timer0", "timer1", "timer2", "timer3", "hook"];
+
+/// Publishes a migration of 100 pebbles, which takes 2 s, under `READERS`. Returns when the first of those has run.
+fn migrate_under_readers(within: Duration) -> World {
+    let pebbles = r#"import { everyRow, migrate, onZoneStart } from 'zonedb';
+        export const pebble = table({ id: t.key(), at: t.position() });
+        export const announce = handler({ name: t.string() }, (ctx, { name }) => ctx.log(name));
+        const read = (name) => (ctx) => { if (ctx.all(pebble).length) ctx.send(player, 1, announce, { name }); };
+        export const tick = everyRow(bomb, 100, read("tick"));
+        export const [timer0, timer1, timer2, timer3] = [0, 1, 2, 3].map((n) => handler({}, read(`timer${n}`)));
+        export const strew = call(player, {}, (ctx) => {
+          const at = ctx.zone.centre;
+          for (let n = 0; n < 100; n++) ctx.insert(pebble, { at });
+          for (const timer of [timer0, timer1, timer2, timer3]) ctx.setTimer(bomb, ctx.insert(bomb, { at }), timer, 1000, {});
+        });"#;
+    let mut world = World::new(2, pebbles);
+    world.call(ZONE, "strew", &[]);
+    let more = r#"export const polish = migrate(pebble, () => ({}));
+        export const hook = onZoneStart(read("hook"));"#;
+    world.publish(&format!("{pebbles}{more}"));
+    world.rig.run(ms(500));
+    world.rig.hosts.iter_mut().for_each(|host| host.lines.clear());
+    world.rig.until("the sweep has ended", within, |rig| READERS.iter().any(|it| World::logged(rig, it) > 0));
+    world
+}
+
+/// Bug tally-6.
+#[test]
+fn functions_that_a_slow_migration_has_held_up_run_soon_after_its_sweep() {
+    let mut world = migrate_under_readers(ms(120_000));
+    world.rig.until("all have run", ms(10_000), |rig| READERS.iter().all(|it| World::logged(rig, it) > 0));
+}
+
+/// That is an eighth of the thread, or 16 s. The readers may then need 6 s to pay for their last tries.
+#[test]
+fn a_sweep_keeps_half_of_its_zones_share_however_many_functions_wait_for_it() {
+    migrate_under_readers(ms(24_000));
 }
 
 /// A monster's run takes its `ms`, and is logged by that. From 30 ms on it has run away.

@@ -4,6 +4,7 @@
 //! A migration is pure, so it may be computed for any number of reads. It takes effect when its result is written.
 
 use super::Run;
+use crate::budget::Spent;
 use crate::convert::Shape;
 use crate::declare::Declared;
 use crate::engine::Engine;
@@ -134,6 +135,11 @@ impl Run<'_> {
         }
         // The migration's error may quote the row, and the game must not catch it and go on without the row.
         drop(self.convert.cx.catch());
+        // The run and its other migrations have had their part of these, so only the sweep can tell that this one fails.
+        if matches!(self.game.budget.spent(), Some(Spent::Time | Spent::Memory)) {
+            self.host().on_migrated();
+            self.pay(0)?;
+        }
         self.host().on_migration_failed();
         let name = &table.table.name;
         self.end(format!(

@@ -593,6 +593,10 @@ impl Host for Draft<'_> {
         self.has_migrated = true;
     }
 
+    fn has_migrated(&self) -> bool {
+        self.has_migrated
+    }
+
     fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
         let declared = self.table(table)?;
         self.check_writable(table)?;

@@ -117,7 +117,7 @@ impl<'a> Transaction<'a> {
         draft.is_completing = scene.is_completing(entry);
         draft.is_for_zone = scene.is_for_zone(entry);
         let value = context.logic.run(entry, args, &mut draft);
-        let value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
+        let mut value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
         if draft.writer.is_clock_unchecked && draft.has_read_clock.get() {
             draft.meet(Obstacle::Undated, "it needs the time, and its node hears no other machine".into());
         }
@@ -129,10 +129,10 @@ impl<'a> Transaction<'a> {
             );
         }
         if let Some(error) =
-            value.as_ref().err().filter(|it| it.has_run_away() || it.kind == RunErrorKind::OverLimit)
+            value.as_mut().err().filter(|it| it.has_run_away() || it.kind == RunErrorKind::OverLimit)
         {
-            // The sweep will spare a later run the work of migrating, and only that run shows what the game's own takes.
             let obstacle = if draft.has_migrated && error.has_run_away() {
+                error.reason += " (It had to migrate rows, so it may work once their migration has ended.)";
                 Obstacle::RowNotReady
             } else {
                 Obstacle::Limit

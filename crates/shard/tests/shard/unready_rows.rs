@@ -43,29 +43,54 @@ fn every_kind_of_message_waits_for_a_failed_migration_to_be_corrected() {
     assert_eq!((count(&world, key), dead_letters(&world), troubles(&mut world)), (4, 0, String::new()));
 }
 
-/// Bug upgrades-6. A run may look at the clock 30 times. The migration makes about 20 looks, and so does the handler.
+/// `work` makes about 20 looks at the clock.
+const WORK: &str =
+    "const work = () => { for (let n = 0; n < 20; n++) LONG.trim(); }, LONG = 'x'.repeat(70000);";
+
+/// Adds a migration that does that work. From then on, a run may look at the clock 30 times.
+fn migrate_slowly(world: &mut World, source: &str) {
+    thread_local!(static LOOKS: Cell<u64> = const { Cell::new(0) });
+    let slow = format!("{source} export const age = migrate(player, () => (work(), {{}}));");
+    let slow = compile(&slow, Some(&compile(source, None, &[])), &[]);
+    world.switch_to(2, &slow);
+    let clock = || Duration::from_secs(LOOKS.replace(LOOKS.get() + 1));
+    world.logic =
+        zonedb_script::load_within(&slow, Some(TimeLimit { clock, limit: Duration::from_secs(30) })).unwrap();
+}
+
+/// Bug upgrades-6.
 #[test]
 fn a_timer_or_message_whose_time_went_into_migrating_its_rows_runs_after_the_sweep() {
-    thread_local!(static LOOKS: Cell<u64> = const { Cell::new(0) });
     let source = format!(
-        "{HEAD}{MORE} const work = () => {{ for (let n = 0; n < 20; n++) LONG.trim(); }}, LONG = 'x'.repeat(70000);
+        "{HEAD}{MORE}{WORK}
          function complete(ctx) {{ const {{ count }} = ctx.get(player, ctx.key); work(); ctx.update(player, ctx.key, {{ count: count + 1 }}); }}"
     );
     let mut world = World::running(&source);
     let (key, payer) = (world.join(A, A), world.join(B, B));
     world.call(key, "arm", &[]).unwrap();
-    let slow = format!("{source} export const age = migrate(player, () => (work(), {{}}));");
-    let slow = compile(&slow, Some(&compile(&source, None, &[])), &[]);
-    world.switch_to(2, &slow);
-    let clock = || Duration::from_secs(LOOKS.replace(LOOKS.get() + 1));
-    world.logic =
-        zonedb_script::load_within(&slow, Some(TimeLimit { clock, limit: Duration::from_secs(30) })).unwrap();
+    migrate_slowly(&mut world, &source);
     world.wall = world.wall + Duration::from_secs(1);
     begin(&mut world, B, payer, "pay", &[number(key)]).unwrap();
     world.carry(B, A);
     assert!(troubles(&mut world).contains("too long"));
     world.settle();
     assert_eq!((count(&world, key), dead_letters(&world)), (5, 0));
+}
+
+/// Bug tally-5. The call makes about 20 of its 30 looks at the clock before it reads the row.
+#[test]
+fn a_call_whose_time_ends_in_a_sound_migration_is_not_told_that_it_fails() {
+    let source = format!(
+        "{HEAD}{MORE}{WORK} function complete() {{}}
+         export const peek = call(player, {{}}, (ctx) => {{ work(); ctx.get(player, ctx.key); }});"
+    );
+    let mut world = World::running(&source);
+    let key = world.join(A, A);
+    migrate_slowly(&mut world, &source);
+    let outcome = format!("{:?}", begin(&mut world, A, key, "peek", &[]));
+    assert!(outcome.contains("too long") && outcome.contains("once their migration has ended"), "{outcome}");
+    world.settle();
+    world.call(key, "peek", &[]).unwrap();
 }
 
 /// Bug leads-3.

@@ -59,6 +59,7 @@ pub struct Host {
 }
 
 /// A game whose runs take no time, unless they fail with "took N ms". After "ran away and", that was a whole budget.
+/// The sweep takes 20 ms to migrate a row, and any other run that migrates rows uses up its time.
 struct Timed {
     logic: Box<dyn Logic>,
     last: Duration,
@@ -73,8 +74,12 @@ impl Logic for Timed {
         {
             error.kind = logic::RunErrorKind::OverBudget;
         }
+        if host.has_migrated() {
+            result = Err(RunError { kind: logic::RunErrorKind::OutOfTime, reason: "took 250 ms".into() });
+        }
+        let usual = if entry == Entry::Migration { 20 } else { 0 };
         let took = |error: &RunError| error.reason.split_once("took ")?.1.strip_suffix(" ms")?.parse().ok();
-        self.last = Duration::from_millis(result.as_ref().err().and_then(took).unwrap_or(0));
+        self.last = Duration::from_millis(result.as_ref().err().and_then(took).unwrap_or(usual));
         self.total.update(|total| total + self.last);
         result
     }
