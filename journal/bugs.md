@@ -445,6 +445,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [waits-6](bugs/waits-6-moving-a-lagging-feed-wedges-the-gateway.md) | Moving a lagging feed wedges the gateway, which then sends all its clients away | fixed |
 | [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | fixed |
 | [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | fixed |
+| [tally-6](bugs/tally-6-waiting-runs-starve-a-slow-sweep.md) | Runs that waited for a slow migration starved its sweep | fixed |
 
 ## Other broken promises
 
@@ -598,6 +599,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | partly fixed |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |
+| [tally-5](bugs/tally-5-call-is-told-that-a-sound-migration-fails.md) | A call was told that a sound migration fails | fixed |
 
 ## The project's own checks
 

@@ -37,7 +37,9 @@ A prototype ran three nodes with 2,025 zones on one shared machine, once or twic
 A gateway's thread asks a zone at most every 25 ms. It asks at once for an unsent change, and after a second for anything else.
 
 The oracle plants four weaker rules, and both its judges find each: taking every mirror's head, guarding only the zones of followed rows, an announced watermark, and closing time while zones still join at their floors.
-The simulator did not find the watermark in 2,000 seeds, probably because its nodes share a clock. The echoed and the bounded watermark are not planted, because each needs a protocol of its own.
+The simulator did not find the watermark in 2,000 seeds, probably because its nodes share a clock.
+A scene of the oracle stands in for the echoed watermark, without its protocol: a zone keeps its unlogged promises until it restarts with a slow clock. Both judges accept it without the restart, and reject it with one.
+The bounded watermark is not planted. By reasoning, no judge of frames could find it: its frames are exact cuts, and R7 goes by logical timestamps. Its jump of the clock only parts those from real time, which `crates/node/tests/node/stamps.rs` checks.
 
 ## What went wrong on the way
 

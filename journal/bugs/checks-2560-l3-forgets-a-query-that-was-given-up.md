@@ -26,6 +26,8 @@ Zone 6 was in neither of the frame's frontiers, so the check saw no reason for t
 
 `shards_passed` also counts a query that the frame ends, if the client gave it up after the frame was overdue and the frame then came within the patience of 3 s. With that, the seed passes.
 
+The same now holds for the frames after that one, within the same 3 s. In seed 38 of `--focus shared` at commit 9f4ff06d, a client had been told that it was stalled by a stopped zone, and gave up that query 4 s later. Its backlog came 36 ms after that in seven frames, and the check excused only the first. The review below is of the first fix.
+
 ## Test
 
 `l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone`, in `testing/sim/tests/checks.rs`, failed before the fix.
