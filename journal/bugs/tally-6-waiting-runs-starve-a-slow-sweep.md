@@ -1,6 +1,6 @@
 # tally-6: Runs that waited for a slow migration starved its sweep
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -27,4 +27,8 @@ Keeping the rows that a failed run has migrated would waste nothing, but needs a
 
 During a slow sweep, the zone's other slow functions have half of its share between them. An endless loop that reads an unmigrated row gets the share of slow runs until that row is rewritten.
 
-A slow migration is still slow. Beside waiting runs its sweep has an eighth of a thread, and less if over two of the node's zones have slow runs. Work that cannot migrate its rows within its own time waits for that long.
+## What is left
+
+The tester's record still failed when it was run again. That run published nine migrations, and was judged 32 s after the last, while the sweeps were still rewriting rows.
+
+Beside waiting runs its sweep has an eighth of a thread, and less if over two of the node's zones have slow runs. Work that cannot migrate its rows within its own time waits for that long. `functions_that_wait_for_a_sweep_do_not_slow_it` is expected to fail.

@@ -304,8 +304,8 @@ fn the_first_tries_of_a_slow_start_hook_take_half_of_the_thread() {
 /// Functions that read all of a zone's pebbles, and then log their names.
 const READERS: [&str; 6] = ["tick", "timer0", "timer1", "timer2", "timer3", "hook"];
 
-/// Publishes a migration of 100 pebbles, which takes 2 s, under `READERS`. Returns when the first of those has run.
-fn migrate_under_readers(within: Duration) -> World {
+/// Publishes a migration of 100 pebbles, which takes 2 s, under `READERS`. Returns how long the first of those waits.
+fn migrate_under_readers() -> (World, Duration) {
     let pebbles = r#"import { everyRow, migrate, onZoneStart } from 'zonedb';
         export const pebble = table({ id: t.key(), at: t.position() });
         export const announce = handler({ name: t.string() }, (ctx, { name }) => ctx.log(name));
@@ -324,21 +324,32 @@ fn migrate_under_readers(within: Duration) -> World {
     world.publish(&format!("{pebbles}{more}"));
     world.rig.run(ms(500));
     world.rig.hosts.iter_mut().for_each(|host| host.lines.clear());
-    world.rig.until("the sweep has ended", within, |rig| READERS.iter().any(|it| World::logged(rig, it) > 0));
-    world
+    let took = world
+        .rig
+        .until("the sweep has ended", ms(120_000), |rig| READERS.iter().any(|it| World::logged(rig, it) > 0));
+    (world, took)
 }
 
 /// Bug tally-6.
 #[test]
 fn functions_that_a_slow_migration_has_held_up_run_soon_after_its_sweep() {
-    let mut world = migrate_under_readers(ms(120_000));
+    let (mut world, _) = migrate_under_readers();
     world.rig.until("all have run", ms(10_000), |rig| READERS.iter().all(|it| World::logged(rig, it) > 0));
 }
 
 /// That is an eighth of the thread, or 16 s. The readers may then need 6 s to pay for their last tries.
 #[test]
 fn a_sweep_keeps_half_of_its_zones_share_however_many_functions_wait_for_it() {
-    migrate_under_readers(ms(24_000));
+    let (_, took) = migrate_under_readers();
+    assert!(took < ms(24_000), "the sweep took {took:?}");
+}
+
+/// What is left of tally-6. With its zone's whole share, the sweep would take 8 s.
+#[test]
+#[should_panic(expected = "tally-6")]
+fn functions_that_wait_for_a_sweep_do_not_slow_it() {
+    let (_, took) = migrate_under_readers();
+    assert!(took < ms(15_000), "tally-6: the sweep took {took:?}");
 }
 
 /// A monster's run takes its `ms`, and is logged by that. From 30 ms on it has run away.
