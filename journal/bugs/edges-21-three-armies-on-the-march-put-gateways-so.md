@@ -76,7 +76,7 @@ A stream that loses five seconds is now reset or shed ([ending-overload.md](../e
 - **Ordinary calls were refused once frames were 0.4 s late,** since a frame earned one call. It now earns four until it is a second late, and beyond that fewer by the cube of its lateness.
   So an overloaded gateway's rounds can settle above a second, where they were shorter. The test is `no_ordinary_call_is_refused_while_frames_are_under_a_second_late`.
 
-The bug stays open. These runs shared 32 cores with a load average of 55 to 490, so each server got a quarter to three quarters of a core.
+The bug stays open. These runs shared 32 cores with a load average of 20 to 490, so no server got a whole core.
 
 | Workload | Size | Runs that kept every promise |
 |---|---|---|
@@ -85,11 +85,13 @@ The bug stays open. These runs shared 32 cores with a load average of 55 to 490,
 | `storm_tls.toml` | 0.17, on 3 gateways and 2 edges | 4 of 4 |
 | `capacity.toml` | 0.2, on 2 gateways and 2 edges | 2 of 5. `f59cbf88` failed beside one of the others |
 | `three_armies.toml` | 0.35, on 3 gateways | 0 of 1, as for `f59cbf88` |
-| `three_armies.toml` | Whole | 0 of 1, with 23% of a core for each gateway |
-| The wave of [stress-1](stress-1-wave-of-logins-never-ends.md) | Whole | 0 of 4. Snapshots kept coming, but not all within the run: 4,662 of 6,000 with 72% of a core for the edge |
+| `three_armies.toml` | Whole | 0 of 2, with 23% and 71% of a core for each gateway |
+| The wave of [stress-1](stress-1-wave-of-logins-never-ends.md) | Whole | 3 of 3 with at least 85% of a core for the edge, and 0 of 4 with at most 72%. Snapshots then kept coming, but not all within the run |
 
 What is left:
 
 - **When every gateway is overloaded, shedding ends connections, and over TLS the reconnects load the edges further.** One failed run of `capacity.toml` had 111,000. An edge could instead keep such a client waiting. That was not tried.
+- **Shedding seems to spread an overload that most gateways share.** In the whole `three_armies.toml` at 71% of a core, 35,568 bots had not caught up at the end, after 456,000 reconnects.
+  A build that only resets had 16,393 and 78,000, at 67%. `f59cbf88` had 41,308 and 434,000, but at 40%. These are single runs. A gateway should probably shed only if another is known to have room.
 - A client that is shed has 30 s to lose at its next gateway, so views were up to 55 s late in a run that did converge.
 - `a_deep_overload_leaves_no_client_far_behind` still fails. Merely refusing its calls takes three quarters of its lone gateway, which can shed nobody.
