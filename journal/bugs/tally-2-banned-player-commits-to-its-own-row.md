@@ -15,6 +15,7 @@ Only the order of two requests put the verdict before the calls. Whatever delaye
 A gateway sends none of the calls that a connection makes after a publish until it has that game's verdict, and refuses them if the connection ends first. That also ends the rest of [laps-2](laps-2-banned-player-calls-other-rows.md).
 
 Calls to other rows go on while the player's own zone has no writer, as L3 demands. A gateway hears the same from that zone whether or not the player is banned.
+All calls go on if the hook cannot run because a row's migration fails, as the test of kits-5 demands. A first version held those too.
 
 ## Test
 
@@ -22,4 +23,4 @@ Calls to other rows go on while the player's own zone has no writer, as L3 deman
 
 ## Cost
 
-After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8). So a player whose hook reads a row that fails to migrate can make no call until the next publish, just as it cannot connect.
+After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8).

@@ -594,6 +594,11 @@ impl Router {
                 is_news = true;
             }
             Decline::NotRun => {
+                // This game's `onAdmit` cannot judge the player, so its last verdict stands.
+                if matches!(&dispatch.ask, Ask::Presence(news) if news.game_version == cx.map().game_version)
+                {
+                    self.awaited_verdicts.remove(&dispatch.client);
+                }
                 route.into_iter().for_each(|route| route.unanswered_since = None);
                 let refusal = dispatch.objection.take().map_or(Refusal::Unavailable, Refusal::Invalid);
                 return self.finish(cx, serial, Err(refusal));

@@ -422,6 +422,7 @@ fn a_call_waits_for_the_verdict_of_a_published_hook_unless_only_the_players_own_
     for (table, delay, millis, is_banned, runs) in [
         (own, Decline::Early, 4000, false, [0, 1]),
         (own, Decline::Early, 4000, true, [0, 0]),
+        (own, Decline::NotRun, 1000, false, [1, 0]),
         (other, Decline::Early, 1000, false, [0, 1]),
         (other, Decline::Overloaded, 1000, true, [0, 0]),
         (other, Decline::NotWriter(None), 1000, false, [1, 0]),

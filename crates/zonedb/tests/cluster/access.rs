@@ -200,11 +200,14 @@ async fn a_kick_ends_sessions_and_lets_the_player_come_back() {
 async fn a_client_cannot_hide_from_a_kick_behind_an_old_connection_number() {
     let cluster = Cluster::start(shape()).await;
     // The higher number may close the lower before the kick does. That sets no scene, so another player then tries.
-    for player in 7..27 {
+    'players: for player in 7..27 {
         let mut wires = Vec::new();
         for (gateway, connection) in cluster.gateways.iter().zip([9, 1]) {
             let hello = Hello { session: SessionId(5), connection, ..hello(cluster.jwt(Key(player))) };
-            wires.push(Wire::greet(gateway, hello).await.unwrap().0);
+            match Wire::greet(gateway, hello).await {
+                Err(ErrorCode::Unavailable) if connection == 1 => continue 'players,
+                greeted => wires.push(greeted.unwrap().0),
+            }
         }
         ban(&cluster, player).await;
         assert_eq!(wires[0].goodbye().await, ErrorCode::Forbidden);
