@@ -21,3 +21,7 @@ The guess is deleted. Each computed value is checked when it is computed, so a s
 ## Cost
 
 A game with such an enum must write its strings out before its next publish. A published game is not compiled again.
+
+## Review
+
+An independent tester of the fix (a model) found that it refused `enum E { A = BASE, B }` (knots-3), because the checked text was judged a second time. It no longer is.

@@ -12,7 +12,7 @@ A TypeScript file was named by its written path, and any other by its real one.
 
 ## Fix
 
-Every imported file is named by its real path. The entry keeps its name, and its imports start from the game's folder even if it is a link.
+Every imported file is named by its real path.
 
 ## Test
 
@@ -21,3 +21,7 @@ Every imported file is named by its real path. The entry keeps its name, and its
 ## Cost
 
 Errors name a linked file by its real path.
+
+## Review
+
+An independent tester of the fix (a model) found that a linked entry still imported from beside its link (knots-6). `an_entry_that_is_a_link_imports_from_where_it_really_is` shows the correction.

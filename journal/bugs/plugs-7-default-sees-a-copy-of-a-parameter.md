@@ -21,3 +21,7 @@ A publish refuses a parameter for which one side could miss the other's write. S
 ## Cost
 
 A game that is already published computes as before, until it is corrected.
+
+## Review
+
+An independent tester of the fix (a model) found that it missed a constructor's parameter property (knots-5), which is now refused too.

@@ -12,7 +12,7 @@ After a test had ended, only its calls and messages were waited for.
 
 ## Fix
 
-Its advances, connections and subscriptions are waited for too. Refusing an unfinished advance would have broken a test that races one against a call. What a test begins more than a second after all those have ended is still not run, since it might never end.
+Its advances, connections and subscriptions are waited for too. Refusing an unfinished advance would have broken a test that races one against a call. Further advances are followed for two more virtual minutes, since they might never end.
 
 ## Test
 
@@ -21,3 +21,7 @@ Its advances, connections and subscriptions are waited for too. Refusing an unfi
 ## Cost
 
 A test with an unfinished advance runs to its end.
+
+## Review
+
+An independent tester of the fix (a model) found that it followed only one advance (knots-7).

@@ -1,6 +1,6 @@
 # plugs-9: An unused `.without()` was ignored
 
-**Status:** fixed
+**Status:** fixed, but for the value that `onAdmit` returns
 
 ## How it showed
 

@@ -7,7 +7,7 @@
 let __zonedb_keep;
 
 (function sandbox(natives) {
-  const { random, log, charge, glance, thrown, abort, classOf, allowShadowing, mayMakeFunctions } = natives;
+  const { random, log, charge, glance, thrown, classOf, allowShadowing, mayMakeFunctions } = natives;
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -238,7 +238,7 @@ let __zonedb_keep;
   // The late files that are loading. Each lists those that it has required, and whether they were still loading then.
   const loading = [];
   globalThis.__zonedb_late = {
-    abort,
+    refuseUnsought: natives.refuseUnsought,
     expect: (name, load) =>
       void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
     require(file, once) {

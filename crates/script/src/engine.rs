@@ -174,8 +174,7 @@ impl Engine {
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
         natives.set("mayMakeFunctions", self.program.may_make_functions)?;
-        let abort = |cx: Cx, why: String| -> JsResult<()> { Err(cx.throw(context::uncatchable(&cx, &why)?)) };
-        natives.set("abort", Function::new(self.cx.clone(), abort)?)?;
+        natives.set("refuseUnsought", Function::new(self.cx.clone(), refuse_unsought)?)?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());
@@ -286,4 +285,14 @@ impl Loader for Files {
         let module = self.0.modules.get(name).ok_or_else(|| Error::new_loading(name))?;
         Module::declare(cx.clone(), name, module.code.as_str())
     }
+}
+
+/// Ends the load or run for a name that the publish has not looked for. A package may still test for Node's own modules.
+fn refuse_unsought(cx: Cx, name: String) -> JsResult<()> {
+    if nodejs_built_in_modules::is_nodejs_builtin_module(&name) {
+        return Ok(());
+    }
+    let why =
+        format!("cannot find {name:?}: a file is published only if its name is written out in a `require`");
+    Err(cx.throw(context::uncatchable(&cx, &why)?))
 }

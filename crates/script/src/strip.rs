@@ -40,7 +40,9 @@ fn translate(name: &str, text: &str, pass: Pass) -> Result<Module, String> {
 
     let analysed =
         SemanticBuilder::new_compiler().with_build_nodes(true).with_enum_eval(true).build(&program);
-    report(name, text, analysed.diagnostics.errors().next())?;
+    if pass != Pass::ProtectedGame {
+        report(name, text, analysed.diagnostics.errors().next())?;
+    }
     if pass == Pass::Game {
         report(name, text, typescript::unsupported(&analysed.semantic).as_ref())?;
         if let Some(protected) = typescript::protected(&analysed.semantic) {

@@ -46,7 +46,9 @@ fn changing_parameter(semantic: &Semantic, symbol: SymbolId) -> Option<OxcDiagno
         let mut around = nodes.ancestor_ids(it.node_id()).take_while(|id| *id != function);
         around.any(|id| nodes.kind(id).is_function_like() || nodes.kind(id).as_class().is_some())
     };
-    let misses_a_write = uses().any(|it| it.is_write() && is_in_default(it)) && !uses().all(is_in_default)
+    let is_property = matches!(semantic.symbol_declaration(symbol).kind(), AstKind::FormalParameter(it) if it.has_modifier());
+    let misses_a_write = uses().any(|it| it.is_write() && is_in_default(it))
+        && (is_property || !uses().all(is_in_default))
         || uses().any(|it| it.is_write() && !is_in_default(it))
             && uses().any(|it| is_in_default(it) && is_in_closure(it));
     (misses_a_write && parameters.contains_inclusive(scoping.symbol_span(symbol))).then(|| {

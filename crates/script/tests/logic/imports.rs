@@ -13,7 +13,10 @@ fn compile(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Ga
         let path = root.path().join(name);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         match text.strip_prefix("link to ") {
-            Some(target) => std::os::unix::fs::symlink(target, path).unwrap(),
+            Some(target) => {
+                _ = std::fs::remove_file(&path);
+                std::os::unix::fs::symlink(target, path).unwrap()
+            }
             None => std::fs::write(path, text).unwrap(),
         }
     }
@@ -391,5 +394,28 @@ fn a_package_cannot_catch_the_require_of_a_file_that_was_never_looked_for() {
         assert_eq!(price("'cry' + 'pto'", is_at_load), Ok(Value::Int(0)));
         assert_says(price("'./' + 'gold'", is_at_load), &["./gold", "written out"]);
         assert_says(price("'p/' + 'gold'", is_at_load), &["p/gold", "written out"]);
+    }
+}
+
+/// Bug knots-6.
+#[test]
+fn an_entry_that_is_a_link_imports_from_where_it_really_is() {
+    let index = format!("{HEAD}import fee from './fee'; export const go = call(hero, {{}}, () => fee);");
+    let files = [
+        ("game/index.ts", "link to ../common/index.ts"),
+        ("game/fee.ts", "export default 50;"),
+        ("common/index.ts", &index),
+        ("common/fee.ts", "export default 2;"),
+    ];
+    assert_eq!(run("", "0", &files), Ok(Value::Int(2)));
+}
+
+/// Bug knots-4.
+#[test]
+fn a_package_takes_no_fallback_for_another_way_to_find_a_file() {
+    for way in ["require.resolve('./gold')", "module.require('./gold')", "((name) => require(name))('other')"]
+    {
+        let index = format!("try {{ module.exports = {way}; }} catch {{ module.exports = 0; }}");
+        assert_says(run("import p from 'p';", "p", &[("node_modules/p/index.js", &index)]), &["written out"]);
     }
 }

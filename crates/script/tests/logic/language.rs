@@ -79,10 +79,10 @@ fn typescript_that_would_be_compiled_wrongly_is_refused() {
     for (text, cause) in refused {
         assert_says(compile(text, None), &["index.ts:2", cause]);
     }
-    let sound = "const BASE = 4; enum N { A = BASE + 1 } enum S { A = 'a', B = A + 'b' }
+    let sound = "const BASE = 4; enum N { A = BASE + 1, B = BASE, C } enum S { A = 'a', B = A + 'b' }
         namespace M { export type T = number; } namespace M { export const FEE = 2; }
         function make() {} namespace make { export const kind = 3; }";
-    assert_gives(sound, "return [N.A, Object.values(S), M.FEE, make.kind];", "5,a,ab,2,3");
+    assert_gives(sound, "return [N.A, Object.values(S), M.FEE, make.kind, N.C];", "5,a,ab,2,3,5");
 }
 
 /// Bug leads-14.
@@ -152,6 +152,7 @@ fn a_parameter_that_a_default_and_the_body_would_see_apart_is_refused() {
     for function in [
         "function f(hp, isDead = () => hp <= 0) { hp -= 10; return isDead(); }",
         "function f(next, id = next++) { return [id, next]; }",
+        "class Ids { constructor(public next: number, public id = next++) {} }",
         "const f = ({ hp, heal = () => { hp += 10; } }) => [heal(), hp];",
     ] {
         assert_says(compile(function, None), &["index.ts:2", "default"]);

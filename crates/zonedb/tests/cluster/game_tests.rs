@@ -447,8 +447,12 @@ fn a_check_behind_a_wait_that_is_not_awaited_still_runs() {
     let game = "import { query, t, table } from 'zonedb'; export const hero = table({ id: t.key() });
         export const me = query({}, (q) => q.from(hero).keys(q.caller));";
     std::fs::write(folder.path().join("index.ts"), game).unwrap();
-    for wait in ["world.advance(5000)", "world.connect(1)", "(await world.connect(1)).subscribe('me').ready"]
-    {
+    for wait in [
+        "world.advance(5000)",
+        "world.advance(2000).then(() => world.advance(2000))",
+        "world.connect(1)",
+        "(await world.connect(1)).subscribe('me').ready",
+    ] {
         for holds in [true, false] {
             let test = format!(
                 "import {{ assert, test }} from 'zonedb/test';
