@@ -12,7 +12,7 @@ The check of unused copies did not cover a choice of columns.
 
 ## Fix
 
-A publish refuses a choice that no query uses, if one reads that table whole.
+A publish refuses a choice that no query uses, if one reads that table. A first version did so only if the table was read whole, which an independent tester of the fix (a model) got round (knots-8).
 
 The tester also saw that an `onAdmit` which returns a string admits its player. That stays, since `ctx.claim("email") ?? ctx.reject("no email")` returns a string just when it admits.
 

@@ -252,8 +252,8 @@ function runnable(run) {
   return run;
 }
 
-/** In the probe: the error for each choice of columns that no query has used, and the tables that one reads whole. */
-const choices = globalThis.__zonedb_probe && { unused: new Map(), readWhole: new Set() };
+/** In the probe: the error for each choice of columns that no query has used, and the tables that one reads. */
+const choices = globalThis.__zonedb_probe && { unused: new Map(), read: new Set() };
 
 class Source {
   constructor(table, shown, names) {
@@ -595,9 +595,9 @@ const builder = {
             names: [],
           },
     );
-    for (const on of tables) {
-      if (on instanceof Source) choices?.unused.delete(on);
-      else choices?.readWhole.add(on.number);
+    for (const on of sources) {
+      choices?.unused.delete(on);
+      choices?.read.add(on.table);
     }
     return new Select({ sources, filters: [] });
   },
@@ -645,7 +645,7 @@ export function __describe(exports) {
     declared.copies,
     found.map(([, value]) => value),
   );
-  for (const [source, error] of choices?.unused ?? []) if (choices.readWhole.has(source.table)) throw error;
+  for (const [source, error] of choices?.unused ?? []) if (choices.read.has(source.table)) throw error;
   const columns = new Set(declared.columns.splice(0));
   for (const { type, error } of declared.indexedParams.splice(0)) if (!columns.has(type)) throw error;
   // A struct or an enum that is exported takes the export's name, wherever it is used.

@@ -177,5 +177,6 @@ fn a_choice_of_columns_that_no_query_uses_is_refused() {
     };
     assert_says(game("", "hero.without('name');", "hero"), &["index.ts:2", ".without() returns"]);
     assert_says(game("hero.with('level');", "", "hero"), &["index.ts:2", ".with() returns"]);
-    game("const shown = hero.without('name'), spare = hero.with('level');", "", "shown").unwrap();
+    assert_says(game("", "hero.without('name');", "hero.without('level')"), &[".without() returns"]);
+    game("const shown = hero.without('name');", "", "shown").unwrap();
 }
