@@ -451,6 +451,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | open |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | open |
 | [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
@@ -916,7 +917,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md) | After a long outage, two simulated worlds take over 28 s to work off their backlog | open |
 | [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |
 | [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | fixed |
-| [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | fixed |
+| [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | continued as surge-2 |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | open |

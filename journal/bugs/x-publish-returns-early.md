@@ -1,6 +1,6 @@
 # x-publish-returns-early: A subscription just after a publish can get rows from before its migration
 
-**Status:** fixed
+**Status:** continued as [surge-2](surge-2-paused-gateway-serves-unmigrated-rows.md)
 
 ## How it showed
 
