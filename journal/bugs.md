@@ -571,7 +571,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
 | [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
 | [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
-| [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | open |
+| [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | fixed |
 | [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | open |
 | [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | partly fixed |
 | [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
