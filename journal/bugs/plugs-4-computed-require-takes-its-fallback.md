@@ -12,7 +12,7 @@ A file that the publish had never looked for was reported as missing.
 
 ## Fix
 
-A `require` of such a name fails the publish or the run, and cannot be caught. The lack of Node's own modules and of `__dirname` can still be caught, since packages test for Node in that way. `module.parent` is set, so no package takes itself for the main program.
+A `require` of such a name fails the publish or the run, and cannot be caught. The lack of Node's own modules can still be caught, since packages test for Node in that way. `module.parent` is set, so no package takes itself for the main program.
 
 ## Test
 
@@ -24,4 +24,4 @@ A package that probes for absent files by computed names is refused.
 
 ## Review
 
-An independent tester of the fix (a model) found the same with `require.resolve`, `module.require` and computed names of packages (knots-4). `a_package_takes_no_fallback_for_another_way_to_find_a_file` shows that they are covered now.
+An independent tester of the fix (a model) found the same with `require.resolve`, `__dirname`, `module.require` and computed names of packages (knots-4). `a_package_takes_no_fallback_for_another_way_to_find_a_file` shows that they are covered now.

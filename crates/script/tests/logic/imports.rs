@@ -413,8 +413,12 @@ fn an_entry_that_is_a_link_imports_from_where_it_really_is() {
 /// Bug knots-4.
 #[test]
 fn a_package_takes_no_fallback_for_another_way_to_find_a_file() {
-    for way in ["require.resolve('./gold')", "module.require('./gold')", "((name) => require(name))('other')"]
-    {
+    for way in [
+        "require.resolve('./gold')",
+        "module.require('./gold')",
+        "require(__dirname + '/gold')",
+        "((name) => require(name))('other')",
+    ] {
         let index = format!("try {{ module.exports = {way}; }} catch {{ module.exports = 0; }}");
         assert_says(run("import p from 'p';", "p", &[("node_modules/p/index.js", &index)]), &["written out"]);
     }
