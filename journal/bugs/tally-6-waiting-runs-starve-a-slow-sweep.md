@@ -29,6 +29,6 @@ During a slow sweep, the zone's other slow functions have half of its share betw
 
 ## What is left
 
-The tester's record still failed when it was run again. That run published nine migrations, and was judged 32 s after the last, while the sweeps were still rewriting rows.
+The tester's record still failed when it was run again. That run published nine migrations, and was judged 32 s after the last, while the sweeps were still rewriting rows. In another such run, they ended 57 s after the last publish.
 
 Beside waiting runs its sweep has an eighth of a thread, and less if over two of the node's zones have slow runs. Work that cannot migrate its rows within its own time waits for that long. `functions_that_wait_for_a_sweep_do_not_slow_it` is expected to fail.

@@ -408,8 +408,8 @@ fn s2_is_broken_by_a_redefined_result_that_is_dropped_without_cause() {
     };
     assert!(breaks(ms(110), |_| {}));
     assert!(breaks(ms(1200), |_| {}));
-    assert!(!breaks(ms(3200), |_| {}));
-    assert!(!breaks(ms(1200), |scene| scene.stop(ZONES[1])));
+    assert!(breaks(ms(3200), |_| {}));
+    assert!(breaks(ms(1200), |scene| scene.stop(ZONES[1])));
     assert!(!breaks(ms(1200), |scene| scene.receive(ms(1100), ServerMessage::Stalled(vec![ZONES[0]]))));
 }
 
