@@ -26,9 +26,9 @@ The last zone's timers, ticks and messages wait twice as long for its try, and a
 ## A tick's sound rows
 
 With over ten rows that run away, a tick never again ran at its rate for the zone's other rows. Each such run stops the tick for 6 s, and a row was skipped for only a minute, so the first were due again before the last had been tried.
-A tick now remembers those rows until a run on each succeeds, and tries them in turn, only when it owes nothing (`crates/shard/src/timers/runaways.rs`).
+A tick now remembers those rows until a run on each succeeds, and while it is throttled it skips them or [tries them in turn](knots-2-tick-skips-rows-that-have-recovered.md) (`crates/shard/src/timers/runaways.rs`).
 With 50 endless rows, a sound row had none of 1,500 turns, and now has them all. The test is `a_tick_keeps_its_rate_for_sound_rows_once_it_has_found_all_that_run_away`.
-The cost is that a row which has recovered waits until the debt is paid, for up to 100 s, and then 6 s for each endless row ahead of it.
+The cost is that a row which has recovered waits until the debt is paid, for up to 100 s, and then 12 s for each endless row ahead of it.
 
 **What is left.** The tick still waits for each row's first endless run, and again under each new writer. Only a run shows that a row is sound, so going on sooner would break the share of 0.5% that keeps other zones prompt.
 `a_tick_keeps_its_rate_for_sound_rows_while_it_finds_those_that_run_away` is expected to fail.

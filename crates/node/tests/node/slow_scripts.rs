@@ -482,6 +482,56 @@ fn assert_that_a_sound_row_is_ticked_after(time: Duration) {
     assert!((1..=25).contains(&endless), "{endless} endless runs");
 }
 
+/// A tick of 30 s over farms, of which the first `endless` always run away, and the others until `mend` is called.
+fn farms(endless: u32) -> String {
+    format!(
+        "{MONSTERS}
+         export const farm = table({{ id: t.key(), at: t.position(), ms: t.u32() }});
+         export const harvest = everyRow(farm, 30000, work);
+         export const sow = call(player, {{}}, (ctx) => {{
+           for (let n = 0; n < 8; n++) ctx.insert(farm, {{ at: ctx.zone.centre, ms: 100 }});
+         }});
+         export const mend = call(player, {{}}, (ctx) => {{
+           for (const it of ctx.all(farm).slice({endless})) ctx.update(farm, it.id, {{ ms: 0 }});
+         }});"
+    )
+}
+
+fn world_with_mended_farms(endless: u32, periods: u64) -> World {
+    let mut world = World::new(3, &farms(endless));
+    world.rig.players.active = false;
+    world.rig.run(ms(3000));
+    world.call(ZONE, "sow", &[]);
+    world.rig.run(ms(periods * 30_000));
+    world.call(ZONE, "mend", &[]);
+    world
+}
+
+/// Bug knots-2.
+#[test]
+fn a_tick_that_is_not_throttled_skips_no_row() {
+    assert_eq!(world_with_mended_farms(0, 4).runs_in(ms(30_000), [0]), [8]);
+}
+
+/// Bug knots-2. The endless rows throttle the new game before the pass reaches the others.
+#[test]
+fn a_publish_forgets_the_rows_on_which_a_tick_ran_away() {
+    let mut world = world_with_mended_farms(7, 1);
+    let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let source = format!("{DRIFTMERE}{EXTRAS}{}", farms(0));
+    let game = zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap().into();
+    let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
+    world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    assert_eq!(world.runs_in(ms(30_000), [0, 100]), [1, 7]);
+}
+
+#[test]
+fn a_row_that_has_recovered_gets_its_turn_behind_rows_that_still_run_away() {
+    let mut world = world_with_mended_farms(7, 1);
+    world.rig.run(ms(450_000));
+    assert_eq!(world.runs_in(ms(90_000), [0]), [3]);
+}
+
 #[test]
 fn a_caller_who_makes_a_call_run_away_waits_alone() {
     let mut world = World::new(3, MONSTERS);

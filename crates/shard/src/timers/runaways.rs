@@ -1,4 +1,7 @@
-//! The rows on which a tick has run away. They take turns at the time that such runs get, and hold up no other row.
+//! The rows on which a tick has run away, which it skips while it is throttled, and only then.
+//!
+//! The first of them would always use up what the tick has paid off. So a pass that could afford one of them also tries
+//! one that it cannot afford, and they take turns at that.
 
 use std::collections::BTreeSet;
 use zonedb_model::RowId;
@@ -8,16 +11,20 @@ use zonedb_model::logic::Suspended;
 pub struct Runaways {
     /// Each is here until a run on it has kept within its budget.
     rows: BTreeSet<RowId>,
-    /// The first whose turn it is in this pass.
-    first: RowId,
-    /// The first from there on for which this pass has had no time.
-    next: Option<RowId>,
+    /// The last that ran away in an extra try. The next such try goes to a later row.
+    last_extra: Option<RowId>,
+    /// Whether this pass has an extra try left. A row that has recovered does not use it up.
+    has_extra: bool,
+    /// Whether the tick was throttled when it came to the latest of `rows`.
+    is_throttled: bool,
 }
 
 impl Runaways {
     pub fn begin_pass(&mut self, is_here: impl FnMut(&RowId) -> bool) {
         self.rows.retain(is_here);
-        self.first = self.next.take().unwrap_or_default();
+        if std::mem::take(&mut self.has_extra) {
+            self.last_extra = None;
+        }
     }
 
     /// Whether the pass skips this row. It asks in ascending order.
@@ -26,18 +33,17 @@ impl Runaways {
         if !self.rows.contains(&row) {
             return false;
         }
-        if row >= self.first && suspended != Suspended::Nobody {
-            self.next.get_or_insert(row);
-        }
-        row < self.first || self.next.is_some()
+        self.is_throttled = suspended != Suspended::Nobody;
+        self.has_extra |= !self.is_throttled;
+        self.is_throttled && !(self.has_extra && Some(row) > self.last_extra)
     }
 
     #[inline]
     pub fn on_ran(&mut self, row: RowId, has_run_away: bool) {
-        if has_run_away {
-            self.rows.insert(row);
-        } else {
+        if !has_run_away {
             self.rows.remove(&row);
+        } else if !self.rows.insert(row) && self.is_throttled {
+            (self.has_extra, self.last_extra) = (false, Some(row));
         }
     }
 }

@@ -89,7 +89,7 @@ struct Pass {
 type Turns = Vec<(RowId, Timestamp)>;
 
 impl Ticks {
-    /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
+    /// Makes the schedule for a game. The ticks that it has kept from the last one carry on, and skip no row.
     pub fn reschedule(&mut self, state: &State, schema: &Schema) {
         let mut before = std::mem::take(&mut self.ticks);
         (self.starts, self.start_at, self.has_failed, self.is_start_unserved) = Default::default();
@@ -108,6 +108,7 @@ impl Ticks {
             };
             let is_same = |it: &Tick| (&it.name, it.interval, it.table) == (&name, interval, table);
             let kept = before.iter().position(is_same).map(|index| before.swap_remove(index));
+            let kept = kept.map(|tick| Tick { runaways: Runaways::default(), ..tick });
             self.ticks.push(kept.unwrap_or(Tick {
                 name,
                 interval,
