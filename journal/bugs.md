@@ -100,6 +100,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [plugs-7](bugs/plugs-7-default-sees-a-copy-of-a-parameter.md) | A default and its function's body saw different copies of a parameter | fixed |
 | [plugs-6](bugs/plugs-6-dropped-result-looks-empty.md) | The C# client showed a dropped result as an empty one | fixed |
 | [crew-1](bugs/crew-1-restarted-gateway-hides-a-dead-one.md) | Restarting a live gateway hid a dead one from the check | fixed |
+| [knots-1, bolts-2](bugs/knots-1-check-misses-a-dead-gateway.md) | A restart hid a gateway that had just stopped from the check | fixed |
+| [bolts-1](bugs/bolts-1-gateways-with-one-url-never-missed.md) | Gateways that shared a URL were never missed | fixed |
+| [knots-2](bugs/knots-2-tick-skips-rows-that-have-recovered.md) | A tick that was not throttled skipped rows on which it had once run away | fixed |
 | [plugs-13](bugs/plugs-13-large-reader-dropped-for-idlers.md) | Idle guests get a reading player dropped if it holds over 128 MiB | fixed |
 | [plugs-4](bugs/plugs-4-computed-require-takes-its-fallback.md) | A package's computed `require` took its fallback | fixed |
 | [plugs-3](bugs/plugs-3-raw-template-gains-a-backslash.md) | A tagged template's raw text gained a backslash | fixed |

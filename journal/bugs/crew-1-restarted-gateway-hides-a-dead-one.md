@@ -12,7 +12,7 @@ The new process was counted twice: for the dead gateway when it arrived, and the
 
 ## Fix
 
-A process that arrives at a listed URL replaces only gateways of that URL.
+A process that arrives at a listed URL replaces only gateways of that URL. [A count of processes](knots-1-check-misses-a-dead-gateway.md) has since replaced that rule.
 
 ## Test
 

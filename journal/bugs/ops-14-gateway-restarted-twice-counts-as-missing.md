@@ -14,7 +14,7 @@ An independent tester of the operator's tools (a model) found it on real process
 
 ## Fix
 
-A process on the map succeeds every earlier one that had its URL.
+A process on the map succeeds every earlier one that had its URL. [A count of processes](knots-1-check-misses-a-dead-gateway.md) has since replaced that rule.
 
 ## Test
 

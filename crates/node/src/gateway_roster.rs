@@ -1,140 +1,194 @@
-//! The gateway processes that have lately left the map and have not been replaced. `zonedb status --check` goes by them,
-//! so that a rolling restart whose gateways do not come back is stopped before the last one.
+//! How many gateway processes the world has lately lost. `zonedb status --check` goes by that, so that a rolling restart
+//! whose gateways do not come back is stopped before the last one.
 //!
-//! A gateway has a new id at each start, and may have a new address, so any later arrival counts as a replacement. Every
-//! node keeps its own roster, since the nodes are restarted in turn too.
+//! A gateway has a new id at each start, and may have a new URL or share one, so nothing says which replaces which. The
+//! roster only counts: the map should have as many as have run at once. Every node keeps its own roster, since the
+//! nodes are restarted in turn too.
+//!
+//! A dead process stays on the map for a while. A process is known to have run at some moment if this node heard it
+//! then, or if the directory still listed it well afterwards. Only the directory's writer is sure to hear every gateway.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::{GatewayId, LEASE, Moment};
 
-/// A gateway that has been missing for this long was taken away on purpose.
+/// A gateway that has been off the map for this long was taken away on purpose.
 const MISSED_FOR: Duration = Duration::from_secs(300);
-/// Gateways that arrive within this time were started together, and neither in order to replace the other.
-const TOGETHER_WITHIN: Duration = Duration::from_secs(3);
-/// A directory that has just started takes dead gateways off the map within this time.
-const CLEARED_WITHIN: Duration = LEASE.saturating_mul(2);
+/// A directory that works takes a dead gateway off the map within this time, even if its writer changes meanwhile.
+const CLEARED_WITHIN: Duration = LEASE.saturating_mul(3);
+/// After a silence of this length, messages prove nothing for as long again. They may have outlived their sender.
+const SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct GatewayRoster {
-    listed: BTreeMap<GatewayId, Listed>,
-    /// The URL of each missing process, and when it left, oldest first.
-    missing: VecDeque<(String, Moment)>,
-    /// When this process first heard the directory, and the map's version then.
-    first_heard: Option<(Moment, u64)>,
+    processes: BTreeMap<GatewayId, Process>,
+    /// The version of the map that `processes` follows.
+    version: u64,
+    /// The latest time through which the directory has kept confirming the node's map.
+    confirmed: Option<Range<Moment>>,
 }
 
-struct Listed {
-    url: String,
-    since: Moment,
-    has_replaced_one: bool,
-    /// It was listed before this process heard the directory, so it may have been dead all along.
-    is_inherited: bool,
+struct Process {
+    /// It has none until it has been on the map.
+    url: Option<String>,
+    unlisted_since: Option<Moment>,
+    /// When it is known to have run.
+    life: Range<Moment>,
+    heard_at: Moment,
+    doubted_until: Moment,
+}
+
+impl Process {
+    fn new(now: Moment) -> Self {
+        Self { url: None, unlisted_since: Some(now), life: now..now, heard_at: now, doubted_until: now }
+    }
+
+    fn is_remembered(&self, now: Moment) -> bool {
+        self.unlisted_since.is_none_or(|since| now - since < MISSED_FOR)
+    }
 }
 
 impl GatewayRoster {
-    /// The directory's writer has named the map's present version.
-    pub fn hear_directory(&mut self, now: Moment, version: u64) {
-        self.first_heard.get_or_insert((now, version));
+    pub fn hear_gateway(&mut self, now: Moment, from: GatewayId) {
+        let process = self.processes.entry(from.process()).or_insert_with(|| Process::new(now));
+        if now - std::mem::replace(&mut process.heard_at, now) > SILENCE {
+            process.doubted_until = now + SILENCE;
+        }
+        if now >= process.doubted_until {
+            process.life.end = now + Duration::from_micros(1);
+        }
     }
 
-    /// Takes the id and the URL of each gateway thread on this version of the map.
+    /// The directory's writer has named the map's present version.
+    pub fn hear_directory(&mut self, now: Moment, version: u64) {
+        if version > self.version {
+            return;
+        }
+        let since = self.confirmed.take().filter(|it| now - it.end < LEASE).map_or(now, |it| it.start);
+        self.confirmed = Some(since..now);
+        let Some(cleared) = (now - since).checked_sub(CLEARED_WITHIN) else { return };
+        for process in self.processes.values_mut().filter(|it| it.unlisted_since.is_none()) {
+            process.life.end = process.life.end.max(since + cleared);
+        }
+    }
+
+    /// Takes the id and the URL of each gateway thread on a new version of the map.
     pub fn follow<'a>(
         &mut self,
         now: Moment,
         version: u64,
         threads: impl Iterator<Item = (GatewayId, &'a str)>,
     ) {
-        let processes = BTreeMap::from_iter(threads.map(|(id, url)| (id.process(), url)));
-        let is_clearing = self.first_heard.is_none_or(|(heard, _)| now - heard < CLEARED_WITHIN);
-        self.missing.retain(|(_, left)| now - *left < MISSED_FOR);
-        for (_, gone) in Vec::from_iter(self.listed.extract_if(.., |id, _| !processes.contains_key(id))) {
-            let successors = self.listed.values_mut().filter(|it| {
-                let is_newcomer = it.since - gone.since > TOGETHER_WITHIN && now - it.since < MISSED_FOR;
-                // Only one process serves a URL, so it succeeds all that had it before.
-                it.url == gone.url || is_newcomer && !it.has_replaced_one
-            });
-            match successors.max_by_key(|it| (it.url == gone.url, it.since)) {
-                Some(successor) => successor.has_replaced_one = true,
-                None if gone.is_inherited && is_clearing => {}
-                None => self.missing.push_back((gone.url, now)),
+        self.version = version;
+        self.processes.retain(|_, process| process.is_remembered(now));
+        for process in self.processes.values_mut() {
+            process.unlisted_since.get_or_insert(now);
+        }
+        for (id, url) in threads {
+            let process = self.processes.entry(id.process()).or_insert_with(|| Process::new(now));
+            (process.url, process.unlisted_since) = (Some(url.into()), None);
+        }
+    }
+
+    /// A URL for each process that the map is short of. They are those of the last to leave, and by preference ones that
+    /// are no longer on the map.
+    pub fn missing(&self, now: Moment) -> Box<[String]> {
+        let all =
+            Vec::from_iter(self.processes.values().filter(|it| it.url.is_some() && it.is_remembered(now)));
+        let (listed, mut gone): (Vec<&Process>, Vec<&Process>) =
+            all.iter().partition(|it| it.unlisted_since.is_none());
+        // The check itself sees whether anybody serves a URL that is on the map.
+        let urls = BTreeSet::from_iter(listed.iter().map(|it| &it.url));
+        let lost = most_at_once(&all).saturating_sub(most_at_once(&listed).max(urls.len()));
+        gone.sort_by_key(|it| (!urls.contains(&it.url), it.unlisted_since));
+        gone[gone.len() - lost..].iter().filter_map(|it| it.url.clone()).collect()
+    }
+}
+
+fn most_at_once(processes: &[&Process]) -> usize {
+    let running_at = |moment: Moment| processes.iter().filter(|it| it.life.contains(&moment)).count();
+    processes.iter().map(|it| running_at(it.life.start)).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each process is its URL and the seconds in which it runs. It stays on the map for ten more.
+    fn missing_at(second: u64, processes: &[(&str, Range<u64>)]) -> String {
+        missing_after_pause(0..0, second, processes)
+    }
+
+    /// The node gets the pings of its pause when that ends.
+    fn missing_after_pause(pause: Range<u64>, second: u64, processes: &[(&str, Range<u64>)]) -> String {
+        let mut roster = GatewayRoster::default();
+        let numbered = || (1..).map(|it| GatewayId(it << 32)).zip(processes);
+        let mut pings = Vec::new();
+        for tenth in 0..=second * 10 {
+            let (now, second) = (Moment(tenth * 100_000), tenth / 10);
+            pings.extend(numbered().filter(|(_, (_, life))| life.contains(&second)).map(|(id, _)| id));
+            if !pause.contains(&second) {
+                let listed =
+                    numbered().filter(|(_, (_, life))| (life.start..life.end + 10).contains(&second));
+                roster.follow(now, tenth, listed.map(|(id, (url, _))| (id, *url)));
+                roster.hear_directory(now, tenth);
+                pings.drain(..).for_each(|id| roster.hear_gateway(now, id));
             }
         }
-        for (id, url) in processes {
-            let is_restart = self.listed.values().any(|it| it.url == url);
-            self.listed.entry(id).or_insert_with(|| {
-                let replaced =
-                    self.missing.iter().position(|(other, _)| other == url).or((!is_restart).then_some(0));
-                Listed {
-                    url: url.into(),
-                    since: now,
-                    is_inherited: self.first_heard.is_none_or(|(_, first)| version <= first),
-                    has_replaced_one: replaced.and_then(|it| self.missing.remove(it)).is_some(),
-                }
-            });
+        roster.missing(Moment(second * 1_000_000)).concat()
+    }
+
+    #[test]
+    fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
+        let processes =
+            [("a", 0..1), ("b", 0..1), ("c", 0..30), ("b", 20..40), ("d", 30..999), ("e", 30..999)];
+        let missing = [0, 11, 20, 30, 40, 50, 349, 350].map(|second| missing_at(second, &processes));
+        assert_eq!(missing, ["", "ab", "a", "", "", "b", "b", ""]);
+    }
+
+    #[test]
+    fn a_gateway_that_died_before_the_node_started_is_not_missed() {
+        assert_eq!([10, 60].map(|second| missing_at(second, &[("old", 0..0), ("new", 1..50)])), ["", "new"]);
+    }
+
+    /// Bug ops-14.
+    #[test]
+    fn a_gateway_that_restarts_twice_at_its_url_is_not_missed() {
+        (0..20)
+            .for_each(|second| assert_eq!(missing_at(second, &[("a", 1..2), ("a", 2..3), ("a", 3..99)]), ""));
+    }
+
+    /// Bugs crew-1 and knots-1.
+    #[test]
+    fn a_gateway_that_restarts_at_its_url_replaces_no_other() {
+        for restart in 1..40 {
+            let processes = [("dead", 0..20), ("a", 0..restart), ("a", restart..99)];
+            assert_eq!([40, 60].map(|second| missing_at(second, &processes)), ["dead"; 2], "{restart}");
         }
     }
 
-    pub fn missing(&self, now: Moment) -> Box<[String]> {
-        self.missing.iter().filter(|(_, left)| now - *left < MISSED_FOR).map(|(url, _)| url.clone()).collect()
+    /// Bug bolts-1.
+    #[test]
+    fn gateways_that_share_a_url_are_each_missed() {
+        assert_eq!(missing_at(40, &[("a", 0..12), ("a", 0..12), ("a", 0..99)]), "aa");
     }
-}
 
-#[test]
-fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
-    let mut roster = GatewayRoster::default();
-    roster.hear_directory(Moment(0), 0);
-    let mut missing_at = |seconds: u64, urls: &[&str]| {
-        let id = |url: &str| GatewayId(u64::from(url.as_bytes()[0]) << 32);
-        roster.follow(Moment(seconds * 1_000_000), seconds + 1, urls.iter().map(|url| (id(url), *url)));
-        roster.missing(Moment(seconds * 1_000_000)).concat()
-    };
-    assert_eq!(missing_at(0, &["a", "b", "c"]), "");
-    assert_eq!(missing_at(10, &["c"]), "ab");
-    assert_eq!(missing_at(20, &["b", "c"]), "a");
-    assert_eq!(missing_at(30, &["b", "c", "d", "e"]), "");
-    assert_eq!(missing_at(40, &["b", "d", "e"]), "", "its replacement came first");
-    assert_eq!(missing_at(50, &["d", "e"]), "b");
-    assert_eq!(missing_at(350, &["d", "e"]), "");
-}
-
-#[test]
-fn a_gateway_that_died_before_the_node_started_is_not_missed() {
-    let (mut roster, at) = (GatewayRoster::default(), |seconds: u64| Moment(seconds * 1_000_000));
-    let [old, new] = [(GatewayId(1 << 32), "old"), (GatewayId(2 << 32), "new")];
-    roster.follow(at(0), 1, [old].into_iter());
-    roster.hear_directory(at(1), 2);
-    roster.follow(at(1), 2, [old, new].into_iter());
-    roster.follow(at(5), 3, [new].into_iter());
-    assert_eq!(roster.missing(at(5)).concat(), "");
-    roster.follow(at(60), 4, [].into_iter());
-    assert_eq!(roster.missing(at(60)).concat(), "new");
-}
-
-/// Bug ops-14.
-#[test]
-fn a_gateway_that_restarts_twice_at_its_url_is_not_missed() {
-    let mut roster = GatewayRoster::default();
-    roster.hear_directory(Moment(0), 0);
-    for (version, starts) in (1..).zip([&[1][..], &[1, 2], &[1, 2, 3], &[2, 3], &[3]]) {
-        roster.follow(
-            Moment(version * 1_000_000),
-            version,
-            starts.iter().map(|it| (GatewayId(it << 32), "a")),
-        );
+    #[test]
+    fn a_paused_node_does_not_count_a_restarted_gateway_twice() {
+        assert_eq!(missing_after_pause(5..15, 40, &[("a", 0..10), ("b", 10..99)]), "");
     }
-    assert_eq!(roster.missing(Moment(9_000_000)).concat(), "");
-}
 
-/// Bug crew-1.
-#[test]
-fn a_gateway_that_restarts_at_its_url_replaces_no_other() {
-    let mut roster = GatewayRoster::default();
-    roster.hear_directory(Moment(0), 0);
-    let maps = [&[(1, "dead"), (2, "a")][..], &[(2, "a")], &[(2, "a"), (3, "a")], &[(3, "a")]];
-    for (version, listed) in (1..).zip(maps) {
-        let threads = listed.iter().map(|(start, url)| (GatewayId(start << 32), *url));
-        roster.follow(Moment(version * 10_000_000), version, threads);
+    #[test]
+    fn gateways_that_ping_other_nodes_are_counted_by_the_map() {
+        let mut roster = GatewayRoster::default();
+        for second in 0..100 {
+            let all = [(1, "dead", 0..50), (2, "a", 0..51), (3, "a", 41..100)].into_iter();
+            let listed = all.filter(|it| it.2.contains(&second)).map(|it| (GatewayId(it.0 << 32), it.1));
+            let now = Moment(second * 1_000_000);
+            roster.follow(now, second, listed);
+            roster.hear_directory(now, second);
+            assert_eq!(roster.missing(now).concat(), if second < 50 { "" } else { "dead" });
+        }
     }
-    assert_eq!(roster.missing(Moment(50_000_000)).concat(), "dead");
 }

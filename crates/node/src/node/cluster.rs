@@ -52,7 +52,7 @@ pub struct Cluster {
     /// The version that the directory's writer named when it first answered, after the start or after a silence. The
     /// node's own map may be far older.
     version_to_reach: Option<u64>,
-    gateway_roster: GatewayRoster,
+    pub gateway_roster: GatewayRoster,
 }
 
 impl Cluster {
@@ -140,9 +140,10 @@ impl Cluster {
             self.version_to_reach = Some(map_version);
         }
         self.report_taken_at = node.now;
-        self.gateway_roster.hear_directory(node.now, map_version);
         if is_stalled {
             doubt_map(node);
+        } else {
+            self.gateway_roster.hear_directory(node.now, map_version);
         }
     }
 

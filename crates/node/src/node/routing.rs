@@ -25,6 +25,7 @@ impl Node {
             (Message::Ping(told), _) => {
                 if let Peer::Gateway(gateway) = from {
                     self.audience.insert(gateway, self.context.now);
+                    self.cluster.gateway_roster.hear_gateway(self.context.now, gateway);
                     told.into_iter()
                         .for_each(|told| self.context.with_time(|time| time.hear_confirmed(from, told)));
                 }
@@ -59,7 +60,10 @@ impl Node {
             (Message::NodeReport(report), Peer::Node(from)) => {
                 self.report_taker().on_node_report(from, *report)
             }
-            (Message::GatewayReport(report), _) => self.report_taker().on_gateway_report(from, report),
+            (Message::GatewayReport(report), _) => {
+                self.cluster.gateway_roster.hear_gateway(self.context.now, report.id);
+                self.report_taker().on_gateway_report(from, report);
+            }
             (Message::GatewayGame { gateway, game_version }, _) => {
                 self.report_taker().on_gateway_game(from, gateway, game_version)
             }
