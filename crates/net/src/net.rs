@@ -73,6 +73,9 @@ pub struct Net {
     avoided: Vec<String>,
     /// The addresses whose last answer was to refuse the cluster's secret.
     with_other_secret: FastSet<String>,
+    /// See [`Net::set_adoption`].
+    is_adopted: bool,
+    was_adopted: bool,
     links: FastMap<LinkId, Link>,
     last_link: LinkId,
     routes: FastMap<Peer, LinkId>,
@@ -114,6 +117,8 @@ impl Net {
             listed: Vec::new(),
             avoided: Vec::new(),
             with_other_secret: FastSet::default(),
+            is_adopted: false,
+            was_adopted: false,
             addresses: FastMap::default(),
             links: FastMap::default(),
             last_link: 0,

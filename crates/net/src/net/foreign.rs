@@ -49,10 +49,30 @@ impl ForeignAddresses {
 }
 
 impl Net {
-    /// Names the listed addresses that this node's cluster has left, or at which its secret was refused.
+    /// An adopted node may be a copy, so it vouches only for the nodes to which it has a connection. Once its adoption
+    /// is past, it doubts only those that it has tried to reach, since a large cluster's nodes do not all meet.
+    pub fn set_adoption(&mut self, is_adopted: bool, was_adopted: bool) {
+        (self.is_adopted, self.was_adopted) = (is_adopted, was_adopted);
+    }
+
+    fn is_unproved(&self, node: NodeId, address: &String) -> bool {
+        let peer = Peer::Node(node);
+        let link = self.routes.get(&peer).and_then(|id| self.links.get(id));
+        let is_connected = link.is_some_and(|link| link.stream.is_some());
+        let was_tried = link.is_some() || self.pauses.contains_key(&peer);
+        (self.is_adopted || self.was_adopted && was_tried)
+            && !(is_connected && self.addresses.get(&peer) == Some(address))
+    }
+
+    /// Names the listed addresses that this node's cluster has left, at which its secret was refused, or that are unproved.
     pub(super) fn tell_foreign_addresses(&mut self, operator: Peer) {
         let is_foreign = |address| self.avoided.contains(address) || self.with_other_secret.contains(address);
-        let list = Vec::from_iter(self.listed.iter().filter(|(_, address)| is_foreign(address)).cloned());
+        let list = Vec::from_iter(
+            self.listed
+                .iter()
+                .filter(|(node, address)| is_foreign(address) || self.is_unproved(*node, address))
+                .cloned(),
+        );
         if !list.is_empty() {
             self.queue(operator, |out| codec::append(&Message::Fencing(Fencing::Vacated(list)), out));
         }

@@ -147,6 +147,16 @@ pub(super) struct Claimant<'a> {
 }
 
 impl Node {
+    /// Whether its folder runs here on the word of `zonedb adopt`.
+    pub fn is_adopted(&self) -> bool {
+        self.context.trust.is_adopted()
+    }
+
+    /// Whether its folder came here by `zonedb adopt`, however long ago.
+    pub fn was_adopted(&self) -> bool {
+        self.context.trust.was_adopted_for(self.context.peers.badge.incarnation)
+    }
+
     pub(super) fn claimant(&mut self) -> Claimant<'_> {
         Claimant { identity: &mut self.identity, context: &mut self.context, replicas: &mut self.replicas }
     }

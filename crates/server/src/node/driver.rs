@@ -382,6 +382,7 @@ impl Driver {
     fn follow_map(&mut self) {
         self.net.lock().dial_as(self.node.peer());
         self.net.lock().avoid(self.node.vacated());
+        self.net.lock().set_adoption(self.node.is_adopted(), self.node.was_adopted());
         let holds_id = self.node.peer() == Peer::Node(self.config.id);
         let (is_stored, moved) = (self.node.has_stored_map(), self.node.moved_nodes());
         let has_moves = !moved.clone().eq(self.moved_nodes.iter().map(|(node, address)| (*node, &**address)));

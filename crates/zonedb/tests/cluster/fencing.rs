@@ -468,3 +468,29 @@ async fn a_command_that_is_pointed_at_a_copy_never_reaches_a_live_node() {
         assert!(!reached.contains(&original), "with {copied} nodes copied, a live node answered");
     }
 }
+
+/// Bug bolts-4. The live nodes are paused, so they have not refused the copy's secret when it gives its map.
+#[tokio::test]
+async fn a_copy_leads_no_command_to_live_nodes_that_have_yet_to_answer_it() {
+    let (live, _client) = one_zone().await;
+    let mut copies = copy_all(&live);
+    let original = async || live.operator.survey(None, Duration::from_secs(2)).await.ok()?.pop()?.timeline;
+    let original = eventually("the live timeline", original).await;
+    for newcomer in [Some(0), None, Some(1), None] {
+        live.nodes.iter().for_each(Process::pause);
+        let index = newcomer.unwrap_or(0);
+        if newcomer.is_some() {
+            start_for_staging(&mut copies[index]).await;
+        } else {
+            copies[index].kill();
+            copies[index].start();
+        }
+        let operator = Operator::new(addresses(&copies[index..=index]), ADMIN_TOKEN);
+        let has_map = operator.map().await.is_ok();
+        live.nodes.iter().for_each(Process::resume);
+        if has_map {
+            let surveys = operator.survey(None, Duration::from_secs(2)).await.unwrap_or_default();
+            assert!(surveys.iter().all(|it| it.timeline != Some(original)), "a live node answered");
+        }
+    }
+}
