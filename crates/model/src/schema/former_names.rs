@@ -12,6 +12,9 @@ pub(super) const PREFIX: &str = "was:";
 const TABLE: &str = "table";
 const KEY: &str = "key";
 const DROPPED: &str = "dropped";
+/// Marks the record of a name that has passed to an older column. It is named `NAME@ID:EARLIER`, with that column's id and
+/// its earliest known name, since two relatives may have passed the name to different columns.
+const PASSED: &str = "passed";
 
 /// A name that has been given up at least once.
 struct Record {
@@ -27,6 +30,11 @@ impl Record {
         let (holder, rest) = entry.strip_prefix(PREFIX)?.split_once(':')?;
         let (meanings, name) = rest.split_once(':')?;
         Some(Self { holder: holder.into(), meanings: meanings.parse().ok()?, name: name.into() })
+    }
+
+    /// The member of a row that it is about.
+    fn member(&self) -> &str {
+        self.name.split_once('@').filter(|_| self.holder == PASSED).map_or(&self.name, |(name, _)| name)
     }
 
     fn is_for(&self, name: &str, holder: &str) -> bool {
@@ -61,11 +69,22 @@ impl Evolution {
             if dropped.iter().any(|id| id.to_string() == record.holder) {
                 record.holder = DROPPED.into();
             }
+        }
+        let earlier = Vec::from_iter(records.iter().map(|it| (it.holder.clone(), it.name.clone())));
+        let mut passed = Vec::new();
+        for record in &mut records {
             if let Some(present) = after.iter().find(|it| record.is_for(&it.name, &it.holder)) {
-                record.meanings += u32::from(record.holder != present.holder && !has(&before, present));
+                if record.holder != present.holder && !has(&before, present) {
+                    record.meanings += 1;
+                    if let Some((id, first)) = earlier.iter().find(|(id, _)| *id == present.holder) {
+                        let name = format!("{}@{id}:{first}", record.name);
+                        passed.push(Record { holder: PASSED.into(), meanings: record.meanings, name });
+                    }
+                }
                 record.holder.clone_from(&present.holder);
             }
         }
+        records.extend(passed);
         self.skipped.retain(|entry| !entry.starts_with(PREFIX));
         self.skipped
             .extend(records.iter().map(|it| format!("{PREFIX}{}:{}:{}", it.holder, it.meanings, it.name)));
@@ -87,7 +106,10 @@ impl Schema {
         let own = of_others.any(|it| it.is_for(&table.name, TABLE)).then(|| (None, format!("{TABLE}#{id}")));
         let records =
             self.evolution(id).into_iter().flat_map(Evolution::records).filter(|it| it.meanings > 1);
-        records.map(|it| (Some(it.name.clone()), format!("{}#{}", it.name, it.meanings))).chain(own).collect()
+        records
+            .map(|it| (Some(it.member().into()), format!("{}#{}", it.name, it.meanings)))
+            .chain(own)
+            .collect()
     }
 }
 

@@ -118,3 +118,37 @@ async fn a_staging_row_may_name_a_key_that_the_live_world_has_minted_since_the_c
     let deeds = rows(&live, "deed").await;
     assert_eq!([&deeds[0]["of"], &deeds[2]["id"]], [later.0; 2]);
 }
+
+/// Bug bolts-3.
+#[tokio::test(flavor = "multi_thread")]
+async fn relatives_that_have_passed_a_name_to_different_columns_refuse_each_others_rows() {
+    let _turn = take_turn().await;
+    let live = with_a_chest(1).await;
+    let column = |name: &str| GOLD.replace("gold", name);
+    stdout(publish(&live, &game(&["gold", "gems", "dust"].map(column).join(", ")), &[]).await);
+    let (alike, unlike) = tokio::join!(copy_of(&live), copy_of(&live));
+    let (left, right) = (["gems", "dust", "gold"], ["dust", "gold", "gems"]);
+    for (world, olds) in [(&live, left), (&alike, left), (&unlike, right)] {
+        let names = ["gold", "gems", "dust"].into_iter().zip(olds);
+        let away = names.clone().map(|(new, old)| format!("x{}.was('{old}'),", column(new)));
+        let back = names.map(|(new, _)| format!("{}.was('x{new}'),", column(new)));
+        for columns in [String::from_iter(away), String::from_iter(back)] {
+            stdout(publish(world, &game(&columns), &[]).await);
+        }
+    }
+    let line = exported(&live, "chest.jsonl").await.replace(r#""id":1"#, r#""id":2"#);
+    stdout(give(&alike, &["load", "carried"], &line).await);
+    assert!(stderr_of_failure(give(&unlike, &["load", "carried"], &line).await).contains("another meaning"));
+}
+
+/// The bug seals-3 is open for a stranger that was founded with an older game.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "Loaded 1 rows")]
+async fn a_stranger_with_the_first_game_refuses_a_later_meaning() {
+    let _turn = take_turn().await;
+    let (old, new) = tokio::join!(with_a_chest(1), with_a_chest(2));
+    let copper = GOLD.replace("gold", "copper");
+    stdout(publish(&old, &game(&copper), &["--drop", "chest.gold,ware.gold"]).await);
+    stdout(publish(&old, &game(&format!("{GOLD}.was('copper')")), &[]).await);
+    stderr_of_failure(give(&new, &["load", "moved"], exported(&old, "chest.jsonl").await).await);
+}
