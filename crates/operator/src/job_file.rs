@@ -25,6 +25,11 @@ impl JobFile {
         Hashing(self.clone(), input)
     }
 
+    /// Notes the columns whose empty cells were read as strings, once all is read. With others, it counts as another file.
+    pub fn note_empty_texts(&self, columns: impl Iterator<Item = usize>) {
+        columns.for_each(|column| self.hash().update(&(column as u64).to_le_bytes()));
+    }
+
     /// The hash of the dialect and all that has been read.
     pub(crate) fn hash(&self) -> MutexGuard<'_, Context> {
         self.hash.lock().expect("no holder of this lock panics")

@@ -112,9 +112,17 @@ pub async fn run(args: Args) -> Result<()> {
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
-                let sheet =
+                let mut sheet =
                     args.dialect.rows(args.dialect.decode(input), schema, table).context(UNCHANGED)?;
-                Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
+                let job_file = &job_file;
+                let rows = std::iter::from_fn(move || {
+                    let row = sheet.next();
+                    if row.is_none() {
+                        job_file.note_empty_texts(sheet.with_empty_texts.iter().copied());
+                    }
+                    row
+                });
+                Box::new(rows.fuse().map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
             None => {
                 Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, family, &mut claims))

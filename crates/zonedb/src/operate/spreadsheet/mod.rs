@@ -14,6 +14,7 @@ use header::{Heading, Target};
 use numbers::{Mark, Numbers};
 use records::{LineFeeds, Record, Records};
 use serde_json::{Map, Value as Json};
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 use zonedb_model::NewRow;
@@ -124,6 +125,7 @@ impl Dialect {
             headings: Vec::new(),
             is_spaced: false,
             first_row: None,
+            with_empty_texts: BTreeSet::new(),
             encoding: self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8),
             schema,
             table,
@@ -192,6 +194,8 @@ pub struct Sheet<'a> {
     is_spaced: bool,
     /// The line of the first row, and how many cells it has.
     first_row: Option<(u64, usize)>,
+    /// The columns in which an empty cell has been read as an empty string. Another game may read it as null or a default.
+    pub with_empty_texts: BTreeSet<usize>,
     /// The one that the user has named, unless that is UTF-8.
     encoding: Option<&'static Encoding>,
     schema: &'a Schema,
@@ -319,6 +323,7 @@ impl Sheet<'_> {
                     return Err(format!("it is not valid {}: give another --encoding", encoding.name()));
                 }
                 (Heading::Target(target), "") if target.is_required && target.kind == Type::Text => {
+                    self.with_empty_texts.insert(index);
                     empty_texts.push(&target.path)
                 }
                 (Heading::Target(target), text) => {

@@ -468,3 +468,14 @@ async fn a_migration_cannot_be_removed_while_a_row_that_needs_it_keeps_crossing_
     .await;
     assert_eq!(cluster.operator.tables_behind(&before).await.unwrap().len(), 1);
 }
+
+/// Bug x-empty-cells.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sheet_whose_empty_cells_have_got_another_meaning_counts_as_other_rows() {
+    let cluster = Cluster::start(bare()).await;
+    let game = |more: &str| format!("export const inn = table({{ id: t.key(), name: t.string(){more} }});");
+    stdout(publish(&cluster, &game(""), &[]).await);
+    stdout(give(&cluster, &["load", "inn.csv"], "id,name\n1,\n").await);
+    stdout(publish(&cluster, &game(".optional()"), &[]).await);
+    assert!(stderr_of_failure(cluster.cli(&["load", "inn.csv"]).await).contains("with other rows"));
+}
