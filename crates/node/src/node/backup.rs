@@ -3,6 +3,7 @@
 use super::Node;
 use super::routing::group_of;
 use crate::machine::Machine;
+use std::time::Duration;
 use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, DataFolder, LogEnds, LogPage, SnapshotPage,
     Survey,
@@ -14,27 +15,55 @@ use zonedb_model::Moment;
 
 /// An answer holds at most this many times `Limits::piece_bytes`, or one batch if that is more.
 const PIECES_AN_ANSWER: usize = 4;
+/// How many locations a node remembers.
+const LOCATIONS_MAX: usize = 16;
+/// How long a location's silent agent is reported while another location's runs. It may have been stopped for good.
+const MISSED_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// What one location's agent last said, and when.
+struct Heard {
+    at: Moment,
+    status: BackupStatus,
+    /// It has gone on after another location's agent spoke, so that one has not replaced it.
+    is_beside_another: bool,
+}
 
 /// What a node knows of backups.
 pub struct Backup {
-    /// What the agent last said, and when.
-    heard: Option<(Moment, BackupStatus)>,
+    /// One for each location, the latest first.
+    heard: Vec<Heard>,
     /// See [`DataFolder::number`].
     folder: u64,
 }
 
 impl Backup {
     pub fn new(folder: u64) -> Self {
-        Self { heard: None, folder }
+        Self { heard: Vec::new(), folder }
+    }
+
+    fn hear(&mut self, at: Moment, status: BackupStatus) {
+        let index = self.heard.iter().position(|it| it.status.location == status.location);
+        let is_beside_another =
+            index.is_some_and(|index| self.heard.remove(index).is_beside_another || index > 0);
+        self.heard.insert(0, Heard { at, status, is_beside_another });
+        self.heard.truncate(LOCATIONS_MAX);
     }
 }
 
 impl Node {
     /// What this node last heard of the backup, if an agent has spoken to it since it started.
     pub fn backup_report(&self) -> Option<BackupReport> {
-        let (at, status) = self.backup.heard.as_ref()?;
+        let (Heard { at, status, .. }, others) = self.backup.heard.split_first()?;
+        let missed = others.iter().filter(|it| it.is_beside_another).filter_map(|it| {
+            let (silence, location) = (self.context.now - it.at, &it.status.location);
+            (it.status.age_limit..MISSED_FOR).contains(&silence).then(|| {
+                format!("the agent for {location} has not been heard from for {} s", silence.as_secs())
+            })
+        });
+        let trouble =
+            status.trouble.clone().into_iter().chain(missed).reduce(|all, one| format!("{all}; {one}"));
         let silence = self.context.now - *at;
-        let status = BackupStatus { age: status.age.saturating_add(silence), ..status.clone() };
+        let status = BackupStatus { age: status.age.saturating_add(silence), trouble, ..status.clone() };
         Some(BackupReport { status, silence })
     }
 
@@ -44,7 +73,7 @@ impl Node {
         if let BackupOrder::Survey(Some(status)) | BackupOrder::SurveyWithEnds(Some(status)) = &order
             && self.map().is_some()
         {
-            self.backup.heard = Some((self.context.now, status.clone()));
+            self.backup.hear(self.context.now, status.clone());
         }
         Response::Backup(match order {
             BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),

@@ -406,3 +406,26 @@ async fn an_agent_starts_over_after_every_node_that_it_first_met_has_been_replac
     agent.wait_for_log("starting over").await;
     backed_up_past(&cluster, now()).await;
 }
+
+/// Bug crew-4.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_names_a_location_whose_agent_has_died_beside_another() {
+    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let stores = [Store::in_folder(), Store::in_folder()];
+    let mut agents = stores.each_ref().map(|store| store.agent(&cluster));
+    agents.iter_mut().for_each(Process::start);
+    let until_status = async |text: &str, is_there: bool| {
+        eventually(text, async || (status_text(&cluster).await.contains(text) == is_there).then_some(()))
+            .await
+    };
+    for (speaking, paused) in [(0, 1), (1, 0), (0, 1)] {
+        agents[paused].pause();
+        until_status(&format!("in {}", stores[speaking].location), true).await;
+        agents[paused].resume();
+    }
+    let missed = format!("the agent for {} has not been heard from", stores[0].location);
+    agents[0].kill();
+    until_status(&missed, true).await;
+    agents[0].start();
+    until_status(&missed, false).await;
+}
