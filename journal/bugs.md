@@ -91,6 +91,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-5](bugs/stores-5-last-release-cannot-read-the-marks.md) | The last release could not read the new marks | fixed |
 | [seals-2](bugs/seals-2-retired-node-hides-a-move.md) | One retired node let a copy at other addresses delete the world's whole backup | fixed |
 | [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | fixed |
+| [bolts-4](bugs/bolts-4-copy-leads-a-command-to-a-slow-original.md) | A command for a copy reached live nodes that had yet to answer the copy | fixed |
 | [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | fixed |
 
 ## Wrong answers
@@ -269,8 +270,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-4](bugs/stores-4-staging-players-number-moves-the-counter.md) | A staging player's number made the live world generate the staging world's keys | fixed |
 | [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
 | [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
+| [x-empty-cells](bugs/x-empty-cells-change-meaning-within-a-load.md) | An interrupted CSV load read its empty cells in two ways | fixed |
 | [crew-3](bugs/crew-3-moved-world-repeats-a-tick.md) | A moved world ran a daily tick twice | fixed |
-| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | fixed |
+| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | partly fixed |
+| [bolts-3](bugs/bolts-3-relatives-share-a-tag.md) | Relatives that gave a name to different columns took each other's rows | fixed |
 | [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
 
 ## Security
@@ -600,7 +603,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-snapshot-waits-for-the-sweep](bugs/x-snapshot-waits-for-the-sweep.md) | A new subscription waited a round of the sweep for each of its steps | fixed |
 | [tally-4](bugs/tally-4-expired-token-expires-a-good-one.md) | One client's expired token got another's good token reset | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | fixed |
-| [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | fixed |
+| [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | partly fixed |
 | [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | partly fixed |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |

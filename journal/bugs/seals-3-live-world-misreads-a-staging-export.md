@@ -1,6 +1,6 @@
 # seals-3: The live world reads its staging world's export in a name's old meaning
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -16,9 +16,11 @@ A tag counts a name's meanings from its world's first game. So relatives must ha
 
 A list of ancestors was rejected, because the record of commands forgets, and neither the map nor a shard can take a new field before an upgrade is finalized. Refusing every unknown tag would stop the move of a whole world.
 
+**Still open:** a stranger that was founded with an older game reads a name in that game's meaning. A world drops `gold` and declares it again, so its first and last games have the same source. A new world that is founded with the last must take its export, and one that is founded with the first should not. The two new worlds hold the same bytes.
+
 ## Test
 
-`backup::relatives::relatives_take_each_others_rows_just_while_a_name_means_the_same_in_both` and `a_world_that_an_earlier_release_has_restored_may_be_any_worlds_relative`.
+`backup::relatives::relatives_take_each_others_rows_just_while_a_name_means_the_same_in_both` and `a_world_that_an_earlier_release_has_restored_may_be_any_worlds_relative`. `a_stranger_with_the_first_game_refuses_a_later_meaning` is expected to fail.
 
 ## Cost
 
@@ -26,4 +28,4 @@ A restore draws 33 bits of its id, where it drew 53. One pair of strangers in a 
 
 A world that has used a name again needs `--ignore-migrations` for any stranger's rows with that name, so `share` has that flag too.
 
-A world that release 0.3 has restored counts as every world's relative, and its exports say so, while its record of commands has that restore. A world that is restored from it is related only to it. A stranger that was founded with an older game still reads a name in that game's meaning, since the same source can stand for both.
+A world that release 0.3 has restored counts as every world's relative, and its exports say so, while its record of commands has that restore. A world that is restored from it is related only to it.

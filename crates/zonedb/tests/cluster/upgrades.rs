@@ -188,3 +188,33 @@ async fn an_old_agent_that_reports_nothing_holds_a_finalizing_up() {
     let finalized = async || command(&cluster, NEXT, &["finalize"]).await.status.success().then_some(());
     eventually("the finalizing", finalized).await;
 }
+
+/// The bug crew-4 is open for a gateway.
+#[tokio::test]
+#[should_panic(expected = "has gone from version")]
+async fn a_paused_old_gateway_holds_a_finalizing_up() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    play_in_thread(Some(rehearsal::NEXT));
+    cluster.operator = zonedb_operator::Operator::new(vec![cluster.join()], ADMIN_TOKEN);
+    restart_as(&mut cluster.nodes[0], NEXT).await;
+    until_releases_have(&cluster, &[1, 1]).await;
+    cluster.gateways[0].pause();
+    let is_forgotten = async || cluster.operator.latest_map().await.ok()?.gateways.is_empty().then_some(());
+    eventually("the end of the gateway's lease", is_forgotten).await;
+    stderr_of_failure(command(&cluster, NEXT, &["finalize"]).await);
+}
+
+/// The bug crew-4 is open for an edge.
+#[tokio::test]
+#[should_panic(expected = "has gone from version")]
+async fn a_paused_old_edge_holds_a_finalizing_up() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, edges: 1, ..Shape::default() }).await;
+    play_in_thread(Some(rehearsal::NEXT));
+    cluster.operator = zonedb_operator::Operator::new(vec![cluster.join()], ADMIN_TOKEN);
+    restart_as(&mut cluster.nodes[0], NEXT).await;
+    restart_as(&mut cluster.gateways[0], NEXT).await;
+    until_releases_have(&cluster, &[1, 2]).await;
+    cluster.edges[0].pause();
+    until_releases_have(&cluster, &[2]).await;
+    stderr_of_failure(command(&cluster, NEXT, &["finalize"]).await);
+}
