@@ -49,7 +49,8 @@ pub fn admit(tx: &mut Transaction, context: &mut Context, news: &Presence) -> Re
         return match failure {
             Failure::Rejected(error) => Ok(Outcome::Rejected(error.reason)),
             // This may last until the next publish, so the gateway is to ask less often, and to hold no calls for it.
-            Failure::NotNow(it) if it.obstacle == Obstacle::RowNotReady => Err(Decline::NotRun),
+            Failure::NotNow(it) if it.obstacle == Obstacle::FailedMigration => Err(Decline::NotRun),
+            Failure::NotNow(it) if it.obstacle == Obstacle::RowNotReady => Err(Decline::Overloaded),
             Failure::NotNow(_) => Err(Decline::Early),
         };
     }

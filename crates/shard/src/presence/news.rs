@@ -124,7 +124,9 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
     }
     leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {
         Obstacle::Unserved | Obstacle::Undated => Decline::Early,
-        Obstacle::Quota | Obstacle::RowNotReady | Obstacle::Stay => Decline::Overloaded,
+        Obstacle::Quota | Obstacle::RowNotReady | Obstacle::FailedMigration | Obstacle::Stay => {
+            Decline::Overloaded
+        }
         Obstacle::Limit => {
             tx.log_failure(Entry::Connect, row, &format!("{}. Its player is turned away", hindrance.reason));
             tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));

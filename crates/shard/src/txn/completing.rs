@@ -42,8 +42,10 @@ pub enum Obstacle {
     Limit,
     /// A quota that others' work or time will free: the room for messages, or the rate of large moves.
     Quota,
-    /// A row that is being moved or deleted, whose migration fails, or whose migration has used up the run's budget.
+    /// A row that is being moved or deleted, or whose migration has used up the run's budget.
     RowNotReady,
+    /// A row whose migration fails.
+    FailedMigration,
     /// A row that the run would send on has to stay for a moment. See `writer::stays`.
     Stay,
     /// The zone has no copy of the shared tables, or an index is of a table that is being migrated.
@@ -59,7 +61,9 @@ impl Obstacle {
         match self {
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
-            Self::RowNotReady => is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit),
+            Self::RowNotReady | Self::FailedMigration => {
+                is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit)
+            }
             Self::Stay | Self::Unserved | Self::Undated => true,
         }
     }

@@ -586,7 +586,7 @@ impl Host for Draft<'_> {
     }
 
     fn on_migration_failed(&mut self) {
-        self.meet(Obstacle::RowNotReady, "it reads a row that cannot be migrated".into());
+        self.meet(Obstacle::FailedMigration, "it reads a row that cannot be migrated".into());
     }
 
     fn on_migrated(&mut self) {

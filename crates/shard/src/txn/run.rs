@@ -80,7 +80,10 @@ impl<'a> Transaction<'a> {
                     self.writer.lines.truncate(lines);
                     continue;
                 }
-                Err(error) if error.has_run_away() && obstacle != Some(Obstacle::RowNotReady) => {
+                Err(error)
+                    if error.has_run_away()
+                        && !matches!(obstacle, Some(Obstacle::RowNotReady | Obstacle::FailedMigration)) =>
+                {
                     let payer = self.payer.map(|(payer, _)| payer).or(scene.caller.map(Payer::Caller));
                     self.writer.payers.blame(payer.unwrap_or(Payer::Row(scene.row)), self.wall);
                 }

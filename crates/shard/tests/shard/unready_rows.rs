@@ -4,6 +4,7 @@ use crate::completing::{HEAD, begin, count, dead_letters, number, troubles};
 use crate::world::{SHARDS, World};
 use std::cell::Cell;
 use std::time::Duration;
+use zonedb_format::request;
 use zonedb_format::request::Outcome;
 use zonedb_model::schema::Game;
 use zonedb_model::{ShardId, Value};
@@ -91,6 +92,20 @@ fn a_call_whose_time_ends_in_a_sound_migration_is_not_told_that_it_fails() {
     assert!(outcome.contains("too long") && outcome.contains("once their migration has ended"), "{outcome}");
     world.settle();
     world.call(key, "peek", &[]).unwrap();
+}
+
+/// Bug weigh-2. `NotRun` would let the player's calls go on without a verdict.
+#[test]
+fn a_hook_whose_time_ends_in_a_sound_migration_is_only_put_off() {
+    let source = format!(
+        "{HEAD}{MORE}{WORK} function complete() {{}} import {{ onAdmit as guard }} from 'zonedb';
+         export const door = guard(player, (ctx) => {{ work(); ctx.get(player, ctx.key); }});"
+    );
+    let mut world = World::running(&source);
+    let key = world.join(A, A);
+    migrate_slowly(&mut world, &source);
+    let arrival = request::Presence { needs_admission: true, ..crate::leases::arrival(key, 1, 1) };
+    assert_eq!(world.ask(A, request::Ask::Presence(arrival)), Err(request::Decline::Overloaded));
 }
 
 /// Bug leads-3.
