@@ -280,6 +280,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [weigh-2](bugs/weigh-2-slow-migration-lets-a-banned-player-call.md) | A slow migration let a banned player go on calling | fixed |
 | [tally-2](bugs/tally-2-banned-player-commits-to-its-own-row.md) | A player whom a publish banned committed calls for seconds | fixed |
 | [edges-4, access-18](bugs/edges-4-kick-misses-an-uncounted-session.md) | A kick misses a session that leaves out `connection` | fixed |
 | [hooks-7](bugs/hooks-7-kick-never-arrives.md) | A kicked player plays on for ever if its gateway cannot reach one node | fixed |
@@ -343,6 +344,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | open |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
 | [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
 | [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |
@@ -457,6 +459,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [weigh-1](bugs/weigh-1-idle-ticks-slow-a-load.md) | Every zone logged every tick during a load | fixed |
 | [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | open |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | open |
 | [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
