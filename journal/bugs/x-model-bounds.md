@@ -27,11 +27,28 @@ These bounds with two losses have run to their end, and hold. The places are tho
 
 Place 39 lost an entry in 21 steps at first. A starting clone answered the inquiry of a voter that had lost its disk, and kept that voter's earlier answer.
 By reading, the fault was the model's: the server drops such an answer at the first packet of the later process (`Claimant::learn`). The model now does too.
+With that change, place 39 holds in 72.2 million states, and place 41 in 275.8 million.
+
+**Place 40 loses an entry,** after 208 million states. It takes three faults of one machine, and a waiver:
+
+```text
+Call { who: 2 }
+Accept { who: 1, term: 1, index: 2 }
+Lose { machine: 2, kept: [1, 0], is_noticed: false }
+Replace { who: 2, kept: 1, is_noticed: false }
+Lose { machine: 2, kept: [1, 0], is_noticed: true }
+Hear { who: 2, witness: 2, map: None, forgets: false, waives: true }
+Campaign { who: 0, term: 2 }
+Vote { who: 2, term: 2, candidate: 0 }
+Win { who: 0 }
+```
+
+It resembles the fault model's exception for an unnoticed rollback together with `stop-waiting`. Nobody has checked that, or tried the history on the server.
 
 ## What is left to try
 
-Run places 38 to 41 to their end. They have an unnoticed disk through a whole move, or an unnoticed clone among further faults. Place 41 was stopped after 15 minutes on a busy machine, with nothing found.
+Decide whether that history is within the fault model, and run place 38 to its end.
 
 ## Test
 
-None shows it.
+Place 40 of `WIDE` fails after about 15 minutes, and is run by hand.

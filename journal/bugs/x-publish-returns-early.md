@@ -6,6 +6,8 @@
 
 A developer (a model) saw it on real processes, in [the test of random publishes](../publishes-against-a-model.md). The rows are true at their frontier, and are replaced once the gateway has the new game. But M2 speaks of every subscription that is made since the publish.
 
+An independent tester of clients (a model) saw new calls and queries refused as unknown for the same reason (plugs-11).
+
 ## Cause
 
 `zonedb publish` returns before the gateways have the game, which they get with their next ping.

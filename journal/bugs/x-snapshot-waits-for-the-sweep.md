@@ -16,7 +16,7 @@ A connection whose snapshot waits for a mirror or a closing is queued for a turn
 
 ## Test
 
-`a_snapshot_follows_its_mirrors_and_its_closing_without_waiting_for_the_sweep` in the gateway's `cuts`. On its virtual clock the wait fell from 127 ms to under 15 ms. `world.toml` has not been measured again.
+`a_snapshot_follows_its_mirrors_and_its_closing_without_waiting_for_the_sweep` in the gateway's `cuts`. On its virtual clock the wait fell from 127 ms to under 15 ms. On `world.toml`, the median fell [from 222 to 42 ms](../cost-of-the-third-fixes.md).
 
 ## Cost
 
