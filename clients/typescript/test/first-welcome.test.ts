@@ -7,16 +7,18 @@ import { connect } from "../src/connect.js";
 // Bug plugs-14.
 test("a client that is turned away until it gives up says why", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  let dialled!: (socket: any) => void;
-  const first = new Promise<any>((resolve) => (dialled = resolve));
+  let dialled!: (socket: WebSocket) => void;
+  const first = new Promise<WebSocket>((resolve) => (dialled = resolve));
   class WebSocket {
+    onopen!: () => void;
+    onmessage!: (event: { data: ArrayBuffer }) => void;
     constructor() {
       dialled(this);
     }
     send() {}
     close() {}
   }
-  const connecting = connect({ gateways: ["ws://first"], token: "a JWT", WebSocket: WebSocket as any });
+  const connecting = connect({ gateways: ["ws://first"], token: "a JWT", WebSocket: WebSocket as never });
   const socket = await first;
   socket.onopen();
   socket.onmessage({ data: new Uint8Array([8, 6, 6, ...Buffer.from("no key")]).buffer });
