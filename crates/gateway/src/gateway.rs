@@ -646,7 +646,8 @@ impl Gateway {
                 continue;
             }
             if Feeds::owns(&finished) {
-                self.services.as_mut().expect("it has a map").feeds.on_finished(&finished);
+                let Services { feeds, router, .. } = self.services.as_mut().expect("it has a map");
+                feeds.on_finished(self.cx.now, router, &finished);
                 continue;
             }
             if SigningRecord::owns(&finished) {

@@ -307,6 +307,10 @@ impl Router {
         self.declined.contains_key(&client)
     }
 
+    pub fn last_known_shard(&self, row: RowId) -> Option<ShardId> {
+        self.routes.get(&row).map(|route| route.shard)
+    }
+
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
         let new = Route::new(shard, now);
         let Route { answered, led_on, led_before_answer, .. } = *self.routes.get(&row).unwrap_or(&new);

@@ -2,7 +2,7 @@
 
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
-use crate::feeds::{Awaited, Feeds, STALLED_AFTER};
+use crate::feeds::{ASKER, Awaited, Feeds, STALLED_AFTER};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,9 @@ const OPENING_WEIGHT_MAX: usize = 6 * WHOLE_TABLES_WEIGHT;
 const WHOLE_TABLES_WEIGHT: usize = 16;
 /// A mirror that has not come by then is waiting for its node, and no longer holds up others.
 const OPENING_TAKES: Duration = Duration::from_millis(200);
+/// While a snapshot waits for a mirror, its owners are searched for this often, and at most this many times in all.
+const SCOUTING_EVERY: Duration = Duration::from_millis(100);
+const SCOUTINGS_MAX: usize = 8;
 /// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
 pub const LONG_FRAME_BYTES: usize = 128 << 10;
 /// A turn makes no further frame after this much, since the socket may not take it.
@@ -70,6 +73,8 @@ pub struct Pace {
     unclosed: SmallVec<[ShardId; 4]>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, FeedFilter>,
+    /// When it may next search for an owner in that wait, and how often it has.
+    scouting: Option<(Moment, usize)>,
     /// Since when some of its results have held up the others.
     obstructed_since: Option<Moment>,
     /// Its last frame was cut short.
@@ -94,6 +99,7 @@ impl Pace {
             awaited_rows_in: None,
             unclosed: SmallVec::new(),
             asked: BTreeMap::new(),
+            scouting: None,
             obstructed_since: None,
             is_catching_up: false,
             stalled: Vec::new(),
@@ -293,6 +299,7 @@ impl Connection {
         }
         if waits.is_empty() {
             self.pace.asked.clear();
+            self.pace.scouting = None;
             self.pace.awaited_rows_in = None;
         }
         self.pace.unclosed.clear();
@@ -436,6 +443,7 @@ impl Connection {
                 self.ask_for_mirrors(cx, services, &wants);
                 let lacking = wants.iter().find(|want| !services.feeds.has(want))?.shard;
                 self.wake_when(&mut services.feeds, lacking, Awaited::Mirror);
+                self.scout(cx, services);
                 return Some(lacking);
             }
             Wait::Progress(shard) => {
@@ -476,6 +484,23 @@ impl Connection {
         }
         self.wants_turn = true;
         None
+    }
+
+    /// Asks for the zones that a snapshot's owners go on to. A mirror shows only the next, so they would be fetched one
+    /// after another. The searches only teach the router, and no frame rests on their answers.
+    fn scout(&mut self, cx: &mut Context, services: &mut Services) {
+        let (due, count) = *self.pace.scouting.get_or_insert((cx.now + SCOUTING_EVERY, 0));
+        if cx.now < due || count == SCOUTINGS_MAX {
+            return;
+        }
+        let owners = Vec::from_iter(self.stream.starting.due_owners().take(SCOUTINGS_MAX));
+        let Some(&(next, _)) = owners.iter().cycle().nth(count) else { return };
+        self.pace.scouting = Some((cx.now + SCOUTING_EVERY, count + 1));
+        let wants = Vec::from_iter(owners.iter().filter_map(|&(owner, feed_filter)| {
+            Some(Want { shard: services.router.last_known_shard(owner)?, since: None, feed_filter })
+        }));
+        self.ask_for_mirrors(cx, services, &wants);
+        services.router.start(cx, ASKER, next, Ask::Locate(next));
     }
 
     /// Keeps the mirrors that a stream lacks coming, and asks for a bounded number of new ones. Taking in a zone's

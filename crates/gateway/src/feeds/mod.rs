@@ -43,8 +43,8 @@ const LINGER_FAR: Duration = Duration::from_secs(1);
 const MANY_MIRRORS: usize = 64;
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
-/// Closings are asked for under this name. No connection has its slot.
-const CLOSER: ClientId = ClientId { slot: u32::MAX - 3, serial: 0 };
+/// Closings, and searches that only teach the router, are asked for under this name. No connection has its slot.
+pub const ASKER: ClientId = ClientId { slot: u32::MAX - 3, serial: 0 };
 
 pub struct Feeds {
     world: World,
@@ -171,7 +171,7 @@ impl Feeds {
             if let Some(stamp) = self.supply(zone).and_then(turn) {
                 let is_exact = cx.map().cluster_version >= ClusterVersion::SECOND;
                 let ask = if is_exact { Ask::Close(zone, stamp) } else { Ask::Head(zone) };
-                router.start(cx, CLOSER, RowId::default(), ask);
+                router.start(cx, ASKER, RowId::default(), ask);
             }
         }
         self.closings.first().map(|(due, _)| *due)
@@ -179,10 +179,13 @@ impl Feeds {
 
     /// Whether the router has finished a request that was made here.
     pub fn owns(finished: &Finished) -> bool {
-        finished.client == CLOSER
+        finished.client == ASKER
     }
 
-    pub fn on_finished(&mut self, finished: &Finished) {
+    pub fn on_finished(&mut self, now: Moment, router: &mut Router, finished: &Finished) {
+        if let (Ask::Locate(row), Ok(Answer::Done { shard, .. })) = (&finished.ask, &finished.result) {
+            router.learn(now, *row, *shard);
+        }
         if let Ask::Close(zone, _) | Ask::Head(zone) = finished.ask
             && let Some(supply) = self.supply(zone)
         {

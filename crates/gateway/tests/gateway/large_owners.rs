@@ -89,18 +89,20 @@ fn a_large_owners_rows_go_in_one_frame_however_many_are_purged_when_its_client_r
 }
 
 /// How long the first snapshot of the player's rows takes, if a feed snapshot takes a second, as a large one does on a
-/// busy gateway. A player who `is_restless` changes zones every 100 ms.
-fn wait_for_first_snapshot(is_restless: bool) -> Duration {
+/// busy gateway. From the step at which it `sets_out`, the player changes zones every 100 ms.
+fn wait_for_first_snapshot(sets_out: Option<usize>) -> Duration {
     let mut world = world();
     (world.feed_snapshot_delay, world.pace) = (Duration::from_secs(1), Duration::from_millis(7));
     world.subscribe("bag", []);
     let began = world.rig.now;
-    for (from, to) in [(WEST, MIDDLE), (MIDDLE, EAST), (EAST, WEST)].into_iter().cycle().take(600) {
+    let mut path = [(WEST, MIDDLE), (MIDDLE, EAST), (EAST, WEST)].into_iter().cycle();
+    for step in 0..600 {
         world.pass_briefly(10);
         if !sizes(&world, 0).is_empty() {
             break;
         }
-        if is_restless {
+        if sets_out.is_some_and(|first| step >= first) {
+            let (from, to) = path.next().unwrap();
             let expected = Expected { owner: player(&world).id, from };
             world.set_expected(to, expected, true);
             world.travel(from, to, world.row("player", 1, &[("at", at(middle(to)))]));
@@ -114,8 +116,15 @@ fn wait_for_first_snapshot(is_restless: bool) -> Duration {
 
 /// queries-2631.
 #[test]
-#[should_panic(expected = "the snapshot was put off")]
 fn the_first_snapshot_of_a_restless_owners_rows_is_not_put_off() {
-    let (still, restless) = (wait_for_first_snapshot(false), wait_for_first_snapshot(true));
+    let (still, restless) = (wait_for_first_snapshot(None), wait_for_first_snapshot(Some(0)));
+    assert!(restless <= 2 * still, "the snapshot was put off from {still:?} to {restless:?}");
+}
+
+/// What is left of queries-2631.
+#[test]
+#[should_panic(expected = "the snapshot was put off")]
+fn the_first_snapshot_of_the_rows_of_an_owner_that_sets_out_late_is_not_put_off() {
+    let (still, restless) = (wait_for_first_snapshot(None), wait_for_first_snapshot(Some(8)));
     assert!(restless <= 2 * still, "the snapshot was put off from {still:?} to {restless:?}");
 }

@@ -9,8 +9,10 @@ use super::draft::Terms;
 use super::request::Stop;
 use super::searches::Search;
 use super::{Closing, Query, Request, Sighting, Stream, Wait};
+use crate::plan::Scope;
 use crate::{Mirrors, Want};
 use std::collections::BTreeMap;
+use zonedb_format::FeedFilter;
 use zonedb_model::{FastSet, Frontier, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
 
@@ -79,6 +81,15 @@ impl Starting {
 
     pub(super) fn due(&self) -> impl Iterator<Item = &Query> + Clone {
         self.queries.iter().filter(|query| query.turn == Turn::Due)
+    }
+
+    /// The owners whose rows those snapshots read, each with what they need of the zone that it is in.
+    pub fn due_owners(&self) -> impl Iterator<Item = (RowId, FeedFilter)> {
+        let selections = self.due().flat_map(|query| &query.plan.selections);
+        selections.filter(|it| it.reference.is_none()).filter_map(|it| match it.scope {
+            Scope::OwnedBy(owner) => Some((owner, it.feed_filter() | FeedFilter::of_row(owner))),
+            _ => None,
+        })
     }
 
     /// For each starting subscription, whether it may become due. Those that came together wait for each other's searches

@@ -342,8 +342,13 @@ impl Walk {
             rare!("gateway: a frame ends early since its columns name many rows");
             return Err(Stop::EndAt(time.stamp));
         }
+        let known = reader.findings.mirrors.len();
         if let Some(anchor) = reader.locate(row, time, whole_cut(cut, time, reader))? {
             return Ok(Some(anchor));
+        }
+        // A snapshot reads its tables wherever the row is by then, so a mirror of the row alone would be fetched twice.
+        for want in reader.findings.mirrors.iter_mut().skip(known).filter(|_| time == Time::END) {
+            want.feed_filter = want.feed_filter | cx.selection.feed_filter();
         }
         self.unlocated.insert(row);
         reader.request.check_budget().map(|()| None)
