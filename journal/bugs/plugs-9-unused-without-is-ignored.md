@@ -1,6 +1,6 @@
 # plugs-9: An unused `.without()` was ignored
 
-**Status:** fixed, but for the value that `onAdmit` returns
+**Status:** fixed
 
 ## How it showed
 
@@ -14,12 +14,15 @@ The check of unused copies did not cover a choice of columns.
 
 A publish refuses a choice that no query uses, if one reads that table. A first version did so only if the table was read whole, which an independent tester of the fix (a model) got round (knots-8).
 
-The tester also saw that an `onAdmit` which returns a string admits its player. That stays, since `ctx.claim("email") ?? ctx.reject("no email")` returns a string just when it admits.
+The tester also saw that an `onAdmit` which returns a string admits its player. No run can refuse that, since `ctx.claim("email") ?? ctx.reject("no email")` follows the documents of release 0.3, and returns a string just when it admits.
+So a publish judges the hook's code. It refuses a written-out string as a result, and any result of a hook in which nothing can reject or throw. It looks into the functions of the same file that the hook calls.
+
+A hook that can reject, or calls a function of another file, may still return a computed value, which means nothing. The reference says so.
 
 ## Test
 
-`a_choice_of_columns_that_no_query_uses_is_refused`, in `crates/script/tests/logic`.
+`a_choice_of_columns_that_no_query_uses_is_refused` and `an_admit_hook_that_returns_its_reason_is_not_published`, in `crates/script/tests/logic`.
 
 ## Cost
 
-None.
+A hook that ends with `return "ok"` must lose that line before it is published again. Games that are already published run as before.

@@ -41,6 +41,7 @@ mod stateless;
 mod strip;
 mod succession;
 mod typescript;
+mod verdicts;
 mod watchdog;
 
 pub use budget::TimeLimit;

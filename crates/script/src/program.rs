@@ -68,6 +68,7 @@ impl Program {
         for (name, text) in &sources.files {
             let module = strip::strip(name, text)?;
             duplicates::check(name, &module)?;
+            crate::verdicts::check(name, &module)?;
             modules.insert(name.clone(), stateless::enforce(name, module)?);
         }
         Ok(Self {

@@ -150,26 +150,32 @@ fn keep_names(semantic: &Semantic, edits: &mut Vec<Edit>) {
     let mut outermost = Vec::new();
     for node in semantic.nodes().iter() {
         let bound = |pattern: &BindingPattern| pattern.get_identifier_name().map(|it| it.to_string());
+        let assigned = |target: &AssignmentTarget| match target {
+            AssignmentTarget::AssignmentTargetIdentifier(variable) => Some(variable.name.to_string()),
+            _ => None,
+        };
         let (name, value) = match node.kind() {
             AstKind::VariableDeclarator(it) => (bound(&it.id), it.init.as_ref()),
             AstKind::FormalParameter(it) => (bound(&it.pattern), it.initializer.as_deref()),
             AstKind::AssignmentPattern(it) => (bound(&it.left), Some(&it.right)),
             AstKind::PropertyDefinition(it) => (it.key.static_name().map(String::from), it.value.as_ref()),
             AstKind::ObjectProperty(it) => (it.key.static_name().map(String::from), Some(&it.value)),
-            AstKind::AssignmentExpression(it)
-                if let AssignmentTarget::AssignmentTargetIdentifier(variable) = &it.left =>
-            {
-                (Some(variable.name.to_string()), Some(&it.right))
+            AstKind::AssignmentExpression(it) => (assigned(&it.left), Some(&it.right)),
+            AstKind::AssignmentTargetWithDefault(it) => (assigned(&it.binding), Some(&it.init)),
+            AstKind::AssignmentTargetPropertyIdentifier(it) => {
+                (Some(it.binding.name.to_string()), it.init.as_ref())
             }
             _ => continue,
         };
         if let (Some(name), Some(value)) = (name, value)
-            && matches!(value, Expression::ArrowFunctionExpression(_))
+            && value.is_anonymous_function_definition()
             && wrapped.contains(&value.span().start)
         {
             let name = serde_json::Value::from(name);
-            let naming =
-                format!("((f) => ({{}}).constructor.defineProperty(f, 'name', {{ value: {name} }}))(");
+            // A class may have a static member of that name.
+            let naming = format!(
+                "((f) => f.name !== '' ? f : ({{}}).constructor.defineProperty(f, 'name', {{ value: {name} }}))("
+            );
             outermost.push((value.span().start, naming));
             outermost.push((value.span().end, ")".into()));
         }

@@ -62,8 +62,45 @@ fn an_admit_hook_that_returns_a_verdict_lets_nobody_in() {
         let mut world = World::new(&format!("{IMPORTS}export const door = onAdmit(hero, () => {verdict});"));
         world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).map_err(|error| error.reason)
     };
-    for verdict in ["false", "true"] {
+    for verdict in ["Boolean(0)", "Boolean(1)"] {
         assert_says(admit(verdict), &["`onAdmit`", "ctx.reject"]);
     }
     admit("undefined").unwrap();
+}
+
+/// Bug plugs-9.
+#[test]
+fn an_admit_hook_that_returns_its_reason_is_not_published() {
+    let publish = |hook: &str| {
+        let helpers = "const banOf = (ctx) => ctx.claim('ban');
+            function emailOf(ctx) { return ctx.claim('email') ?? ctx.reject('no email'); }
+            const checks = { emailOf }, note = (ctx) => ctx.log(ctx.key);";
+        compile(&format!("{IMPORTS}export const door = onAdmit(hero, {hook}); {helpers}"), None).map(drop)
+    };
+    for hook in [
+        "() => 'banned'",
+        "() => 0",
+        "() => false",
+        "(ctx) => ctx.get(hero, ctx.key)?.name ?? undefined",
+        "(ctx) => ctx.roles.includes('gm') ? undefined : `${ctx.key} is no gm`",
+        "(ctx) => { if (ctx.key === 1) ctx.reject('banned'); if (ctx.key === 2) return 'banned'; }",
+        "(ctx) => banOf(ctx)",
+        "(ctx) => { const reason = banOf(ctx); if (reason) return reason; }",
+        "reasonOf); function reasonOf(ctx) { return ctx.claim('ban'); } (0",
+    ] {
+        assert_says(publish(hook), &["index.ts:2", "`onAdmit`", "ctx.reject"]);
+    }
+    for hook in [
+        "(ctx) => ctx.claim('email') ?? ctx.reject('no email')",
+        "(ctx) => ctx.key === 1 ? ctx.reject('banned') : null",
+        "(ctx) => { const row = ctx.get(hero, ctx.key); if (!row) throw new Error('who?'); return row; }",
+        "(ctx) => { if (ctx.key === 1) return; ctx.log(ctx.roles.map((role) => { return `${role}!`; })); }",
+        "(ctx) => ctx.key === 1 && ctx.log('the first')",
+        "(ctx) => emailOf(ctx)",
+        "(ctx) => checks.emailOf(ctx)",
+        "(ctx) => note(ctx)",
+        "emailOf",
+    ] {
+        assert_eq!(publish(hook), Ok(()), "{hook}");
+    }
 }

@@ -140,6 +140,14 @@ fn compiling_and_metering_change_no_raw_text_name_or_length() {
                 return [a, b, c, { d: () => this }.d, () => this].map((it) => it.name); } return f();",
             "a,b,c,d,",
         ),
+        // Bug knots-10.
+        (
+            "function f(a = function () { return a; }, b = class { m() { return b; } },
+                c = class { static name = 'own'; m() { return c; } }, d = function named() { return d; }) {
+                let e, g, h; [e = () => this] = []; ({ g = () => this, x: h = () => this } = {});
+                return [a, b, c, d, e, g, h].map((it) => it.name); } return f();",
+            "a,b,own,named,e,g,h",
+        ),
     ];
     for (body, expected) in cases {
         assert_gives("", body, expected);
