@@ -52,7 +52,7 @@ impl GameLoader {
         }
     }
 
-    /// A node without a game waits for it, since it would otherwise be given zones to write that it cannot serve.
+    /// A node that needs a game and has none waits for it, since it would otherwise be given zones to write that it cannot serve.
     fn begin_loading(&mut self, node: &NodeContext, game: &Arc<Game>) -> Loading {
         if let Some((_, loading)) = self.trying_out.take_if(|(loading, _)| loading == game) {
             return loading;
@@ -60,7 +60,9 @@ impl GameLoader {
         let proposed = self.proposed.take_if(|(proposed, _)| proposed == game);
         let mut loaded = Some(match (proposed, &self.begin_loading) {
             (Some((_, logic)), _) => Ok(logic),
-            (None, Some(begin_loading)) if node.game.is_some() => return begin_loading(game),
+            (None, Some(begin_loading)) if node.game.is_some() || !needs_game(node) => {
+                return begin_loading(game);
+            }
             (None, _) => (self.load)(game),
         });
         Box::new(move || loaded.take().map_or(Poll::Pending, Poll::Ready))
@@ -140,11 +142,8 @@ impl GameLoader {
     pub fn load_game(&mut self, node: &mut NodeContext) {
         let map = node.map();
         let (version, game, ticks_from) = (map.game_version, map.game.clone(), map.ticks_from);
-        // A node that has been told to hold only the directory serves the shards that it has, until they have moved.
-        let has_shards = || map.placements.iter().any(|it| it.nodes().any(|host| host == node.me()));
-        let is_needed = node.config.holds != Holds::Directory || has_shards();
         node.game.iter_mut().for_each(|loaded| loaded.ticks_from = ticks_from);
-        if !is_needed {
+        if !needs_game(node) {
             (self.load_failure, self.taking_up) = (None, None);
         } else if self.game_tried != version {
             let earlier = self.taking_up.take().filter(|(loading, _)| *loading == game);
@@ -168,4 +167,10 @@ impl GameLoader {
             }
         }
     }
+}
+
+/// A node that has been told to hold only the directory serves the shards that it has, until they have moved.
+fn needs_game(node: &NodeContext) -> bool {
+    let has_shards = || node.map().placements.iter().any(|it| it.nodes().any(|host| host == node.me()));
+    node.config.holds != Holds::Directory || has_shards()
 }

@@ -4,6 +4,7 @@ use crate::rig::{Rig, Shape, ms, open};
 use std::sync::Arc;
 use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, Start};
+use zonedb_format::map::Holds;
 use zonedb_format::map::Map;
 use zonedb_format::operator::{DirectoryOrder, Order, Response, Role};
 use zonedb_format::request::{Answer, Ask, Call, Outcome, Reply, Request};
@@ -285,6 +286,33 @@ fn a_publish_waits_until_all_nodes_have_loaded_a_slow_game_and_players_do_not() 
         assert_eq!(report.game_version, 2);
     }
     assert!(rig.players.longest_wait < ms(1000), "a call waited for {:?}", rig.players.longest_wait);
+}
+
+/// Bug knots-9.
+#[test]
+fn a_node_that_holds_only_the_directory_has_the_others_load_a_slow_game_beforehand() {
+    let mut rig = Rig::unfounded(Shape { nodes: 6, ..Shape::default() }, Default::default());
+    for (node, host) in rig.hosts.iter_mut().enumerate() {
+        host.config.holds = if node < 3 { Holds::Directory } else { Holds::Shards };
+        host.start(rig.now);
+    }
+    rig.found(zonedb_script::driftmere().into());
+    rig.run(ms(3000));
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{NEWS}")), Some(&map.game));
+    let publish = Order::Directory(DirectoryOrder::Publish { game: game.unwrap().into(), replacing: 1 });
+    let (keeper, elections) = (map.directory.writer.0 as usize, rig.total(|it| it.elections_started));
+    rig.hosts[keeper].load_time.set(ms(100));
+    (3..6).for_each(|node| rig.hosts[node].load_time.set(ms(500 * node as u64)));
+    assert!(matches!(rig.order(keeper, publish.clone()), Response::Waiting(_)));
+    rig.run(ms(3500));
+    rig.order(keeper, publish);
+    rig.run(ms(500));
+    for node in 3..6 {
+        let Response::Report(report) = rig.order(node, Order::Status) else { panic!("no report") };
+        assert_eq!(report.game_version, 2);
+    }
+    assert_eq!(rig.total(|it| it.elections_started), elections);
 }
 
 /// Bug logic-18. These nodes were not asked to load the game beforehand.
