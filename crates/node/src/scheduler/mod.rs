@@ -17,7 +17,7 @@
 mod debts;
 mod ticks;
 
-use debts::{Debts, SWEEP, Terms};
+use debts::{Class, Debts, Terms};
 use std::time::Duration;
 use ticks::TickShares;
 use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, Suspended};
@@ -140,18 +140,32 @@ impl Scheduler {
     }
 
     #[cold]
-    fn charge_slow_run(&mut self, shard: ShardId, entry: Entry, took: Duration, has_run_away: bool) {
+    fn charge_slow_run(
+        &mut self,
+        shard: ShardId,
+        entry: Entry,
+        took: Duration,
+        has_used_budget: bool,
+        has_migrated: bool,
+    ) {
         let function = function_of(entry);
+        let class = match entry {
+            Entry::Migration => Class::Sweep,
+            // Their debt holds up other players, whose rows may need no sweep.
+            Entry::Call(_) | Entry::Admit | Entry::Connect => Class::Ordinary,
+            _ if has_used_budget && has_migrated => Class::AwaitingSweep,
+            _ => Class::Ordinary,
+        };
         // Ticks take fair turns, so their runs harm others only by what they add to the longest turn.
         let owed = if let Entry::Tick(_) = entry { took.saturating_sub(SLICE) } else { took };
         if !matches!(entry, Entry::Call(_)) {
             self.slow_time += owed;
         }
-        if !owed.is_zero() && self.slow.charge(shard, function, owed) {
+        if !owed.is_zero() && self.slow.charge(shard, function, class, owed) {
             rare!("node: a slow function was throttled");
             tracing::warn!(%shard, function, ?took, "a function takes more than its share of time, and has to wait");
         }
-        if has_run_away && self.runaway.charge(shard, function, took) {
+        if has_used_budget && !has_migrated && self.runaway.charge(shard, function, class, took) {
             tracing::warn!(%shard, function, "a function keeps using up its whole budget, and will run only seldom");
         }
         if let Entry::ZoneStart { is_first_try: true, .. } = entry {
@@ -166,8 +180,8 @@ impl Logic for Scheduler {
         let ((shard, work), took) = (self.current, self.logic.last_run_time());
         self.run_time += took;
         if took >= SLOW_RUN {
-            let has_run_away = result.as_ref().is_err_and(RunError::has_run_away) && !host.has_migrated();
-            self.charge_slow_run(shard, entry, took, has_run_away);
+            let has_used_budget = result.as_ref().is_err_and(RunError::has_run_away);
+            self.charge_slow_run(shard, entry, took, has_used_budget, host.has_migrated());
         }
         match entry {
             Entry::Tick(_) | Entry::Migration => self.ticks.charge_tick(shard, took),
@@ -238,7 +252,7 @@ fn function_of(entry: Entry<'_>) -> &str {
         Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name, _) | Entry::Tick(name) => name,
         Entry::Request(name) | Entry::Replied(name, _) | Entry::Failed(name, _) => name,
         Entry::ZoneStart { name, .. } => name,
-        Entry::Migration => SWEEP,
+        Entry::Migration => "migrate()",
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",

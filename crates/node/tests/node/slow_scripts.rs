@@ -344,9 +344,8 @@ fn a_sweep_keeps_half_of_its_zones_share_however_many_functions_wait_for_it() {
     assert!(took < ms(24_000), "the sweep took {took:?}");
 }
 
-/// What is left of tally-6. With its zone's whole share, the sweep would take 8 s.
+/// Bug tally-6. With its zone's whole share, the sweep would take 8 s.
 #[test]
-#[should_panic(expected = "tally-6")]
 fn functions_that_wait_for_a_sweep_do_not_slow_it() {
     let (_, took) = migrate_under_readers();
     assert!(took < ms(15_000), "tally-6: the sweep took {took:?}");
