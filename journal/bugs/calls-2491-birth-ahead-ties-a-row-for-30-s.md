@@ -22,6 +22,8 @@ We undid it.
 
 We considered, and did not build, two other changes. A birth for each caller in the row's reference would grow without a bound, because guests are free. A gateway that allowed less than 30 s would refuse clients whose clocks are a little wrong.
 
+A third would bound the attempt: once 32 KiB of a row's sessions are dated ahead, further such calls wait for their births. But the same caller could then delay every call to that row whose clock is a little ahead, with no zone stopped.
+
 ## Test
 
 `one_caller_who_dates_its_calls_ahead_does_not_tie_a_row_to_its_old_zone` in `crates/shard/tests/shard/call_records.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # laps-5: A failover and a later rolling restart expire a token that has missed only closings
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -20,7 +20,7 @@ We also tried counting every call that changes nothing, but that lengthened each
 
 ## Test
 
-`expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them` in the node's `feeds`.
+`expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them` in the node's `feeds`. For what is left, `a_token_that_has_missed_only_rejected_calls_outlasts_a_restart` there is expected to fail.
 
 ## Cost
 

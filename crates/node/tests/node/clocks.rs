@@ -19,7 +19,7 @@ fn true_time(rig: &Rig) -> Timestamp {
 }
 
 /// A new player's first call. Its ticket is the player's key.
-fn call_of(player: u64, born: Timestamp) -> Request {
+pub fn call_of(player: u64, born: Timestamp) -> Request {
     let id = CallId { caller: Key(player), session: SessionId(1), number: 1 };
     let call = Call {
         id,

@@ -8,7 +8,7 @@ use zonedb_format::replication::ReplicaMessage;
 use zonedb_format::request::{Ask, Request};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
-use zonedb_model::{NodeId, Position, ShardId, Stamp};
+use zonedb_model::{Key, NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
@@ -291,6 +291,41 @@ fn expired_empty_transactions_are_told_with_the_stamp_of_each_restart_among_them
         assert!(stamp_for(before.0).is_some_and(|it| it <= before.1), "an honest token has expired");
         assert_eq!(stamp_for(first.0), Some(first.1));
     }
+}
+
+/// What is left of laps-5. Only a replica's memory tells of calls that changed nothing, once they have been trimmed.
+#[test]
+#[should_panic(expected = "laps-5")]
+fn a_token_that_has_missed_only_rejected_calls_outlasts_a_restart() {
+    let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let token = rig.auditor.end(ZONE);
+    let grid = rig.hosts[0].node.as_ref().unwrap().map().unwrap().world.grid;
+    for stranger in (100..).filter(|key| grid.home(Key(*key)) == ZONE).take(150) {
+        let ([writer, ..], born) = (rig.cast(), rig.hosts[0].wall(rig.now));
+        rig.ask(writer, Message::Request(crate::clocks::call_of(stranger, born)));
+        rig.run(ms(100));
+    }
+    assert!(rig.auditor.end(ZONE).0 >= token.0 + 150);
+    let is_good = |rig: &mut Rig| {
+        let feed = FeedId { shard: ZONE, track: 0, opening: rig.now.0 };
+        let start = Start::FeedSnapshot(Some(Since::Position(token)));
+        let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::ALL };
+        let [_, follower, _] = rig.cast();
+        let mut messages = rig.ask_as(crate::rig::GATEWAY, follower, Message::FeedRequest(open));
+        rig.run(ms(100));
+        messages.append(&mut rig.received);
+        let mut events = messages.into_iter().filter_map(feed_event);
+        events.any(
+            |event| matches!(event, FeedEvent::Part { part: Part::Lull(lull), .. } if lull.covers(token)),
+        )
+    };
+    assert!(is_good(&mut rig));
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(8000));
+    assert!(is_good(&mut rig), "laps-5: the token has expired");
 }
 
 #[test]

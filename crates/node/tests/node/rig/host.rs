@@ -186,7 +186,7 @@ impl Host {
     }
 
     /// Its wall clock, when its monotonic clock reads `now`.
-    fn wall(&self, now: Moment) -> Timestamp {
+    pub fn wall(&self, now: Moment) -> Timestamp {
         Timestamp((wall(now) + self.clock_error).0 - self.clock_lag.as_micros() as u64)
     }
 
