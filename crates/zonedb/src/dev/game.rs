@@ -154,15 +154,16 @@ impl Source {
             let is_sound = self.path.is_some() && zonedb_script::compile(sources, None).is_ok();
             Error::msg(if is_sound { format!("{why}\n{START_AFRESH}") } else { why.to_string() })
         })?;
-        self.path.as_deref().map(project::generate::refresh).transpose()?;
+        let write_bindings = || self.path.as_deref().map(project::generate::refresh).transpose();
         if game == *map.game {
-            return Ok(None);
+            return write_bindings().map(|_| None);
         }
         let world = crate::operate::publish::survey(operator).await?;
         let verdict = zonedb_script::check_succession(&map.game, &game, &world, &Waivers::All);
         for warning in verdict.map_err(Error::msg)? {
             eprintln!("{warning}. `zonedb publish` would refuse this.");
         }
+        write_bindings()?;
         Ok(Some(operator.publish(game, map.game_version).await?))
     }
 

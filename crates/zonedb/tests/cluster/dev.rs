@@ -238,8 +238,13 @@ async fn a_save_is_judged_as_a_publish_is() {
     save("pay = everyZone(60000, () => {})");
     dev.wait_for("Published version 2").await;
     assert!(dev.output().contains("`pay` may repeat what `wage` has done"), "{}", dev.output());
+    // Bug plugs-15.
+    let bindings = folder.path().join("page/bindings.ts");
+    fs::create_dir_all(folder.path().join("page")).unwrap();
+    fs::write(&bindings, "// The bindings of the game that runs.").unwrap();
     save("camp = shared({ id: t.key() }), settle = onZoneStart(() => {})");
     dev.wait_for("was not published: the start hook `settle` would run before").await;
+    assert_eq!(fs::read_to_string(&bindings).unwrap(), "// The bindings of the game that runs.");
     dev.interrupt().await;
 }
 
