@@ -12,7 +12,7 @@ They dropped the text of a `Goodbye` after which they tried again, and the fix o
 
 ## Fix
 
-A client that gives up before its first welcome reports the last `Goodbye`, if there was one.
+A client that gives up before its first welcome reports the last `Goodbye`, if there was one. A C# client can try again with `GoOnline`, so it then forgets that text. A TypeScript `connect` makes a new client each time.
 
 ## Test
 

@@ -12,11 +12,11 @@ A server may drop a result that cannot advance. Only the TypeScript library and 
 
 ## Fix
 
-C# has `HasResult` and `HasResultChanged`, and Rust has `has_result`. `IsReady` keeps its documented meaning. A program with the libraries of release 0.3 sees the rows leave and return, as it does at a reset.
+C# has `HasResult` and `HasResultChanged`, and Rust has `has_result`. Its client runs on another thread, so it also has `whole_snapshot`, which tests and reads under one lock. `IsReady` keeps its documented meaning. A program with the libraries of release 0.3 sees the rows leave and return, as it does at a reset.
 
 ## Test
 
-The test of `Restore` in `clients/csharp/Tests~/Play.cs`.
+The test of `Restore` in `clients/csharp/Tests~/Play.cs`, and `a_whole_snapshot_tells_an_empty_result_from_none` in `crates/zonedb/tests/cluster`.
 
 ## Cost
 

@@ -181,6 +181,19 @@ impl Client {
     /// # Panics
     /// If one of the subscriptions is another client's.
     pub fn snapshot<'a>(&self, subscriptions: impl IntoIterator<Item = &'a Subscription>) -> Snapshot {
+        self.read(subscriptions).0
+    }
+
+    /// The same, unless one of them [has no result](Subscription::has_result) at that frontier.
+    pub fn whole_snapshot<'a>(
+        &self,
+        subscriptions: impl IntoIterator<Item = &'a Subscription>,
+    ) -> Option<Snapshot> {
+        let (snapshot, is_whole) = self.read(subscriptions);
+        is_whole.then_some(snapshot)
+    }
+
+    fn read<'a>(&self, subscriptions: impl IntoIterator<Item = &'a Subscription>) -> (Snapshot, bool) {
         let id = |subscription: &Subscription| {
             assert!(
                 Arc::ptr_eq(&subscription.client.shared, &self.shared),
@@ -190,10 +203,11 @@ impl Client {
         };
         let ids: Vec<_> = subscriptions.into_iter().map(id).collect();
         let core = &self.shared.lock().core;
-        Snapshot {
-            frontier: core.frontier().clone(),
-            results: ids.iter().map(|id| row::all(core, *id)).collect(),
-        }
+        let results = ids.iter().map(|id| row::all(core, *id)).collect();
+        (
+            Snapshot { frontier: core.frontier().clone(), results },
+            ids.iter().all(|id| core.rows(*id).is_some()),
+        )
     }
 
     /// For all the rest: the state of the connection, going offline and online, and saving, restoring or
@@ -270,6 +284,7 @@ impl Subscription {
     }
 
     /// Whether it has a whole result now. While it has none, as during a long migration, having no rows means nothing.
+    /// That may change before the rows are read, so [`Client::whole_snapshot`] does both at once.
     pub fn has_result(&self) -> bool {
         self.client.shared.lock().core.rows(self.id).is_some()
     }

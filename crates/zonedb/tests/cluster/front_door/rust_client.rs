@@ -205,6 +205,20 @@ async fn a_row_that_goes_from_one_result_to_another_is_in_just_one_of_a_snapshot
     assert!(reads.await.unwrap() > 1);
 }
 
+/// Bug plugs-6.
+#[tokio::test]
+async fn a_whole_snapshot_tells_an_empty_result_from_none() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let client = cluster.client(Key(1)).await;
+    let bag = client.subscribe("inventory", json!({})).await.unwrap();
+    assert!(client.whole_snapshot([&bag]).unwrap().results[0].is_empty());
+    client.with_core(|core, _| {
+        core.go_offline();
+        core.discard_token();
+    });
+    assert!(client.whole_snapshot([&bag]).is_none());
+}
+
 #[tokio::test]
 async fn of_five_clients_of_one_guest_one_stops_and_four_play_on() {
     let cluster = Cluster::start(Shape::default()).await;
