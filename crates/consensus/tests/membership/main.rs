@@ -10,6 +10,7 @@ mod model;
 mod rosters;
 mod starts;
 mod state;
+mod traces;
 mod twins;
 
 use bounds::{Bounds, Flaw, Sequel};

@@ -60,7 +60,8 @@ impl Group {
 
     fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
         let victims = self.victims(state, machine);
-        let are_others_mended = state.unmended & !victims == 0;
+        let is_elsewhere = |who| !has(self.on_machine(machine), self.replica_of(state, who));
+        let are_others_mended = !self.processes(state).any(|who| has(state.unmended, who) && is_elsewhere(who));
         if (are_others_mended || self.bounds.doubts)
             && self.bounds.fragile.is_none_or(|fragile| fragile == machine)
         {
@@ -115,7 +116,7 @@ impl Group {
 
     pub fn after_loss(&self, state: &mut State, victims: Set, is_noticed: bool) {
         self.teach(state, self.successor());
-        state.unmended = if is_noticed { state.unmended & !victims } else { victims };
+        state.unmended = if is_noticed { state.unmended & !victims } else { state.unmended | victims };
         state.spent.losses += 1;
     }
 
@@ -135,8 +136,10 @@ impl Group {
         for who in self.processes(state) {
             let Replica { floor, end, .. } = state.replicas[who];
             let still_matters = state.spent.losses < self.bounds.losses || self.bounds.waivers;
-            if !still_matters || floor.is_some_and(|floor| end >= floor.max(state.committed())) {
-                state.unmended &= !(1 << who);
+            let has_caught_up = floor.is_some_and(|floor| end >= floor.max(state.committed()));
+            if !still_matters || has_caught_up || state.replicas[who].has_stopped() {
+                // A successor that has caught up also makes up for the process that it has replaced.
+                state.unmended &= !(1 << who | 1 << self.replica_of(state, who));
             }
             state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
             state.replicas[who].is_vouched_for &= floor.is_some_and(|floor| end < floor);

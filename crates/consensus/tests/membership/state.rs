@@ -107,7 +107,7 @@ pub struct State {
     /// In order.
     pub vote_requests: Vec<VoteRequest>,
     pub spent: Spent,
-    /// Those that have lost a disk unnoticed, and have yet to catch up.
+    /// The processes that run on a disk which was lost unnoticed, and have yet to catch up. One may have been superseded since.
     pub unmended: Set,
     /// The process that has been replaced while it ran.
     pub superseded: Option<u8>,
