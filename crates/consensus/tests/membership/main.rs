@@ -7,6 +7,7 @@
 
 mod bounds;
 mod model;
+mod pruning;
 mod rosters;
 mod starts;
 mod state;

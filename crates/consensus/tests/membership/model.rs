@@ -406,6 +406,10 @@ impl Model for Group {
         Some(state)
     }
 
+    fn within_boundary(&self, state: &State) -> bool {
+        !self.is_harmless(state)
+    }
+
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_LEADER, one_leader),

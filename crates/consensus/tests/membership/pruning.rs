@@ -1,0 +1,54 @@
+//! States from which no entry can be lost, and which the search therefore neither stores nor follows.
+//!
+//! Both failures of an election need a second leader. These rules apply while there has been only one, and no campaign is left.
+
+use crate::bounds::Flaw;
+use crate::model::Group;
+use crate::rosters::{Who, has};
+use crate::state::{Role, State, VoteRequest};
+
+impl Group {
+    pub fn is_harmless(&self, state: &State) -> bool {
+        // The check of progress after a power cut needs every state.
+        if state.spent.campaigns < self.bounds.campaigns || state.reigns.len() > 1 || self.bounds.forgets_commits {
+            return false;
+        }
+        let mut standing = state.vote_requests.iter().filter(|it| self.may_win(state, it));
+        match (standing.next(), standing.next()) {
+            (None, _) => true,
+            (Some(only), None) => only.term > state.reigns[0].term && self.can_lack_nothing(state, only),
+            (Some(_), Some(_)) => false,
+        }
+    }
+
+    /// With no fault left, no log, floor or term goes back. So a voter that refuses this candidate now always will.
+    fn may_win(&self, state: &State, request: &VoteRequest) -> bool {
+        let candidate = &state.replicas[Who::from(request.candidate)];
+        if (candidate.role, candidate.term) != (Role::Candidate, request.term) {
+            return false;
+        }
+        if state.spent.losses < self.bounds.losses || state.spent.restarts < self.bounds.restarts {
+            return true;
+        }
+        let may_vote = |who: &Who| {
+            let voter = &state.replicas[*who];
+            let heard = voter.hearing.as_ref().filter(|_| voter.floor.is_none() && !self.bounds.has(Flaw::NoFloor));
+            (voter.term, voter.has_voted) < (request.term, true)
+                && request.end >= voter.end.max(voter.floor.unwrap_or_default())
+                && heard.is_none_or(|hearing| hearing.sum().end <= request.end.into())
+        };
+        let voters = self.processes(state).filter(|who| has(request.ballots, *who) || may_vote(who));
+        let voters = self.replicas_of(state, voters.map(|who| 1 << who).sum());
+        self.in_force(state, candidate.end).is_majority[voters]
+    }
+
+    /// A candidate's log does not change. This one has all that the first leader has committed or still could.
+    fn can_lack_nothing(&self, state: &State, request: &VoteRequest) -> bool {
+        let (first, end) = (&state.reigns[0], state.replicas[Who::from(request.candidate)].end);
+        if !state.is_led(first) {
+            return state.holds(end, state.committed());
+        }
+        let may_append = state.spent.calls < self.bounds.calls || state.spent.changes < self.bounds.changes;
+        !may_append && state.holds(end, first.end())
+    }
+}
