@@ -16,8 +16,6 @@ pub struct Serial(u64);
 struct Echo {
     latest: Serial,
     ticks_since: u32,
-    /// A connection to it has been refused since.
-    has_ended: bool,
 }
 
 pub struct Echoes {
@@ -78,7 +76,7 @@ impl Echoes {
         let latest = Serial(self.serial(now).0.saturating_sub(age.as_millis() as u64));
         let echo = self.peers.entry(from).or_default();
         if latest > echo.latest {
-            *echo = Echo { latest, ..Echo::default() };
+            *echo = Echo { latest, ticks_since: 0 };
         }
     }
 
@@ -89,13 +87,7 @@ impl Echoes {
     }
 
     pub fn on_absent(&mut self, peer: NodeId) {
-        let echo = self.peers.entry(peer).or_default();
-        (echo.ticks_since, echo.has_ended) = (SILENT_AFTER_TICKS, true);
-    }
-
-    /// Whether it is silent, and may yet be running.
-    pub fn is_out_of_reach(&self, peer: NodeId) -> bool {
-        self.is_silent(peer) && !self.peers[&peer].has_ended
+        self.peers.entry(peer).or_default().ticks_since = SILENT_AFTER_TICKS;
     }
 
     pub fn has_echoed(&self, peer: NodeId, serial: Serial) -> bool {

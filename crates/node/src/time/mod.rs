@@ -13,7 +13,7 @@
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
-//!    A node that is cut off can have no such news, and runs only what does not read the clock.
+//!    While most of the jury are silent the node is *cut off*, and runs only what does not read the clock.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
@@ -194,6 +194,7 @@ impl Time {
     /// That node's process has ended, so no request waits for it.
     pub fn on_absent(&mut self, node: NodeId) {
         self.echoes.on_absent(node);
+        self.review_reach();
     }
 
     /// Takes a header's word on its sender's clock. `echo` is the last `sent` of this node that the sender had by then.
@@ -247,7 +248,7 @@ impl Time {
         }
     }
 
-    /// Whether no machine could tell it of a pause. No run of the game may then read its clock.
+    /// Whether too few machines answer to rule out a pause. No run of the game may then read its clock.
     #[inline]
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
@@ -361,21 +362,18 @@ impl Time {
             || self.witnesses().all(|node| has_echoed(node) || self.echoes.is_silent(node))
     }
 
-    /// Whether no other machine of the jury answers, although most of them may be running.
+    /// Whether most of the jury's machines are silent. The rest may then all have been paused with this one.
     fn finds_itself_cut_off(&self) -> bool {
-        let others = || self.jurors.iter().skip(1).map(|juror| &juror.nodes);
-        let out_of_reach =
-            others().filter(|nodes| nodes.iter().any(|node| self.echoes.is_out_of_reach(*node)));
-        others().flatten().all(|node| self.echoes.is_silent(*node))
-            && 2 * out_of_reach.count() > self.jurors.len()
+        let is_silent = |juror: &&Juror| juror.nodes.iter().all(|node| self.echoes.is_silent(*node));
+        2 * self.jurors.iter().skip(1).filter(is_silent).count() > self.jurors.len()
     }
 
     fn review_reach(&mut self) {
         let is_cut_off = self.finds_itself_cut_off();
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             tracing::warn!(
-                "this node runs nothing that reads the time or sets a timer, because it hears no other machine that could \
-                 tell it of a pause. Mend its links, or run `zonedb stop-waiting` for the machines that are gone"
+                "this node runs nothing that reads the time or sets a timer, because most of the machines that could \
+                 tell it of a pause are silent. Start them, mend its links, or run `zonedb stop-waiting` for the machines that are gone"
             );
         }
     }

@@ -882,10 +882,14 @@ const DATED_CALLS: &str = r#"
 
 /// A world of one replica with those calls, and the writer of its first zone.
 fn with_dated_calls() -> (Rig, usize) {
+    with_dated_calls_on(3)
+}
+
+fn with_dated_calls_on(nodes: u32) -> (Rig, usize) {
     let source = [zonedb_script::DRIFTMERE, DATED_CALLS].concat();
     let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
     let (mut rig, writer) =
-        queueing(Rig::with_game(Shape { replicas: 1, columns: 8, ..Shape::default() }, game.into()));
+        queueing(Rig::with_game(Shape { nodes, replicas: 1, columns: 8, ..Shape::default() }, game.into()));
     assert!(commits(&mut rig, writer, "idle"));
     (rig, writer)
 }
@@ -940,12 +944,51 @@ fn a_node_whose_jurors_are_all_frozen_sets_timers() {
     assert!(commits(&mut rig, writer, "wind"), "it declined the call");
 }
 
-/// What is open of leads-7. The node has the same input as one that was not paused, which L3 obliges to go on.
+/// Bug leads-7.
 #[test]
-#[should_panic(expected = "it ran the call")]
 fn a_paused_machine_whose_jurors_have_all_ended_sets_no_timer() {
     let (mut rig, writer) = with_dated_calls();
     end_the_others(&mut rig, writer);
     pause(&mut rig, &[writer], 12);
     assert!(!commits(&mut rig, writer, "wind"), "it ran the call");
+    assert!(commits(&mut rig, writer, "idle"));
+}
+
+/// Bug leads-7. It learns of their end and gets the call before its first tick.
+#[test]
+fn nor_does_one_whose_jurors_have_ended_during_its_pause() {
+    let (mut rig, writer) = with_dated_calls();
+    let others = [1, 2].map(|next| (writer + next) % 3);
+    others.iter().for_each(|other| rig.hosts[*other].crash());
+    rig.run(ms(10));
+    pause(&mut rig, &[writer], 12);
+    let (now, node) = (zonedb_model::Moment(rig.now.0 - 12_000_000), rig.hosts[writer].node.as_mut().unwrap());
+    others.iter().for_each(|other| node.on_absent(now, NodeId(*other as u32)));
+    assert!(!commits(&mut rig, writer, "wind"), "it ran the call");
+}
+
+/// Bug leads-7.
+#[test]
+fn two_machines_that_were_paused_together_set_no_timer_on_each_others_word() {
+    let (mut rig, writer) = with_dated_calls_on(5);
+    (2..5).for_each(|next| rig.hosts[(writer + next) % 5].crash());
+    rig.run(ms(10));
+    pause(&mut rig, &[writer, (writer + 1) % 5], 12);
+    assert!(!commits(&mut rig, writer, "wind"), "it ran the call");
+}
+
+#[test]
+fn timers_are_set_while_half_of_the_machines_answer_or_the_rest_are_named() {
+    for (nodes, down) in [(2, 1), (3, 1), (4, 2), (5, 2), (3, 2), (5, 3)] {
+        let (mut rig, writer) = with_dated_calls_on(nodes as u32);
+        let gone = Vec::from_iter((1..=down).map(|next| (writer + next) % nodes));
+        gone.iter().for_each(|node| rig.hosts[*node].crash());
+        rig.run(ms(2000));
+        if 2 * down > nodes {
+            assert!(!commits(&mut rig, writer, "wind"));
+            gone.iter().for_each(|node| crate::old_disks::stop_waiting(&mut rig, *node));
+            rig.run(ms(100));
+        }
+        assert!(commits(&mut rig, writer, "wind"), "{down} of {nodes}");
+    }
 }

@@ -6,6 +6,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_format::doubt::Doubt;
 use zonedb_format::operator::{Order, Role, StallCause};
 use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::NodeId;
 use zonedb_node::Recovered;
 use zonedb_node::trust::Trust;
@@ -314,7 +315,18 @@ fn a_folder_whose_successor_has_caught_up_cannot_be_adopted() {
 /// Bug replication-1046. The replacement takes part in other zones, so its versions are the greatest that peers have heard.
 #[test]
 fn an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up() {
-    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    adopt_an_old_copy_after_a_replacement(ClusterVersion::NEWEST);
+}
+
+/// What is open of bug replication-1046. The stored record of release 0.3 has room for one version of each peer's disk.
+#[test]
+#[should_panic(expected = "the adoption is accepted")]
+fn nor_can_it_before_an_upgrade_is_finalized() {
+    adopt_an_old_copy_after_a_replacement(ClusterVersion::FIRST);
+}
+
+fn adopt_an_old_copy_after_a_replacement(cluster_version: ClusterVersion) {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, cluster_version, ..Shape::default() });
     let [empty, restored, _] = rig.cast();
     let copy = rig.hosts[restored].disk.clone();
     rig.run(ms(3000));
@@ -324,7 +336,7 @@ fn an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up() {
     (0..5).for_each(|node| rig.restart(node));
     start_adopted(&mut rig, restored, copy);
     let cause = assert_zone_waits(&mut rig, restored);
-    assert_eq!(cause.nodes_to_write_off(), None, "{cause:?}");
+    assert_eq!(cause.nodes_to_write_off(), None, "the adoption is accepted: {cause:?}");
     start_adopted(&mut rig, restored, latest);
     rig.write_off(&[empty]);
     rig.finish();
