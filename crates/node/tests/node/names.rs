@@ -38,6 +38,26 @@ fn go_back_unnoticed(rig: &mut Rig, node: usize, mut copy: Recovered) {
     start_in_place(rig, node, copy);
 }
 
+/// The two nodes that have the last calls die, and one starts on `copy`. Whatever the operator then does must lose no call.
+fn leave_an_old_disk_beside_a_lagging_one(
+    rig: &mut Rig,
+    [restored, behind, gone]: [usize; 3],
+    copy: Recovered,
+    operate: impl FnOnce(&mut Rig),
+) {
+    let committed = rig.players.acknowledged.iter().map(|it| it.2).max();
+    [restored, gone].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.players.active = false;
+    rig.run(ms(100));
+    bring_back(rig, behind);
+    go_back_unnoticed(rig, restored, copy);
+    operate(rig);
+    rig.run(ms(5000));
+    for writer in rig.nodes_that_are(Role::Writer) {
+        assert!(rig.replica(writer, crate::rig::ZONE).map(|it| it.position) >= committed, "calls were lost");
+    }
+}
+
 /// A disk is copied while a node is named. That node returns while the third is away, and dies. The disk then goes back.
 fn revive_a_name(first: Absence, second: Absence, is_second_named: bool) {
     let mut rig = one_zone();
@@ -54,16 +74,7 @@ fn revive_a_name(first: Absence, second: Absence, is_second_named: bool) {
         stop_waiting(&mut rig, behind);
         commit_more(&mut rig);
     }
-    let committed = rig.players.acknowledged.iter().map(|it| it.2).max();
-    [restored, named].into_iter().for_each(|node| rig.hosts[node].crash());
-    rig.players.active = false;
-    rig.run(ms(100));
-    bring_back(&mut rig, behind);
-    go_back_unnoticed(&mut rig, restored, copy);
-    rig.run(ms(5000));
-    for writer in rig.nodes_that_are(Role::Writer) {
-        assert!(rig.replica(writer, crate::rig::ZONE).map(|it| it.position) >= committed, "calls were lost");
-    }
+    leave_an_old_disk_beside_a_lagging_one(&mut rig, [restored, behind, named], copy, |_| {});
     if is_second_named {
         assert_eq!(rig.role(restored), Some(Role::Starting));
     }
@@ -89,6 +100,22 @@ fn replicas_that_have_all_restarted_do_not_go_by_a_stored_name() {
 #[should_panic(expected = "calls were lost")]
 fn a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran() {
     revive_a_name(Absence::Down, Absence::Frozen, true);
+}
+
+/// What is open of bug x-revived-word, and the loss that the model of memberships met in x-model-bounds.
+#[test]
+#[should_panic(expected = "calls were lost")]
+fn naming_the_last_replica_that_has_a_call_beside_an_unnoticed_rollback_loses_nothing() {
+    let mut rig = one_zone();
+    let cast @ [restored, behind, gone] = rig.cast();
+    let copy = rig.hosts[restored].disk.clone();
+    take_away(&mut rig, behind, Absence::Frozen);
+    commit_more(&mut rig);
+    leave_an_old_disk_beside_a_lagging_one(&mut rig, cast, copy, |rig| {
+        rig.run(ms(3000));
+        assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0], "it has not waited for the operator");
+        stop_waiting(rig, gone);
+    });
 }
 
 #[test]
