@@ -80,6 +80,7 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 | Count as unconfirmed while most machines are silent | Built and dropped. It failed three fault tests, in which links are seconds late or most machines are down |
 | Decline requests while every other machine is silent, unless they refuse connections | Built next. It refused calls that a pause cannot harm ([waits-4](bugs/waits-4-two-silent-machines-stop-the-third.md)) |
 | In that state, hold only the runs that read the clock or set a timer | Built. It costs only zones with one replica, since no other can commit then |
+| Hold those runs whenever most of the jury are silent, ended or not | Built last. The exceptions let a paused machine write by its old time beside ended nodes, or beside one that was paused with it |
 
 Timers and ticks wait for no echo. Running one just after a pause by the old time is the same as running it just before.
 

@@ -1,6 +1,6 @@
 # leads-7: A paused machine sets timers that fire early
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -14,17 +14,17 @@ The node ran calls by readings of other clocks from before the pause, and its ga
 
 A request waits until most of the jury, or all of it that answers, have echoed a header that was sent after the request came. An echo brings a reading, which reveals the pause. [The design](../time.md#a-round-trip-before-each-request) has the options.
 
-A node that has heard no other machine of its jury for a second holds every run that reads the clock or sets a timer, so a machine that wakes cut off sets no early timer either ([waits-4](waits-4-two-silent-machines-stop-the-third.md)).
+While most of its jury's machines are silent, a node holds every run that reads the clock or sets a timer ([waits-4](waits-4-two-silent-machines-stop-the-third.md)). So such a run follows a fresh reading of half of the jury, and any half has a right clock if most are right.
+At first a node went on if the others refused connections, or if any one machine answered. A paused machine then set early timers beside ended nodes, or beside one that was paused with it. The one rule replaces both exceptions.
 
-One case is left. A node goes on if half of its jury are itself or refuse connections, which shows that their nodes have ended, or if any other machine answers. A paused node has that same input if the others' nodes have ended, or if the only one that answers was paused with it.
-L3 obliges a node that was not paused to go on with the zones whose replicas it can reach, so no rule keeps both that promise and the bound on `ctx.now`.
-Timers alone could be saved, since they may be late: a zone could mark those that it sets with no witness, and put them off if it restarts or learns of a pause before it has one. That needs a new field in every stored and moving timer, and has not been built.
+If half or more of a jury are paused together and hear no other, as the only machine of a world is, most clocks are no longer right. Their input is that of machines that were never paused. That is part of [hooks-9](hooks-9-after-a-machines-clock-was-far-ahead-for.md).
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes` and `a_paused_machine_that_wakes_cut_off_from_all_others_runs_only_what_needs_no_time`. `a_paused_machine_whose_jurors_have_all_ended_sets_no_timer` shows what is left, and is expected to fail.
+In `crates/node/tests/node/clocks.rs`, `a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes`, `a_paused_machine_that_wakes_cut_off_from_all_others_runs_only_what_needs_no_time`,
+and `a_paused_machine_whose_jurors_have_all_ended_sets_no_timer` with the three tests after it.
 
 ## Cost
 
 Every call takes one more round trip between nodes, and up to a millisecond more under load. A busy node exchanges up to 1,000 more packets a second each way with each node of its jury. The effect on throughput has not been measured.
-If half of a jury falls silent, calls wait once for a second. If all of two or more other machines do, a zone with one replica holds the runs that need the time until one returns or `zonedb stop-waiting` names them. A node of the last release echoes only with its next packet, so calls can take 50 ms longer during an upgrade.
+If half of a jury falls silent, calls wait once for a second. If most do, which takes two machines at least, even a zone that has its majority holds the runs that need the time, until enough return or `zonedb stop-waiting` names them. A node of the last release echoes only with its next packet, so calls can take 50 ms longer during an upgrade.

@@ -13,8 +13,23 @@ In a cluster of over three nodes, a replacement's versions used to erase that ev
 A replacement may have caught up in some shards while it waits in others, which need the former folder. From cluster version 2 it tells its peers of the first kind once a second, and they store that.
 An adopted folder that has missed that process is then doubted in just those shards. `a_former_folder_is_adopted_only_for_the_shards_in_which_its_replacement_has_not_caught_up` shows it. A peer stores about 15 bytes for each such shard, until the node is whole.
 
-A false adoption beside a second bad disk still loses calls if no node that answers has heard of a later state. [Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) then leave the same disks, and the command exists for the harmless one. No fix is possible.
-`a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail. Until an upgrade is finalized, peers cannot store or send the evidence that release 0.3 does not know.
+## What is left
+
+A false adoption beside a second bad disk still loses calls if no node that answers has heard of a later state. These histories leave the same disks and messages:
+
+- C is down. A stops, its folder is copied and adopted, and B is emptied. The command exists for this one.
+- The same, but A and B commit between the copy and the stop.
+
+Only A's overwritten disk and B's emptied one ever had those calls. Refusing both would remove `zonedb adopt`, and the restore from folders that would take its place loses the same calls. No fix is left to try.
+`a_copy_cannot_be_adopted_although_no_peer_has_heard_of_a_later_state` is expected to fail.
+
+Until an upgrade is finalized, a peer stores only the greatest version of each disk, because release 0.3 must still read that record. So these histories also leave the same disks, once the peers have restarted:
+
+- A's folder is put aside, and an empty replacement runs without catching up. The folder is then adopted, as the runbook says.
+- The same, but what is adopted is an older copy of that folder.
+
+`nor_can_it_before_an_upgrade_is_finalized` is expected to fail. Release 0.3 has the same loss, and `finalize` ends it.
+A peer that already runs this release could keep the evidence in memory until it restarts. That would narrow the case without closing it, and has not been built.
 
 Two lost disks of three need a restore even if the third has everything. In one history, C is cut off from A and B, whose disks are then lost. In the other, A and B commit a call in between. C's disk and memory are the same in both.
 `two_lost_disks_are_filled_from_a_third_that_has_everything`, in `crates/node/tests/node/limits.rs`, is expected to fail.

@@ -20,7 +20,9 @@ A follower now also asks for up to sixteen pieces at a time, for as long as they
 What is kept only for followers does not count towards any limit on the log, up to the size of the shard's checkpoint. If a follower reads faster than the shard writes, less than that is written during its snapshot.
 So such a follower now finishes, however large the shard is. Before, the snapshot of a shard of over 1 GiB could begin again for ever.
 
-**What is still open.** The snapshot begins again if more than its own size and 1 GiB is written meanwhile, or the writer's disk is nearly full. The shard goes on serving, but is short of a replica.
+## What is left
+
+The snapshot begins again if more than its own size and 1 GiB is written meanwhile, or the writer's disk is nearly full. The shard goes on serving, but is short of a replica.
 The first means that the follower reads more slowly than the shard writes. Its backlog then grows for as long as that lasts, and room is finite, so either the copy is given up or the shard stops taking calls.
 The second would let one slow replica stop a shard that has a healthy majority, which is worse.
 

@@ -2,10 +2,15 @@
 
 **Status:** open
 
-## Where it stands
+## What is left
 
-Witnessed stops are gone, but the wait remains, and now follows any restart beside a lost disk. `zonedb stop-waiting` ends it, and the status says so.
-[Two histories](../no-disk-vouches.md#what-no-server-can-tell-apart) leave the same disks, and going on loses a call in one of them. The cause and the fix below describe release 0.3.
+Witnessed stops are gone, but the wait remains, and now follows any restart beside a lost disk. `zonedb stop-waiting` ends it, and the status says so. These histories leave the same disks:
+
+- C stops, then A, and then B, whose disk is lost. All three start.
+- C stops, and then A, whose disk is copied. A starts again and commits with B. A goes back to the copy, B's disk is lost, and all three start.
+
+Going on loses calls in the second. Release 0.3 went on, and [testers lost calls that way](../no-disk-vouches.md).
+The model tries it as the flaw `VouchesForItself`, and loses an entry in `it_finds_an_old_disk_that_vouches_for_an_empty_one`. No fix is left to try. The cause and the fix below describe release 0.3.
 
 ## How it showed
 

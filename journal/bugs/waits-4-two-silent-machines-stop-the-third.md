@@ -15,10 +15,15 @@ It is the cost of the fix of [leads-7](leads-7-paused-machine-dates-calls.md). T
 A pause can misdate only a run that reads the clock or sets a timer. So on a node that is cut off only those runs wait, as do runs that read a missing shared table. Other calls, sign-ins and searches go on.
 The rule covers ticks, handlers and hooks too. A call could otherwise leave a row or a message, on which one of them would set an early timer.
 
-The runs that need the time still wait, until a machine returns or `zonedb stop-waiting` names them. No rule can end that, since these histories give the node the same input:
+## What is left
 
-- The two other machines freeze, and a call sets a timer. L3 says to run it.
-- This machine is paused with its clocks and its gateway, wakes cut off, and gets that call. Its timer would fire early, against C9.
+While most of a node's jury are silent, the runs that need the time wait, until enough machines return or `zonedb stop-waiting` names them. No rule can end that, since these histories give the node the same input:
+
+- The two other machines freeze or die, and a call sets a timer. L3 says to run it.
+- This machine is paused with its clocks and its gateway, and meanwhile the others freeze or die. It wakes and gets that call, whose timer would fire early, against C9.
+
+Going on where the others' processes had ended, or where any one machine answered, was tried, and set early timers ([leads-7](leads-7-paused-machine-dates-calls.md)). So the wait also holds there, and in zones with three replicas, as when four of six machines are down.
+Timers could be put off once a pause is known, but the run would already have read a wrong `ctx.now`. No fix is left to try.
 
 ## Test
 

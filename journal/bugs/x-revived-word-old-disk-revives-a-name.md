@@ -22,16 +22,29 @@ The name of a node that is away is still stored, so that the others can restart 
 - A named process that was only frozen or cut off is ignored by the nodes that share its groups, until it has taken a new incarnation. So it must hear every other voter, as after a restart, and each stores that incarnation. This takes cluster version 2.
 - A restarted replica goes by a stored name only once a voter that has started has answered it. That answer's crash vector ends a name that is out of date.
 
-One case is left, in which the operator has also named a node that was running. These histories leave the same disks, and B the same memory:
+## What is left
 
-- C is down and named. B freezes, A restarts, and B wakes. The shard must go on, which is what naming C was for.
+No server can tell the two histories of either pair apart, since they leave the same disks, and B the same memory. In the first pair the word is given after the rollback:
+
+- B lags, C dies and A crashes. The operator names C. The shard must go on, which is what the command is for.
+- B is frozen while A and C commit. C dies, A's disk goes back unnoticed, and the operator names C.
+
+In the second the word is a stored one, and the operator has also named a node that was running:
+
+- C is down and named. B freezes, A restarts, and B wakes. The shard must go on, since the manual says that C stays named.
 - While B is frozen, C comes back and B is named. A and C commit, C dies, and A's disk goes back unnoticed to when only C was named.
+
+We tried letting no replica go by a stored name. The second history then waited, but the same calls were lost as soon as C was named again, as the runbook says to do for that wait.
+It also stopped the shard at every restart beside a named machine, against PF11 and [disks-9](disks-9-named-machine-does-not-stay-named.md). `nodes_restart_in_turn_once_a_voter_that_is_away_has_been_named` and `a_machine_stays_named_while_another_is_restarted_to_adopt_its_folder` failed, and we undid it.
+
+Until an upgrade is finalized, a named node that was only frozen cannot be told to start again, since release 0.3 has no such message. Its naming is then enough for the second loss.
+The fault model of release 0.3 already excluded all of these, as an old disk that makes a majority with named replicas. No fix is left to try.
 
 ## Test
 
 `a_disk_that_has_gone_back_does_not_revive_the_naming_of_a_running_node`, in `crates/node/tests/node/old_disks.rs`.
 In `names.rs` beside it, `a_named_node_that_was_only_frozen_commits_nothing_until_every_voter_knows_of_its_return` lost calls without the first rule, and `replicas_that_have_all_restarted_do_not_go_by_a_stored_name` shows the second.
-`a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran` is expected to fail. The model of memberships has no stored names, so both rules are only reasoned and tested.
+`naming_the_last_replica_that_has_a_call_beside_an_unnoticed_rollback_loses_nothing` and `a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran` are expected to fail. The model of memberships has no stored names, so both rules are only reasoned and tested.
 
 ## Cost
 

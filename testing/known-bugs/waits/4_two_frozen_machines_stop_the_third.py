@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With one replica, the zones of a healthy machine refuse calls that read the time while the two other machines are frozen.
 
---control: the two other nodes are killed instead.
+--control: only one of them is frozen.
 """
 
 import signal
@@ -25,8 +25,9 @@ def check():
         world = World(stage).found(GAME, zones=f"{ZONES}x1", founding=("--replicas", 1))
         client = Client(world, world.gateway(), next(key for key in range(1, 99) if home_zone(key, ZONES) == 0))
         client.must("join", at={"x": 50, "y": 50})
-        for port in set(world.nodes) - {world.writers()[0]}:
-            world.servers[port].send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
+        others = sorted(set(world.nodes) - {world.writers()[0]})
+        for port in others[:1] if CONTROL else others:
+            world.servers[port].send_signal(signal.SIGSTOP)
         time.sleep(3)
         answers = []
         has_run = eventually(lambda: answers.append(client.call("fidget")) or answers[-1]["outcome"] == "committed", 20)

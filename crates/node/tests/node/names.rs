@@ -80,7 +80,7 @@ fn revive_a_name(first: Absence, second: Absence, is_second_named: bool) {
     }
     rig.players.active = true;
     rig.restart(named);
-    rig.finish();
+    if rig.audited { rig.finish() } else { commit_more(&mut rig) }
 }
 
 /// Bug x-revived-word.
