@@ -10,7 +10,10 @@ use crate::state::{Role, State, VoteRequest};
 impl Group {
     pub fn is_harmless(&self, state: &State) -> bool {
         // The check of progress after a power cut needs every state.
-        if state.spent.campaigns < self.bounds.campaigns || state.reigns.len() > 1 || self.bounds.forgets_commits {
+        if state.spent.campaigns < self.bounds.campaigns
+            || state.reigns.len() > 1
+            || self.bounds.forgets_commits
+        {
             return false;
         }
         let mut standing = state.vote_requests.iter().filter(|it| self.may_win(state, it));
@@ -32,7 +35,8 @@ impl Group {
         }
         let may_vote = |who: &Who| {
             let voter = &state.replicas[*who];
-            let heard = voter.hearing.as_ref().filter(|_| voter.floor.is_none() && !self.bounds.has(Flaw::NoFloor));
+            let heard =
+                voter.hearing.as_ref().filter(|_| voter.floor.is_none() && !self.bounds.has(Flaw::NoFloor));
             (voter.term, voter.has_voted) < (request.term, true)
                 && request.end >= voter.end.max(voter.floor.unwrap_or_default())
                 && heard.is_none_or(|hearing| hearing.sum().end <= request.end.into())

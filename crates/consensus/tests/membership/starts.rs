@@ -61,7 +61,8 @@ impl Group {
     fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
         let victims = self.victims(state, machine);
         let is_elsewhere = |who| !has(self.on_machine(machine), self.replica_of(state, who));
-        let are_others_mended = !self.processes(state).any(|who| has(state.unmended, who) && is_elsewhere(who));
+        let are_others_mended =
+            !self.processes(state).any(|who| has(state.unmended, who) && is_elsewhere(who));
         if (are_others_mended || self.bounds.doubts)
             && self.bounds.fragile.is_none_or(|fragile| fragile == machine)
         {

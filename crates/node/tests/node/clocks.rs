@@ -962,7 +962,8 @@ fn nor_does_one_whose_jurors_have_ended_during_its_pause() {
     others.iter().for_each(|other| rig.hosts[*other].crash());
     rig.run(ms(10));
     pause(&mut rig, &[writer], 12);
-    let (now, node) = (zonedb_model::Moment(rig.now.0 - 12_000_000), rig.hosts[writer].node.as_mut().unwrap());
+    let (now, node) =
+        (zonedb_model::Moment(rig.now.0 - 12_000_000), rig.hosts[writer].node.as_mut().unwrap());
     others.iter().for_each(|other| node.on_absent(now, NodeId(*other as u32)));
     assert!(!commits(&mut rig, writer, "wind"), "it ran the call");
 }

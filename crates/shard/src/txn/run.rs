@@ -122,7 +122,10 @@ impl<'a> Transaction<'a> {
         let value = context.logic.run(entry, args, &mut draft);
         let mut value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
         if draft.writer.is_clock_unchecked && draft.has_read_clock.get() {
-            draft.meet(Obstacle::Undated, "it needs the time, and its node hears too few other machines".into());
+            draft.meet(
+                Obstacle::Undated,
+                "it needs the time, and its node hears too few other machines".into(),
+            );
         }
         if version.is_none() && draft.has_read_shared.get() {
             rare!("shard: a run waits for the shared tables");
