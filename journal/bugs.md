@@ -246,7 +246,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [disks-3](bugs/disks-3-fresh-node-accepts-a-jump.md) | After all clocks have jumped, one node that starts afresh makes the world write by the wrong time | fixed |
 | [disks-13](bugs/disks-13-containers-vote-twice.md) | Containers on one machine count its clock twice, so one wrong clock is confirmed | fixed |
 | [disks-14](bugs/disks-14-one-node-speaks-for-its-rack.md) | Where `--machine` names a rack, two wrong clocks of nine are confirmed | fixed |
-| [leads-7](bugs/leads-7-paused-machine-dates-calls.md) | A paused machine sets timers that fire early (hooks-2020) | partly fixed |
+| [leads-7](bugs/leads-7-paused-machine-dates-calls.md) | A paused machine sets timers that fire early (hooks-2020) | fixed |
 | [marks-2](bugs/marks-2-half-of-the-machines-clear-a-stored-step.md) | Half of the machines clear a step that the others have stored | fixed |
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
