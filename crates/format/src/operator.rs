@@ -19,6 +19,8 @@ use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::Consumer;
 use zonedb_model::{GatewayId, NodeId, Position, ReplicaId, ShardId, Timestamp};
 
+/// A publish returns this long after the nodes have its game. For so long a gateway can rely on their word for its own.
+pub const GAME_LEASE: Duration = Duration::from_millis(500);
 /// Each node reports to the directory's writer this often.
 pub const REPORT_EVERY: Duration = Duration::from_secs(1);
 

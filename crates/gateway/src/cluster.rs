@@ -1,12 +1,13 @@
 //! What a gateway knows of the nodes: the map, who probably writes each shard, and who answers.
 //!
-//! All of it is a guess that costs time when wrong, and nothing else. Silence is counted in unanswered
+//! All but [the map's age](crate::map_age) is a guess that costs time when wrong, and nothing else. Silence is counted in unanswered
 //! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone. A pong
 //! can be stuck behind a busy feed, so a node that says anything at all is given longer to send one.
 
 use crate::checkups::Checkups;
 use crate::confirmed_time::ConfirmedTime;
 use crate::effects::{Effect, Effects};
+use crate::map_age::{self, Word};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_edge::Reach;
@@ -19,6 +20,8 @@ use zonedb_model::{GatewayId, Moment, NodeId, ShardId, Timestamp};
 pub const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_AFTER_PINGS: u32 = 4;
 const CUT_OFF_AFTER_PINGS: u32 = 15;
+/// A node that has left so many unanswered is not expected to vouch for the map.
+const NO_WORD_AFTER_PINGS: u32 = 8;
 /// How many more pings may go unanswered while other messages come.
 const GRACE_PINGS: u32 = 15;
 /// A node that has not been needed for this long is no longer pinged. Teleports need every node now and then.
@@ -42,6 +45,8 @@ pub struct Cluster {
     is_receiving: bool,
     pub time: ConfirmedTime,
     checkups: Checkups,
+    /// It has every game whose publish had returned by then.
+    pub has_games_until: Moment,
 }
 
 struct Link {
@@ -50,6 +55,7 @@ struct Link {
     /// Its node knew of no leader at its last checkup.
     is_stranded: bool,
     silence: Silence,
+    word: Word,
 }
 
 /// Rounds of pings since the last pong, and since the last message of any kind.
@@ -93,6 +99,7 @@ impl Cluster {
             is_receiving: false,
             time: ConfirmedTime::default(),
             checkups: Checkups::default(),
+            has_games_until: Moment(0),
         }
     }
 
@@ -117,6 +124,7 @@ impl Cluster {
                 has_answered: false,
                 is_stranded: false,
                 silence: Silence { unanswered: 1, unheard: 1 },
+                word: Word::default(),
             }
         });
         link.needed = now;
@@ -182,7 +190,9 @@ impl Cluster {
         self.silence = Silence::default();
         if let Some(link) = self.links.get_mut(&node) {
             (link.has_answered, link.silence) = (true, Silence::default());
+            link.word.on_pong(map_version);
         }
+        self.settle_words();
         let have = self.map.as_ref().map_or(0, |map| map.version);
         if map_version > have && now >= self.next_map_request {
             self.next_map_request = now + PING_EVERY;
@@ -190,9 +200,50 @@ impl Cluster {
         }
     }
 
-    pub fn on_checked_up(&mut self, node: NodeId, round_trip: Duration, is_stranded: bool) {
-        self.checkups.on_answer(round_trip, is_stranded);
-        self.links.entry(node).and_modify(|link| link.is_stranded = is_stranded);
+    pub fn on_checked_up(&mut self, now: Moment, node: NodeId, sent: Moment, is_stranded: bool) {
+        self.checkups.on_answer(now - sent, is_stranded);
+        if let Some(link) = self.links.get_mut(&node) {
+            link.is_stranded = is_stranded;
+            link.word.on_checked_up(sent, is_stranded);
+        }
+    }
+
+    fn settle_words(&mut self) {
+        let Some(map) = &self.map else { return };
+        if self.links.values_mut().map(|link| link.word.settle(map.version)).filter(|is_new| *is_new).count()
+            == 0
+        {
+            return;
+        }
+        let links = self.links.iter().map(|(node, link)| (machine_of(map, *node), link));
+        let hopeful =
+            links.clone().filter(|(_, it)| !it.is_stranded && it.silence.unanswered <= NO_WORD_AFTER_PINGS);
+        let has_tried_others = are_several(links.clone().map(|(machine, _)| machine));
+        let needs_two =
+            are_several(hopeful.map(|(machine, _)| machine)) || !has_tried_others && has_machines(map);
+        let words = links.filter_map(|(machine, link)| Some((machine, link.word.vouched?)));
+        self.has_games_until =
+            self.has_games_until.max(map_age::sure_until(words, needs_two).unwrap_or_default());
+    }
+
+    /// Whether fewer machines answer than it takes to vouch for the map.
+    fn lacks_second_machine(&self) -> bool {
+        let useful = self.links.iter().filter(|(_, link)| !link.is_silent() && !link.is_stranded);
+        self.map().is_some_and(|map| {
+            !are_several(useful.map(|(node, _)| machine_of(map, *node))) && has_machines(map)
+        })
+    }
+
+    /// The nodes that answer, with each machine's in turn.
+    fn answering(&self) -> Vec<NodeId> {
+        let mut counts = BTreeMap::new();
+        let nodes = self.links.iter().filter(|(_, link)| link.has_answered && !link.is_silent());
+        let mut ranked = Vec::from_iter(nodes.map(|(&node, _)| {
+            let machine = self.map().map(|map| machine_of(map, node));
+            (*counts.entry(machine).and_modify(|count| *count += 1).or_insert(0), node)
+        }));
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, node)| node).collect()
     }
 
     /// How well it reaches the cluster. It is stranded only if no node that answers it knows of a leader (L4).
@@ -224,6 +275,7 @@ impl Cluster {
             };
             self.writers = map.placements.iter().enumerate().map(guess).collect();
         }
+        self.settle_words();
         changed
     }
 
@@ -247,15 +299,13 @@ impl Cluster {
         self.next_round = now + PING_EVERY;
         self.rounds += 1;
         self.links.retain(|_, link| now - link.needed < FORGET_AFTER);
-        for (node, link) in &mut self.links {
-            link.silence.lengthen();
-            effects.send(*node, Message::Ping(self.time.at(now)));
-        }
-        let answering = self.links.iter().filter(|(_, link)| link.has_answered && !link.is_silent());
-        let answering = Vec::from_iter(answering.map(|(node, _)| *node));
+        self.links.values_mut().for_each(|link| link.silence.lengthen());
+        let answering = self.answering();
         if let Some(node) = answering.get(self.rounds % answering.len().max(1)) {
             effects.send(*node, Message::Checkup { gateway: self.id, sent: now.0 });
         }
+        // Only a pong that follows the checkup's answer dates the map.
+        self.links.keys().for_each(|node| effects.send(*node, Message::Ping(self.time.at(now))));
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
         let was_told_the_time =
@@ -263,6 +313,8 @@ impl Cluster {
         let is_served = was_told_the_time && !answering.is_empty() && !self.checkups.was_last_stranded();
         if !is_getting_map && (!is_served || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
+        } else if self.lacks_second_machine() {
+            self.reach_next_node(now, effects);
         }
         // It is about to call itself stranded, which takes the word of every node that it can reach.
         if self.checkups.was_last_stranded() && !self.may_reach_leader() {
@@ -281,6 +333,10 @@ impl Cluster {
         let have = self.map.as_ref().map_or(0, |map| map.version);
         let seed = Peer::Seed((self.rounds % usize::from(self.seeds.max(1))) as u16);
         effects.0.push(Effect::Send(seed, Message::MapWanted { have }));
+        self.reach_next_node(now, effects);
+    }
+
+    fn reach_next_node(&mut self, now: Moment, effects: &mut Effects) {
         let nodes = self
             .map
             .iter()
@@ -289,6 +345,19 @@ impl Cluster {
             self.reach(now, node, effects);
         }
     }
+}
+
+fn machine_of(map: &Map, node: NodeId) -> &str {
+    map.nodes.get(&node).map_or("", |member| &member.machine)
+}
+
+/// Whether the cluster has more than one machine.
+fn has_machines(map: &Map) -> bool {
+    are_several(map.nodes.values().map(|member| &*member.machine))
+}
+
+fn are_several<'a>(mut machines: impl Iterator<Item = &'a str>) -> bool {
+    machines.next().is_some_and(|first| machines.any(|other| other != first))
 }
 
 #[cfg(test)]
@@ -335,12 +404,53 @@ mod tests {
                 cx.cluster.poll(cx.now, &mut cx.effects);
                 for effect in cx.effects.0.drain(..) {
                     if let Effect::Send(Peer::Node(node), Message::Checkup { .. }) = effect {
-                        cx.cluster.on_checked_up(node, Duration::ZERO, node.0 < stranded);
+                        cx.cluster.on_checked_up(cx.now, node, cx.now, node.0 < stranded);
                     }
                 }
                 was_stranded |= cx.cluster.overall_reach() == Reach::Stranded;
             }
             assert_eq!(was_stranded, stranded == 13);
+        }
+    }
+
+    /// Bug surge-2. Node 0 is on the gateway's machine, and has the same old map.
+    #[test]
+    fn one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded() {
+        // The map of the other nodes if they answer, whether node 0 is stranded, and the first round with a word.
+        for (others, is_stranded, first) in [
+            (Some(1), false, Some(0..6)),
+            (Some(2), false, None),
+            (None, false, Some(9..14)),
+            (None, true, None),
+        ] {
+            let mut cx = crate::testing::context();
+            let member = |id: u16| {
+                zonedb_format::map::Member::new("", &id.to_string(), zonedb_format::map::Holds::Both)
+            };
+            cx.cluster.map.as_mut().unwrap().nodes =
+                (0..3).map(|id| (NodeId(id.into()), member(id))).collect();
+            let round = (0..40).find(|_| {
+                cx.now = cx.now + PING_EVERY;
+                cx.cluster.reach(cx.now, NodeId(0), &mut cx.effects);
+                cx.cluster.poll(cx.now, &mut cx.effects);
+                for effect in std::mem::take(&mut cx.effects.0) {
+                    let Effect::Send(Peer::Node(node), message) = effect else { continue };
+                    match (message, if node == NodeId(0) { Some(1) } else { others }) {
+                        (Message::Checkup { .. }, Some(_)) => {
+                            cx.cluster.on_checked_up(cx.now, node, cx.now, is_stranded)
+                        }
+                        (Message::Ping(_), Some(map)) => {
+                            cx.cluster.on_pong(cx.now, node, map, None, &mut cx.effects)
+                        }
+                        _ => {}
+                    }
+                }
+                cx.cluster.has_games_until > cx.now
+            });
+            assert!(
+                first.map_or(round.is_none(), |it| it.contains(&round.unwrap())),
+                "{others:?}: {round:?}"
+            );
         }
     }
 

@@ -110,7 +110,7 @@ impl Gateway {
                 cx.cluster.on_pong(now, node, map_version, time, &mut cx.effects)
             }
             (Message::CheckedUp { sent, is_stranded, .. }, _) => {
-                cx.cluster.on_checked_up(node, now - Moment(sent), is_stranded)
+                cx.cluster.on_checked_up(now, node, Moment(sent), is_stranded)
             }
             (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => {
                 self.presences.on_ack(cx, node, ack, None)
@@ -543,6 +543,7 @@ impl Gateway {
         services.feeds.upkeep(cx, cx.scheduler.round(now));
         services.router.upkeep(cx);
         services.router.search(cx);
+        self.service_calls.release_unfit(cx, services);
         self.key_claims.upkeep(cx, &mut services.router);
         self.signing_record.upkeep(cx, &mut services.router);
         for (client, presence) in self.presences.take_due(cx, |client| self.clients.get(client).is_some()) {

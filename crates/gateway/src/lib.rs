@@ -24,6 +24,7 @@ mod gateway;
 pub mod hub;
 mod key_claims;
 mod kicks;
+mod map_age;
 mod metrics;
 mod presences;
 mod rates;

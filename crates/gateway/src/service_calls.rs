@@ -4,14 +4,15 @@
 //! So the record of calls that makes a client's resent call run once does the same for a repeated request.
 
 use crate::client_id::ClientId;
-use crate::connection::{answer_to, check_call, inquire};
+use crate::connection::{answer_to, check_call, fit_call, inquire};
 use crate::context::{Context, Services};
+use crate::map_age::{WORD_AWAITED_FOR, unsure};
 use crate::router::Finished;
 use zonedb_format::registry::{Account, Claimant};
 use zonedb_format::request;
 use zonedb_model::access::Claims;
 use zonedb_model::usage::Cost;
-use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
+use zonedb_model::{CallId, Cells, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Answer, Call, Error};
 use zonedb_views::work::Step;
 
@@ -41,13 +42,15 @@ pub struct ServiceCall {
 #[derive(Default)]
 pub struct ServiceCalls {
     unanswered: usize,
+    /// Those that may fit a game which the gateway lacks, each with when it came and its ticket.
+    unfit: Vec<(Moment, u32, ServiceCall)>,
     /// Each with its ticket, until the driver takes it.
     pub answers: Vec<(u32, Answer)>,
 }
 
 impl ServiceCalls {
     pub fn is_idle(&self) -> bool {
-        self.unanswered == 0
+        self.unanswered == 0 && self.unfit.is_empty()
     }
 
     /// Sends a call on its way. On `Err` it is to be refused.
@@ -58,6 +61,33 @@ impl ServiceCalls {
         ticket: u32,
         call: ServiceCall,
     ) -> Result<(), Error> {
+        self.start_if_fit(cx, services, (cx.now, ticket, call))
+    }
+
+    /// Starts or refuses the calls that need wait no longer for the nodes' word.
+    pub fn release_unfit(&mut self, cx: &mut Context, services: &mut Services) {
+        for waiting @ (came, ticket, _) in std::mem::take(&mut self.unfit) {
+            let before = services.router.latest();
+            if let Err(error) = self.start_if_fit(cx, services, waiting) {
+                self.answer(cx, ticket, Answer::Refused(error));
+            }
+            services.router.count_wait(before, cx.now - came);
+        }
+    }
+
+    fn start_if_fit(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        (came, ticket, call): (Moment, u32, ServiceCall),
+    ) -> Result<(), Error> {
+        if came > cx.cluster.has_games_until && fit_call(cx, &call.claims, &call.name, &call.args).is_err() {
+            if cx.now - came >= WORD_AWAITED_FOR {
+                return Err(unsure());
+            }
+            self.unfit.push((came, ticket, call));
+            return Ok(());
+        }
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
         let mut call = Call { number: 1, name: name.into(), args, settled_below: 1, born };
         let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };

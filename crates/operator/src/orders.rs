@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use zonedb_format::Peer;
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, Survey, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
-use zonedb_format::operator::{DirectoryOrder, Disk, Order, Response, Role};
+use zonedb_format::operator::{DirectoryOrder, Disk, GAME_LEASE, Order, Response, Role};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::family::Family;
 use zonedb_model::schema::Game;
@@ -121,7 +121,7 @@ impl Operator {
     }
 
     /// `replacing` is the `game_version` that it was compiled against. Returns the new one, once every node and
-    /// gateway that answers runs it.
+    /// gateway that answers runs it, and no other gateway is still sure of an earlier one.
     pub async fn publish(&self, game: Game, replacing: u64) -> Result<u64> {
         if replacing == 0 {
             // The directory would not answer until then, and the operator would not be told why.
@@ -158,11 +158,15 @@ impl Operator {
                 status.reports.iter().find(|(node, it)| runs_games(*node) && it.game_version < version)?;
             Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
         };
-        if self.wait_until(PATIENCE, behind).await?.map.cluster_version >= ClusterVersion::SECOND {
+        let cluster_version = self.wait_until(PATIENCE, behind).await?.map.cluster_version;
+        // A gateway serves nobody without a game, so none relies on having no game.
+        let leases_end = Instant::now() + if replacing == 0 { Duration::ZERO } else { GAME_LEASE };
+        if cluster_version >= ClusterVersion::SECOND {
             self.direct(DirectoryOrder::AwaitGateways { game_version: version }).await.map_err(|why| {
                 Error::TimedOut(format!("the game is published as version {version}, but not every gateway is known to have it: {why}"))
             })?;
         }
+        sleep_until(leases_end).await;
         Ok(version)
     }
 

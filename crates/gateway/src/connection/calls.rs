@@ -79,6 +79,7 @@ impl Connection {
         cx: &mut Context,
         services: &mut Services,
         mut call: Call,
+        refusal: Option<Error>,
     ) -> Result<(), Error> {
         if call.number <= self.calls.last_number || call.settled_below > call.number {
             return Err(Error::new(
@@ -89,7 +90,7 @@ impl Connection {
         self.calls.last_number = call.number;
         cx.metrics.calls += 1;
         services.feeds.work.add_bytes(call.args.view().bytes().len());
-        let admitted = match self.admit(cx, services, &call) {
+        let admitted = match refusal.map_or_else(|| self.admit(cx, services, &call), Err) {
             Ok(row) => Ok((row, None)),
             // No call of a session's first connection has been sent before.
             Err(error) if zonedb_edge::is_first(self.number) => Err(error),
@@ -296,11 +297,7 @@ pub fn check_call(
     if !cx.scheduler.has_room_for(cx.now, caller, room) {
         return Err(overloaded());
     }
-    let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
-    let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
-    let allowed = cx.schema.access().check_call(&call.name, claims);
-    allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
-    schema::check(&declared.params, &call.args).map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
+    let declared = fit_call(cx, claims, &call.name, &call.args)?;
     let ahead = call.born - wall;
     if ahead > BORN_AHEAD_LIMIT {
         let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
@@ -308,6 +305,22 @@ pub fn check_call(
     }
     let row = declared.row(caller, &call.args);
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
+}
+
+/// Checks that the game has a call, and takes these arguments from a caller with these claims.
+#[inline]
+pub fn fit_call<'a>(
+    cx: &'a Context,
+    claims: &Claims,
+    name: &str,
+    args: &Cells,
+) -> Result<&'a schema::CallDef, Error> {
+    let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", name));
+    let declared = cx.map().game.schema.call_named(name).ok_or_else(unknown)?;
+    let allowed = cx.schema.access().check_call(name, claims);
+    allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
+    schema::check(&declared.params, args).map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
+    Ok(declared)
 }
 
 /// Turns a call that is not taken into an inquiry, if it may have run under an earlier game, with another credential

@@ -217,6 +217,7 @@ impl Connection {
     }
 
     fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        self.release_unfit(cx, services)?;
         if cx.now >= self.pace.next_upkeep {
             self.upkeep(cx, services)?;
         }
@@ -272,6 +273,7 @@ impl Connection {
     ) -> Result<bool, Farewell> {
         self.stream.starting.is_unpaid = cx.now < self.pace.snapshots_paid_at;
         if self.stream.is_starting() && !self.stream.starting.is_unpaid {
+            self.stream.starting.doubtful.retain(|_, made| *made > cx.cluster.has_games_until);
             self.search(cx, services);
         }
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {

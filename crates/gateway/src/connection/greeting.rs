@@ -34,7 +34,7 @@ pub struct Greeting {
     waited: Duration,
 }
 
-/// Counts what a client has sent before its `Welcome`.
+/// Counts what a client has sent and must wait, as for its `Welcome`.
 #[derive(Default)]
 pub struct EarlyBytes(usize);
 
@@ -43,7 +43,10 @@ impl EarlyBytes {
     pub fn add(&mut self, message: &ClientMessage) -> Result<(), Error> {
         self.0 += size_of::<ClientMessage>() + zonedb_model::codec::encode(message).len();
         if self.0 > EARLY_BYTES_MAX {
-            return Err(Error::new(ErrorCode::Overloaded, "too much was sent before the welcome"));
+            return Err(Error::new(
+                ErrorCode::Overloaded,
+                "too much was sent before the gateway could take it up",
+            ));
         }
         Ok(())
     }

@@ -7,9 +7,10 @@ mod greeting;
 mod lateness;
 mod steering;
 mod subscriptions;
+mod unfit;
 
 pub use admission::is_attested;
-pub use calls::{answer_to, check_call, inquire};
+pub use calls::{answer_to, check_call, fit_call, inquire};
 pub use frames::LONG_FRAME_BYTES;
 pub use greeting::EarlyBytes;
 
@@ -58,6 +59,7 @@ pub struct Connection {
     edge: EdgeId,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
+    unfit: Option<Box<unfit::Unfit>>,
     /// Its last frames have yet to reach its socket, so it gets no more.
     pub is_blocked: bool,
     /// What holds those up is its edge or the link to it, and not the socket.
@@ -130,6 +132,7 @@ impl Connection {
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted),
             greeting: None,
+            unfit: None,
             arrival: None,
             announced_at: Moment(0),
             confirmed_at: Moment(0),
@@ -158,10 +161,23 @@ impl Connection {
             return greeting.keep(message);
         }
         let Some(message) = self.hold_for_hand_over(cx, services, message)? else { return Ok(()) };
+        self.take_up_unless_unfit(cx, services, message)
+    }
+
+    /// A call or subscription gets the `refusal`, if there is one.
+    fn take_up_message(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        message: ClientMessage,
+        refusal: Option<Error>,
+    ) -> Result<(), Error> {
         services.feeds.work.add(Step::Message, 1);
         match message {
-            ClientMessage::Call(call) => return self.call(cx, services, call),
-            ClientMessage::Subscribe(subscription) => return self.subscribe(cx, services, subscription),
+            ClientMessage::Call(call) => return self.call(cx, services, call, refusal),
+            ClientMessage::Subscribe(subscription) => {
+                return self.subscribe(cx, services, subscription, refusal);
+            }
             ClientMessage::Hello(_) => {
                 return Err(Error::new(ErrorCode::Protocol, "a connection says hello only once"));
             }

@@ -29,20 +29,29 @@ impl Connection {
         cx: &mut Context,
         services: &mut Services,
         subscription: Subscription,
+        refusal: Option<Error>,
     ) -> Result<(), Error> {
         let id = subscription.id;
         if self.stream.subscriptions().any(|other| other.subscription.id == id) {
             return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
         }
-        match self.admit_subscription(cx, services, &subscription) {
+        match refusal.map_or_else(|| self.admit_subscription(cx, services, &subscription), Err) {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);
+                self.doubt_plan(cx, id);
                 self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
                 self.wants_turn = true;
             }
             Err(error) => self.fail(cx, id, error),
         }
         Ok(())
+    }
+
+    /// A subscription that has just been made gets no snapshot while the gateway may lack a game from before now (M2).
+    fn doubt_plan(&mut self, cx: &Context, id: SubscriptionId) {
+        if cx.now > cx.cluster.has_games_until {
+            self.stream.starting.doubtful.insert(id, cx.now);
+        }
     }
 
     fn admit_subscription(
@@ -172,6 +181,9 @@ impl Connection {
         self.stream = stream;
         self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
         self.stream.remove_all(&forbidden);
+        Vec::from_iter(self.stream.starting().map(|it| it.id))
+            .into_iter()
+            .for_each(|id| self.doubt_plan(cx, id));
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));
         cx.metrics.resumes += u64::from(resumed == Resumed::Yes);
@@ -187,7 +199,8 @@ impl Connection {
         cx.effects.tell(self.id, ServerMessage::Game { version, schema: schema.clone() });
         let is_changed = |query: &&Query| {
             let plan = self.plan(cx, &query.subscription, std::iter::empty());
-            !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
+            self.stream.starting.doubtful.contains_key(&query.subscription.id)
+                || !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
         };
         let changed =
             Vec::from_iter(self.stream.subscriptions().filter(is_changed).map(|it| it.subscription.clone()));
@@ -201,7 +214,10 @@ impl Connection {
             outdated.remove(&subscription.id);
             rare!("gateway: a query is redefined");
             if let Some(plan) = plan {
+                let (id, doubted) =
+                    (subscription.id, self.stream.starting.doubtful.get(&subscription.id).copied());
                 self.stream.redefine(subscription, plan);
+                self.stream.starting.doubtful.extend(doubted.map(|made| (id, made)));
             } else {
                 // The next frame ends a result that has failed, without listing it. The others go on.
                 if self.stream.is_live(subscription.id) {
@@ -214,7 +230,7 @@ impl Connection {
     }
 
     /// A plan that fits within the connection's limits, beside the `others` that it has.
-    fn plan<'a>(
+    pub(super) fn plan<'a>(
         &self,
         cx: &Context,
         subscription: &Subscription,

@@ -307,3 +307,20 @@ fn a_row_that_comes_and_goes_before_its_migration_is_shown() {
     world.pass(1);
     assert_eq!(world.heard(), ["passing"], "it was never shown");
 }
+
+/// Bug surge-2. Pongs that were sent before the publish still arrive.
+#[test]
+fn a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row() {
+    let mut world = World::with_letters(&[(HERE, 500, "old")]);
+    world.subscribe("places", []);
+    world.pass(1);
+    world.rig.vouches = false;
+    world.pass(1);
+    world.subscribe("texts", []);
+    world.expect(&[HERE], &[]);
+    world.publish_migration(FIRST);
+    world.rig.vouches = true;
+    world.expect(&[HERE], &[]);
+    world.migrate(1, &[("text", text("new"))]);
+    world.expect(&[], &["new"]);
+}

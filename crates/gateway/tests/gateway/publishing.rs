@@ -449,3 +449,46 @@ fn a_redefined_result_is_dropped_for_a_stopped_zone_only_once_a_stall_has_been_t
         assert!(is_brief || stall.is_some() && stall < drop);
     }
 }
+
+/// Bug surge-2.
+#[test]
+fn a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game() {
+    use zonedb_format::request::Answer;
+    use zonedb_protocol::ErrorCode::{Unavailable, UnknownName};
+    let game = |names: &[&str]| {
+        let call =
+            |name: &&str| CallDef { name: (*name).into(), table: TableId(0), key: None, params: Vec::new() };
+        Schema { calls: names.iter().map(call).collect(), ..Schema::default() }
+    };
+    for (is_published, vouches, refusal) in
+        [(true, false, None), (false, true, Some(UnknownName)), (false, false, Some(Unavailable))]
+    {
+        let mut rig = Rig::new(game(&["old"]), |_| {});
+        let id = rig.connect(1, None);
+        rig.vouches = false;
+        rig.pass(Duration::from_secs(1), |_| Ok(Answer::Unknown));
+        for (number, name) in [(1, "new"), (2, "old")] {
+            let call = Call {
+                number,
+                name: name.into(),
+                args: Cells::default(),
+                settled_below: 1,
+                born: Timestamp(0),
+            };
+            rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        }
+        if is_published {
+            rig.publish(game(&["old", "new"]));
+        }
+        rig.vouches = vouches;
+        let told = rig.pass(Duration::from_millis(1500), |_| Ok(Answer::Unknown));
+        let answers = told.iter().filter_map(|message| match message {
+            ServerMessage::Answer { number, answer: zonedb_protocol::Answer::Refused(why) } => {
+                Some((*number, Some(why.code)))
+            }
+            ServerMessage::Answer { number, .. } => Some((*number, None)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(answers), [(1, refusal), (2, None)]);
+    }
+}

@@ -30,6 +30,8 @@ pub struct Rig {
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
+    /// Whether the node answers checkups.
+    pub vouches: bool,
     /// That of the next map.
     pub cluster_version: ClusterVersion,
     /// How far the node's clock is ahead of `now`, if it is confirmed.
@@ -102,6 +104,7 @@ impl Rig {
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
+            vouches: true,
             cluster_version: ClusterVersion::NEWEST,
             clock_error: Some(Duration::ZERO),
             servers,
@@ -261,6 +264,9 @@ impl Rig {
     }
 
     pub fn pong(&mut self) {
+        if self.vouches {
+            self.hear(Message::CheckedUp { gateway: GatewayId(1), sent: self.now.0, is_stranded: false });
+        }
         let time = self.clock_error.map(|error| Timestamp(self.now.0) + error);
         self.hear(Message::Pong { map_version: self.map_version, time });
     }

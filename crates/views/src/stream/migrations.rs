@@ -3,6 +3,7 @@
 //! A gateway runs no script, so it cannot know what such a row will become, nor whether that passes a filter. A snapshot
 //! therefore waits until every row in its scope has been rewritten. So does the frame of a live query, which may meet such
 //! a row at any time, since rows and views move. That frame then has all the changes since the last.
+//! While the gateway may lack the game of a new subscription, any row may lack a migration.
 
 use super::area::Region;
 use super::binding::{Binding, Target};
@@ -28,7 +29,10 @@ pub(super) fn check_snapshots(
 ) -> Result<Vec<SubscriptionId>, Wait> {
     let (snapshots, mut waiting) = (parts.iter().filter(|it| it.is_snapshot), Vec::new());
     for part in snapshots.clone() {
-        let Some(shard) = unmigrated_shard(stream.query(part.id), parts, &[], end, grid) else { continue };
+        let doubted =
+            end.frontier.shards().next().filter(|_| stream.starting.doubtful.contains_key(&part.id));
+        let behind = || unmigrated_shard(stream.query(part.id), parts, &[], end, grid);
+        let Some(shard) = doubted.or_else(behind) else { continue };
         rare!("gateway: a snapshot waits for a migration");
         waiting.push(part.id);
         if stream.cut.contains(&part.id) || waiting.len() == snapshots.clone().count() {

@@ -13,7 +13,7 @@ use crate::plan::Scope;
 use crate::{Mirrors, Want};
 use std::collections::BTreeMap;
 use zonedb_format::FeedFilter;
-use zonedb_model::{FastSet, Frontier, RowId, ShardId, Stamp, rare};
+use zonedb_model::{FastSet, Frontier, Moment, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
 
 /// A stream's subscriptions that wait for their snapshots, and its searches.
@@ -33,6 +33,8 @@ pub struct Starting {
     pub is_unpaid: bool,
     /// The rows whose searches wait for a shard that does not answer.
     pub stuck: BTreeMap<RowId, ShardId>,
+    /// Those that were made when the gateway may have lacked a game, and so a migration, each with that time.
+    pub doubtful: BTreeMap<SubscriptionId, Moment>,
     /// A snapshot has met a row that lacks a migration since the last frame.
     pub(super) has_met_migration: bool,
 }

@@ -1,0 +1,59 @@
+//! How lately nodes have vouched for a gateway's map, and so for its game.
+//!
+//! A publish returns [`GAME_LEASE`] after every node that answers has its game. A node's pong names its map, and one that
+//! follows the answer to a checkup is no older than that checkup. So a gateway that has the map of such a pong has every
+//! game whose publish returned within `GAME_LEASE` of the checkup, however long it was paused or cut off before.
+//! The directory has no part in this (L3).
+//!
+//! A node may have missed the publish too. So a stranded one vouches for nothing, and it takes nodes of two machines,
+//! unless the gateway has tried others in vain.
+
+use std::time::Duration;
+use zonedb_format::operator::GAME_LEASE;
+use zonedb_model::Moment;
+
+/// What may fit a later game waits this long for the nodes' word. That leaves a call time to be refused (C8).
+pub const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
+
+/// What one node has said. Each moment is when a checkup was sent.
+#[derive(Default)]
+pub struct Word {
+    checked: Option<Moment>,
+    /// The version of its map after that checkup.
+    named: Option<(Moment, u64)>,
+    /// The gateway has the map that the node had then.
+    pub vouched: Option<Moment>,
+}
+
+impl Word {
+    pub fn on_checked_up(&mut self, sent: Moment, is_stranded: bool) {
+        self.checked = (!is_stranded).then_some(sent);
+    }
+
+    pub fn on_pong(&mut self, map_version: u64) {
+        self.named = self.checked.take().map(|sent| (sent, map_version)).or(self.named);
+    }
+
+    /// Returns whether it now vouches for more, given the version of the gateway's map.
+    pub fn settle(&mut self, have: u64) -> bool {
+        let met = self.named.take_if(|(_, version)| *version <= have);
+        self.vouched = self.vouched.max(met.map(|(sent, _)| sent));
+        met.is_some()
+    }
+}
+
+/// Until when the words of these machines show that the gateway has every game whose publish has returned.
+pub fn sure_until<'a>(
+    words: impl Iterator<Item = (&'a str, Moment)> + Clone,
+    needs_two: bool,
+) -> Option<Moment> {
+    let (machine, latest) = words.clone().max_by_key(|(_, sent)| *sent)?;
+    let second = words.filter(|(other, _)| *other != machine).map(|(_, sent)| sent).max();
+    Some(if needs_two { second? } else { latest } + GAME_LEASE)
+}
+
+/// The refusal of what does not fit a game that may be outdated.
+pub fn unsure() -> zonedb_protocol::Error {
+    let why = "this gateway's game does not take that, and no node has told it whether there is a newer one";
+    zonedb_protocol::Error::new(zonedb_protocol::ErrorCode::Unavailable, why)
+}
