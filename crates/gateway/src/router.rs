@@ -504,7 +504,7 @@ impl Router {
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
         if self.awaits_verdict(serial) {
-            return self.pause(cx.now, serial);
+            return self.hold(cx, serial);
         }
         let dispatch = self.dispatches.get_mut(serial).expect("the dispatch is under way");
         let row = dispatch.row;

@@ -1,10 +1,15 @@
 //! Calls that wait for the verdict of a newly published `onAdmit`, which may ban their caller.
 
-use super::Router;
+use super::{Dispatch, Router};
 use crate::client_id::ClientId;
 use crate::context::Context;
 use zonedb_format::request::{Ask, Call, Function};
 use zonedb_model::{FastSet, RowId};
+
+/// Probes are made under this name. No connection has its slot, so nobody is told of their answers.
+const PROBER: ClientId = ClientId { slot: u32::MAX - 4, serial: 0 };
+/// So many pauses take 0.2 s at first, and then 0.5 s.
+const PAUSES_A_PROBE: u32 = 12;
 
 #[derive(Clone, Copy)]
 pub(super) struct AwaitedVerdict {
@@ -27,6 +32,16 @@ impl Router {
             self.refuse_calls_of(cx, &FastSet::from_iter([client]));
             self.awaited_verdicts.remove(&client);
         }
+    }
+
+    /// Pauses a call that awaits a verdict. Its row is looked up now and then, since it is stuck only if that row's zone
+    /// does not answer (C8).
+    pub(super) fn hold(&mut self, cx: &mut Context, serial: u64) {
+        let Dispatch { row, pauses, is_paused, previous, .. } = self.dispatches[serial];
+        if previous.is_none() && !is_paused && pauses % PAUSES_A_PROBE == PAUSES_A_PROBE - 1 {
+            self.start(cx, PROBER, row, Ask::Locate(row));
+        }
+        self.pause(cx.now, serial);
     }
 
     /// A stopped zone gives no verdicts, and must not stop its players' calls to other rows (L3).

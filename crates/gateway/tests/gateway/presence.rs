@@ -453,6 +453,36 @@ fn a_call_waits_for_the_verdict_of_a_published_hook_unless_only_the_players_own_
     }
 }
 
+/// Bug surge-1.
+#[test]
+fn a_call_to_another_row_outwaits_a_slow_verdict_unless_that_rows_zone_is_stopped() {
+    for is_stopped in [false, true] {
+        let mut rig = with_admitted_player();
+        let act = CallDef { name: "act".into(), table: TableId(1), key: None, params: Vec::new() };
+        rig.publish(Schema { calls: vec![act], ..guarded(0) });
+        let call = Call {
+            number: 1,
+            name: "act".into(),
+            args: Cells::default(),
+            settled_below: 1,
+            born: Timestamp(0),
+        };
+        rig.gateway.on_client(rig.now, ConnectionId(1), ClientMessage::Call(call));
+        let answered = [(2, false), (3, false), (1, true)].map(|(seconds, has_verdict)| {
+            let told = rig.pass(Duration::from_secs(seconds), |ask| match ask {
+                Ask::Presence(_) if !has_verdict => Err(Decline::Early),
+                Ask::Locate(_) if is_stopped => Err(Decline::NotWriter(None)),
+                _ => Ok(done()),
+            });
+            told.iter().find_map(|it| match it {
+                ServerMessage::Answer { answer, .. } => Some(answer.position().is_some()),
+                _ => None,
+            })
+        });
+        assert_eq!(answered, if is_stopped { [Some(false), None, None] } else { [None, None, Some(true)] });
+    }
+}
+
 /// A game with `onAdmit` is published for 600 players, and the last of them calls at once. An answer takes 30 ms.
 fn with_a_call_behind_a_crowd() -> Rig {
     let mut rig = with_admitted_player();

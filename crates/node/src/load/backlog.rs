@@ -6,6 +6,9 @@
 //! A caller who asks for more than that share builds up a queue, and is the only one to do so. Its new requests are
 //! refused while its oldest has waited too long. That is how an overloaded node refuses its heaviest users first.
 //!
+//! A publish has `onAdmit` run again for all of a zone's players at once. Those verdicts together have the share of one more
+//! zone, so that no call waits for each of them.
+//!
 //! Keeping a queue for each caller costs a tenth as much as running its calls. So while half a slice runs all that
 //! has come, the requests stay in one list in the order of their arrival.
 
@@ -50,7 +53,7 @@ pub struct Backlog {
     unsorted: VecDeque<(Peer, Request)>,
     /// What its requests have taken in this slice.
     unsorted_time: Duration,
-    zones: RoundRobin<ShardId, ZoneQueue>,
+    zones: RoundRobin<Lane, ZoneQueue>,
     /// Every caller's queue is a linked list in here. A new request takes the place of one that has just run, which is
     /// still in the processor's cache. With a buffer for each caller, it never was.
     waiting: Slab<Waiting>,
@@ -73,6 +76,23 @@ struct Waiting {
 struct ZoneQueue {
     callers: RoundRobin<Caller, CallerQueue>,
     requests: usize,
+}
+
+/// What has an equal share of each slice.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Zone(ShardId),
+    /// The verdicts on a zone's players who have been admitted before.
+    Readmissions(ShardId),
+}
+
+impl Lane {
+    fn of(request: &Request) -> Self {
+        match &request.ask {
+            Ask::Presence(news) if news.admitted.is_some() => Self::Readmissions(request.shard),
+            _ => Self::Zone(request.shard),
+        }
+    }
 }
 
 /// Whose queue a request waits in.
@@ -137,7 +157,7 @@ impl Backlog {
     fn sort(&mut self) {
         while let Some((from, request)) = self.unsorted.pop_front() {
             self.bytes -= size(&request);
-            let zone = self.zones.queue(request.shard, |_| false);
+            let zone = self.zones.queue(Lane::of(&request), |_| false);
             zone.requests += 1;
             let queue = zone.callers.queue(Caller::of(from, &request), |_| false);
             self.bytes +=
@@ -151,7 +171,7 @@ impl Backlog {
         request: Request,
         light_time: impl FnOnce(&Request, usize) -> Duration,
     ) -> Option<Request> {
-        let zone = self.zones.queue(request.shard, |_| false);
+        let zone = self.zones.queue(Lane::of(&request), |_| false);
         let caller = Caller::of(from, &request);
         let mut credit = Duration::ZERO;
         let queue = zone.callers.queue(caller, |callers| {

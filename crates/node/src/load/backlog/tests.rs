@@ -160,3 +160,21 @@ fn a_light_callers_burst_runs_at_once_in_a_flooded_zone_until_it_is_light_no_mor
         assert!(expected.contains(&runs), "{runs} calls of {cost_of_light:?} ran");
     }
 }
+
+/// Bug surge-1. Each verdict takes two slices' time.
+#[test]
+fn the_verdicts_that_a_publish_asks_for_get_no_call_refused() {
+    let mut backlog = Backlog::default();
+    for player in 100..400 {
+        let (row, admitted) = (RowId::new(Default::default(), Key(player)), Some(Default::default()));
+        let news = zonedb_format::request::Presence { row, admitted, ..Default::default() };
+        assert!(push(
+            &mut backlog,
+            Request { ticket: 0, shard: ShardId(0), awaiting: None, ask: Ask::Presence(news) }
+        ));
+    }
+    assert!((2..100).all(|caller| is_taken(&mut backlog, 0, caller)));
+    let cost = |caller| if caller < 100 { QUICK } else { 2 * SLICE };
+    let ran = Vec::from_iter((0..301).flat_map(|_| run_slice(&mut backlog, cost)));
+    assert_eq!((ran.iter().filter(|caller| **caller < 100).count(), ran.len()), (98, 398));
+}
