@@ -1,6 +1,6 @@
 # surge-1: A slow `onAdmit` still gets calls refused after a publish
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,8 +12,15 @@ By reading, a gateway still asks for all verdicts at once, and they fill the zon
 
 ## Fix
 
-The fix of tally-2 stays, since its bug was worse. Calls now wait for their verdicts, so [pacing](kits-9-publish-floods-on-admit.md) would no longer let a banned player in. A window that grows while verdicts come promptly has not been tried together with that wait.
+A node gives the verdicts on a zone's connected players one share of its time, as if they were another zone. So a call waits for at most one of them, and is not refused as `overloaded` for their sake.
+[Pacing at the gateways](kits-9-publish-floods-on-admit.md) lost, since no gateway knows how many verdicts the others are asking for.
+
+A gateway looks up the row of a call that waits for its verdict, twice a second. The call is refused after 1.5 s only if that row's zone does not answer (C8).
 
 ## Test
 
-`testing/known-bugs/surge/1_slow_hook_refuses_calls_to_other_rows.py` is expected to fail.
+`the_verdicts_that_a_publish_asks_for_get_no_call_refused` in `crates/node/src/load/backlog/tests.rs`, and `a_call_to_another_row_outwaits_a_slow_verdict_unless_that_rows_zone_is_stopped` in the gateway's `presence`.
+
+## Cost
+
+Each lookup is an empty transaction. Calls still wait for their verdicts, as [tally-2](tally-2-banned-player-commits-to-its-own-row.md) demands.

@@ -1,6 +1,6 @@
 # surge-2: A gateway that is paused during a publish serves rows from before its migration
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,9 +14,23 @@ By reading, the same holds for a gateway that cannot reach the directory, and fo
 
 ## Fix
 
-None has been tried yet. The tester proposes that a gateway with no word of the map for 2.5 s holds new subscriptions, and calls with unknown names, until a ping that it sends afterwards is answered.
-Only the directory's word proves that no publish has returned, so that would also hold subscriptions to healthy zones while the directory is stopped.
+A gateway holds its game on a lease. A publish returns 0.5 s after every node that answers has the game, and a gateway is sure of its game for 0.5 s after sending a checkup whose answer vouches for its map.
+The answer counts if its node knows of a leader, and the gateway has the map that the node's next pong names. It takes two machines, since a node may have been paused with the gateway, unless the others have left nine pings unanswered.
+
+A subscription that is made outside the lease gets no snapshot until the lease covers that moment, and is planned again if a game comes meanwhile. A call or subscription that the game does not take waits likewise.
+The messages are those of release 0.3, so the rule also holds before `finalize`.
+
+Two other rules lost. A lease from the directory would stop subscriptions to healthy zones while that is stopped (L3). A cut that is taken after the request would cost each snapshot a commit, and cannot vouch for a name.
+
+The rule relies on the nodes that a gateway can reach. If all of those have missed the publish too, and one still knows of a leader, the gateway cannot tell that from a stopped directory. That takes a second fault, or a partition with `--replicas 1`.
+A machine that is paused with its clocks stopped also keeps the rest of its lease.
 
 ## Test
 
-`testing/known-bugs/surge/2_paused_gateway_serves_unmigrated_rows.py` is expected to fail.
+`a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.
+
+## Cost
+
+Every publish but a world's first takes at least 0.5 s. An idle gateway pings two machines, and not one.
+A gateway that has just woken up, or whose nodes answer over about 0.2 s late, delays new subscriptions by up to a round trip and two pings. One that reaches no node which knows of a leader makes no new snapshot, and says that it is stalled.
+A call that the game does not take then holds up its connection's later messages for a second, and is refused as `Unavailable`.

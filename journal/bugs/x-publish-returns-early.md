@@ -1,6 +1,6 @@
 # x-publish-returns-early: A subscription just after a publish can get rows from before its migration
 
-**Status:** continued as [surge-2](surge-2-paused-gateway-serves-unmigrated-rows.md)
+**Status:** fixed, with [surge-2](surge-2-paused-gateway-serves-unmigrated-rows.md)
 
 ## How it showed
 
@@ -17,7 +17,7 @@ An independent tester of clients (a model) saw new calls and queries refused as 
 Each gateway tells the directory which game it has, at once and then every second. A publish waits for every gateway that has reported within 2.5 s, as it does for every node that answers.
 That also covers new calls, queries and roles. A round trip before each snapshot would have covered only migrations, and slowed every subscription.
 
-A gateway that has been silent for longer is not waited for, nor is any until an upgrade from release 0.3 is finalized.
+A gateway that has been silent for longer is not waited for, nor is any until an upgrade from release 0.3 is finalized. The fix of surge-2 covers those.
 
 ## Test
 

@@ -47,6 +47,10 @@ impl Draft<'_> {
             },
         };
         if rows.len() > ROWS_FOR_INDEX_MAX {
+            // A copy does not say which rows have failed. The sweep leaves those behind, so one of them comes to be first.
+            if self.copy_of(table).is_some() && !self.migrated.contains_key(&rows[0]) {
+                return Ok(vec![rows[0]]);
+            }
             rare!("shard: a run waits for a migration");
             let reason = "it searches by an index whose table is being migrated".into();
             return Err(self.meet(Obstacle::Unserved, reason));

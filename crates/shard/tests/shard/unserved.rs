@@ -154,3 +154,34 @@ fn an_ordered_message_that_reads_a_shared_table_only_by_chance_is_not_sent_back(
     world.wait(2);
     assert_eq!([key, other].map(|key| count(&world, key)), [0, 60], "returned and handled");
 }
+
+/// Bug proof-1. The sweep leaves those rows behind for good, so no wait would help.
+#[test]
+fn a_search_waits_for_many_shared_rows_only_if_their_migration_works() {
+    let source = HEAD.replace("t.u32()", "t.u32().indexed()").replace("onAdmit,", "migrate, onAdmit,")
+        + "export const door = onAdmit(player, (ctx) => { ctx.find(price, 'gold', 7); });";
+    let compile =
+        |source: &str, old| zonedb_script::compile(&zonedb_script::Sources::single(source), old).unwrap();
+    let first = compile(&source, None);
+    for (body, decline) in [("return {}", Decline::Early), ("throw new Error('spoilt')", Decline::NotRun)] {
+        let mut world = World::running(&source);
+        let key = world.join(A, A);
+        world.switch_to(
+            2,
+            &compile(
+                &format!("{source} export const tidy = migrate(price, () => {{ {body}; }});"),
+                Some(&first),
+            ),
+        );
+        share(&mut world, 1);
+        let (table, copy) = (world.schema.table_named("price").unwrap(), world.shared.as_mut().unwrap());
+        for key in 2..300 {
+            let cells = Cells::new([(table.columns[0].id, Value::Int(1))]);
+            copy.put(Position(2), RowId::new(table.id, Key(key)), Some(cells));
+        }
+        copy.complete(version(2));
+        copy.index_for(&world.schema);
+        let arrival = Presence { needs_admission: true, ..crate::leases::arrival(key, 1, 1) };
+        assert_eq!(world.ask(A, Ask::Presence(arrival)), Err(decline));
+    }
+}
