@@ -466,7 +466,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-more-refusals](bugs/x-more-refusals-after-the-third-fixes.md) | Busy gateways refuse more calls than before | open |
 | [weigh-1](bugs/weigh-1-idle-ticks-slow-a-load.md) | Every zone logged every tick during a load | fixed |
 | [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | open |
-| [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | open |
+| [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
 | [proof-1](bugs/proof-1-failed-shared-migration-holds-all-calls.md) | A failed migration of a shared table got every call of every connected player refused | fixed |
 | [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
@@ -593,7 +593,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |
 | [gates-5](bugs/gates-5-another-history-doubles-the-rates.md) | Naming another history doubles a client's rates of subscriptions | fixed |
 | [kits-6](bugs/kits-6-good-token-is-called-bad.md) | A good token gets `bad_token` if a publish has ended all its queries | fixed |
-| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | fixed |
+| [kits-9](bugs/kits-9-publish-floods-on-admit.md) | A publish gets cheap calls refused if `onAdmit` takes a few milliseconds | continued as surge-1 |
 | [ledger-2](bugs/ledger-2-lull-makes-a-backlog-too-large.md) | Passing a lull forces a whole backlog into one frame | fixed |
 | [ledger-4](bugs/ledger-4-search-expires-a-quiet-token.md) | Another client's subscription expires a quiet token | fixed |
 | [ledger-8](bugs/ledger-8-late-zone-is-not-reported.md) | A stream falls far behind over one slow link, and is never told | partly fixed |

@@ -1,6 +1,6 @@
 # kits-9: A publish gets cheap calls refused if `onAdmit` takes a few milliseconds
 
-**Status:** fixed, with [surge-1](surge-1-slow-verdicts-get-calls-refused.md)
+**Status:** continued as [surge-1](surge-1-slow-verdicts-get-calls-refused.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # surge-1: A slow `onAdmit` still gets calls refused after a publish
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -17,9 +17,13 @@ A node gives the verdicts on a zone's connected players one share of its time, a
 
 A gateway looks up the row of a call that waits for its verdict, twice a second. The call is refused after 1.5 s only if that row's zone does not answer (C8).
 
+With 150,000 turns, none of 1,800 calls is now refused, against 591 before. With 600,000 turns, 1,118 still are, as `Unavailable`. Each figure is one run on a busy machine.
+That is what is left. Slow runs get a quarter of the thread, so 300 such verdicts take longer than the 8.5 s for which a gateway keeps a call. A larger share would break the limit on slow functions, and an earlier call would bring back tally-2.
+
 ## Test
 
 `the_verdicts_that_a_publish_asks_for_get_no_call_refused` in `crates/node/src/load/backlog/tests.rs`, and `a_call_to_another_row_outwaits_a_slow_verdict_unless_that_rows_zone_is_stopped` in the gateway's `presence`.
+`testing/known-bugs/surge/1_slow_hook_refuses_calls_to_other_rows.py` is expected to fail.
 
 ## Cost
 
