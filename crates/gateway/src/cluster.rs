@@ -425,7 +425,7 @@ mod tests {
         ] {
             let mut cx = crate::testing::context();
             let member = |id: u16| {
-                zonedb_format::map::Member::new("", &id.to_string(), zonedb_format::map::Holds::Both)
+                zonedb_format::map::Member::new("", id.to_string(), zonedb_format::map::Holds::Both)
             };
             cx.cluster.map.as_mut().unwrap().nodes =
                 (0..3).map(|id| (NodeId(id.into()), member(id))).collect();
