@@ -235,6 +235,12 @@ pub trait Host {
     fn assume_migrated(&mut self, _row: Row) {}
     /// Says that the run has failed at a row which cannot be migrated, so that it is made again later if it can wait.
     fn on_migration_failed(&mut self) {}
+    /// Says that the run's time or memory has ended in the migration of this row.
+    fn on_spent_in_migration(&mut self, _row: Row) {}
+    /// Whether this row's migration is known to use up a whole budget by itself.
+    fn migration_runs_away(&self, _id: RowId) -> bool {
+        false
+    }
     /// Says that some of the run's time and memory has gone into migrating a row.
     fn on_migrated(&mut self) {}
     /// Whether that has been said. If such a run uses up its budget, the game may not be at fault: the sweep will spare a

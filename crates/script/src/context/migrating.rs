@@ -14,7 +14,7 @@ use rquickjs::Function;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Evolution, Migration, Table};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Row};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Row, RowId};
 
 /// The revisions of a table that has had some, with the functions that the game exports for them.
 pub(crate) struct BoundRevisions {
@@ -114,6 +114,10 @@ impl Run<'_> {
         key: Key,
         cells: &Cells,
     ) -> JsResult<Cells> {
+        let id = RowId::new(table.table.id, key);
+        if self.entry == Entry::Admit && self.host().migration_runs_away(id) {
+            return self.fail_at_row_of(table);
+        }
         let due = revisions.evolution.due(cells);
         let mut steps = due.iter().zip(&revisions.migrations[revisions.migrations.len() - due.len()..]);
         self.is_migrating.set(true);
@@ -135,11 +139,15 @@ impl Run<'_> {
         }
         // The migration's error may quote the row, and the game must not catch it and go on without the row.
         drop(self.convert.cx.catch());
-        // The run and its other migrations have had their part of these, so only the sweep can tell that this one fails.
+        // The run and its other migrations have had their part of these, so only a run of this one alone can tell that it fails.
         if matches!(self.game.budget.spent(), Some(Spent::Time | Spent::Memory)) {
-            self.host().on_migrated();
+            self.host().on_spent_in_migration(Row { id, cells: cells.clone() });
             self.pay(0)?;
         }
+        self.fail_at_row_of(table)
+    }
+
+    fn fail_at_row_of(&self, table: &BoundTable) -> JsResult<Cells> {
         self.host().on_migration_failed();
         let name = &table.table.name;
         self.end(format!(

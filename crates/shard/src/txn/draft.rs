@@ -58,6 +58,8 @@ pub struct Draft<'a> {
     pub obstacle: Option<(Obstacle, String)>,
     /// Whether some of the run's time and memory has gone into migrating rows.
     pub has_migrated: bool,
+    /// The row in whose migration they have ended.
+    pub spent_on: Option<Row>,
     pub claims: Option<&'a Claims>,
     /// The position of each neighbour whose rows the logic has searched.
     pub neighbours_read: Frontier,
@@ -96,6 +98,7 @@ impl<'a> Draft<'a> {
             sees_own_rows: false,
             obstacle: None,
             has_migrated: false,
+            spent_on: None,
             claims: None,
             neighbours_read: Frontier::default(),
             shared: None,
@@ -587,6 +590,14 @@ impl Host for Draft<'_> {
 
     fn on_migration_failed(&mut self) {
         self.meet(Obstacle::FailedMigration, "it reads a row that cannot be migrated".into());
+    }
+
+    fn on_spent_in_migration(&mut self, row: Row) {
+        (self.has_migrated, self.spent_on) = (true, Some(row));
+    }
+
+    fn migration_runs_away(&self, id: RowId) -> bool {
+        self.writer.unmigrated.as_ref().is_some_and(|it| it.runaways.contains(&id))
     }
 
     fn on_migrated(&mut self) {

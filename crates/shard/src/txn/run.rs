@@ -1,6 +1,7 @@
 //! Runs the game's logic on a draft, and turns the result into a plan.
 
 use crate::limits::{LARGE_MOVE_BYTES, RESULT_BYTES, shorten};
+use crate::migrations::migrated;
 use crate::state::sizes::{length, owner_of, timer_bytes};
 use crate::txn::completing::{Failure, Hindrance, Obstacle};
 use crate::txn::context::Context;
@@ -151,6 +152,16 @@ impl<'a> Transaction<'a> {
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
             self.shared_version = Some(version);
+        }
+        // Players' calls wait for a verdict that is only put off, and no sweep would end that wait if the migration fails.
+        if let (Entry::Admit, Some(row), Some((obstacle @ Obstacle::RowNotReady, _)), Err(error)) =
+            (entry, draft.spent_on.take(), &mut *met, &value)
+        {
+            if migrated(self.state, self.writer, context.schema, context.logic, &row).is_err() {
+                *obstacle = Obstacle::FailedMigration;
+                self.writer.unmigrated.iter_mut().for_each(|it| _ = it.runaways.insert(row.id));
+            }
+            return Err(error.clone());
         }
         let value = value?;
         if let Some((_, reason)) = met.as_ref().filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {

@@ -15,6 +15,8 @@ const REST_MAX: Duration = Duration::from_secs(1);
 /// Only the writers of a game with a table that has been revised or dropped have this.
 pub struct Unmigrated {
     pub tables: BTreeMap<TableId, Backlog>,
+    /// The rows, shared ones too, whose migration has used up the budget of `onAdmit`, and then a whole one by itself.
+    pub runaways: BTreeSet<RowId>,
     /// When the sweep may make its next transaction.
     rests_until: Timestamp,
     /// What the sweep may add to the log, unless the log has room enough.
@@ -49,7 +51,12 @@ impl Unmigrated {
         let filled =
             |(table, (backlog, rows))| (table, Backlog { waiting: BTreeSet::from_iter(rows), ..backlog });
         let tables = found.into_iter().map(filled).collect();
-        Some(Box::new(Self { tables, rests_until: Timestamp(0), bytes_a_second: None }))
+        Some(Box::new(Self {
+            tables,
+            runaways: BTreeSet::new(),
+            rests_until: Timestamp(0),
+            bytes_a_second: None,
+        }))
     }
 
     /// Follows a row that is set or removed. Only one that arrives can be behind.

@@ -108,6 +108,23 @@ fn a_hook_whose_time_ends_in_a_sound_migration_is_only_put_off() {
     assert_eq!(world.ask(A, request::Ask::Presence(arrival)), Err(request::Decline::Overloaded));
 }
 
+/// Bug proof-2. The migration makes about 40 looks at the clock, of the 30 that a run may.
+#[test]
+fn a_hook_that_reads_a_row_whose_migration_runs_away_holds_no_calls() {
+    let source = format!(
+        "{HEAD}{MORE}{} function complete() {{}} import {{ onAdmit as guard }} from 'zonedb';
+         export const door = guard(player, (ctx) => {{ ctx.get(player, ctx.key); }});",
+        WORK.replace("n < 20", "n < 40")
+    );
+    let mut world = World::running(&source);
+    let key = world.join(A, A);
+    migrate_slowly(&mut world, &source);
+    let arrival = request::Presence { needs_admission: true, ..crate::leases::arrival(key, 1, 1) };
+    for _ in 0..2 {
+        assert_eq!(world.ask(A, request::Ask::Presence(arrival.clone())), Err(request::Decline::NotRun));
+    }
+}
+
 /// Bug leads-3.
 #[test]
 fn a_run_does_not_pay_for_a_dropped_column_that_the_sweep_has_yet_to_remove() {
