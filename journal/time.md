@@ -56,7 +56,7 @@ Sharing every step let one machine stop a world after a power cut ([marks-1](bug
 |---|---|---|
 | Steady | It has been confirmed, and has not stepped since | It vouches for them |
 | Stepped | It stepped after it was confirmed | They share its step |
-| Suspect | It started far from its stored time, or stepped before it was confirmed. Or, before its restart, it stepped and saw most clocks stay | It stops them unless most machines are plausible |
+| Suspect | It started far from its stored time or from a steady clock, or stepped before it was confirmed. Or, before its restart, it stepped and saw most clocks stay | It stops them unless most machines are plausible |
 | Plausible | It started within a day after its stored time | It counts towards that majority |
 | Blank | It has no stored time | It becomes suspect beside a suspect one, so emptying disks clears nothing |
 

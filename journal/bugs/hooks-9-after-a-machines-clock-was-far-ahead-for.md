@@ -2,11 +2,25 @@
 
 **Status:** fixed within the fault model
 
-[A node now goes only by its own clock](../time.md). Nothing is written by clocks that have stepped, or that start over a day after the stored time, however often they start. Clocks that start less far ahead, or that an operator accepts, are outside the fault model.
-No server can detect the first of those. In one history all machines are without power for ten hours. In the other they reboot at once with clocks ten hours ahead. Their disks, monotonic clocks and packets are the same, and a power cut must heal with no operator.
-In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_started_with_such_a_clock_however_often`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
+[A node now goes only by its own clock](../time.md). Nothing is written by clocks that have stepped, or that start over a day after the stored time, however often they start.
+In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_started_with_such_a_clock_however_often`.
 
-`clocks_that_all_start_an_hour_ahead_write_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+Two machines of three that restarted an hour ahead used to outvote the third, although that had run on and knew that no hour had passed. A developer (a model) found that by reading, and showed it on the cores.
+A starting clock that a steady one contradicts now counts as stepped, and its node stores that. See `most_clocks_that_start_ahead_write_nothing_beside_one_that_has_stayed_steady` and the two tests after it.
+The cost is that `zonedb accept-time` is needed if the steady clock is the wrong one, as after a pause of its machine, and all that are right have restarted.
+
+## What is left
+
+In each row, the disks, monotonic clocks and packets are the same in both histories.
+
+| The history that must go on | The history that fires timers early |
+|---|---|
+| All machines that can be heard are without power for ten hours. A power cut must heal with no operator | They reboot at once with clocks ten hours ahead |
+| Half of the machines run while the others are down | That half is paused with all its clocks, and wakes to hear no other |
+| The world was off for a week, and an operator accepts the time | The clocks are a week ahead, and an operator accepts that |
+
+No fix is left to try without a source of time outside the cluster. `clocks_that_all_start_an_hour_ahead_write_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

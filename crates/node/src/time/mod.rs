@@ -7,6 +7,7 @@
 //! 2. It keeps the last reading of each node's clock there, for as long as that node is silent.
 //! 3. It has *stepped* while its wall clock is out of line with its monotonic clock. A suspension is such a step. A step is
 //!    stored. A clock that has yet to be confirmed shares the step of a once confirmed clock that it agrees with.
+//!    It also counts as stepped if a steady clock disagrees, since that has run while this one's node was off.
 //! 4. It is *confirmed* while at least half of its jury agree with it, more agree than disagree, and one that agrees is
 //!    *steady*. Each machine's vote is the same count of its nodes, this one included. Being confirmed makes it steady.
 //!    With no steady clock, as after a power cut, it takes most of the jury, and their own pasts must bear the time out.
@@ -402,6 +403,11 @@ impl Time {
         readings.any(|it| it.standing == standing && it.agrees_with(self.own.offset()))
     }
 
+    fn disagrees_with_steady(&self) -> bool {
+        let mut readings = self.witnesses().filter_map(|node| self.reading_of(node));
+        readings.any(|it| it.standing == Standing::Steady && !it.agrees_with(self.own.offset()))
+    }
+
     /// The monotonic clock may have stood still, so no packet that is on its way has a reading that is known to be recent.
     fn void_round_trips(&mut self) {
         self.echoes.age_by(ROUND_TRIP_MAX);
@@ -461,12 +467,15 @@ impl Time {
             && (!self.agrees_with_any(Standing::Suspect) || self.is_most(is_plausible))
     }
 
-    /// A clock that has yet to be confirmed may have made unseen the step of one that it agrees with.
+    /// A clock that has yet to be confirmed may have made unseen the step of one that it agrees with, or a step that a steady one shows.
     fn share_step(&mut self) {
         match self.own.standing() {
             Standing::Steady | Standing::Stepped => {}
             _ if self.agrees_with_any(Standing::Stepped) => self.own.recall(self.now, CLOCK_STEPPED),
             Standing::Blank if self.agrees_with_any(Standing::Suspect) => {
+                self.own.recall(self.now, CLOCK_SUSPECT)
+            }
+            Standing::Blank | Standing::Plausible if self.disagrees_with_steady() => {
                 self.own.recall(self.now, CLOCK_SUSPECT)
             }
             _ => {}

@@ -853,6 +853,47 @@ fn a_node_whose_jurors_have_all_ended_holds_no_call() {
     }
 }
 
+/// Bug hooks-9. The third machine has kept running, so the hour that the two seem to have been off has not passed.
+#[test]
+fn most_clocks_that_start_ahead_write_nothing_beside_one_that_has_stayed_steady() {
+    for (apart, is_emptied) in [(0, false), (3000, false), (0, true)] {
+        let mut rig = ticking();
+        if is_emptied {
+            rig.hosts[0].disk.trust = None;
+        }
+        restart_with(&mut rig, 0, HOUR);
+        write_on_time(&mut rig, apart);
+        restart_with(&mut rig, 1, HOUR);
+        write_on_time(&mut rig, 5000);
+        assert!(matches!(doubt(&mut rig, 1), Some(ClockDoubt::Stepped { .. })));
+        (0..2).for_each(|host| rig.hosts[host].clock_error = ms(0));
+        rig.run(ms(3000));
+        assert!(!write_on_time(&mut rig, 2000).is_empty());
+    }
+}
+
+/// Bug hooks-9.
+#[test]
+fn nor_do_all_clocks_that_start_ahead_one_after_another() {
+    let mut rig = ticking();
+    for host in [0, 1, 2, 0, 1] {
+        restart_with(&mut rig, host, HOUR);
+        write_on_time(&mut rig, 3000);
+    }
+}
+
+/// The other history that gives those nodes the same input.
+#[test]
+fn an_operator_accepts_the_clocks_that_have_started_while_the_steady_one_was_paused() {
+    let mut rig = ticking();
+    (0..2).for_each(|host| rig.hosts[host].crash());
+    pause(&mut rig, &[2], 30);
+    (0..2).for_each(|host| rig.restart(host));
+    rig.run(ms(1000));
+    accept_shared_step(&mut rig);
+    assert!(!write_on_time(&mut rig, 5000).is_empty());
+}
+
 /// Bug waits-4.
 #[test]
 fn a_node_whose_jurors_have_all_died_holds_its_calls_only_for_the_first_second() {
