@@ -7,7 +7,7 @@ In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_sta
 
 Two machines of three that restarted an hour ahead used to outvote the third, although that had run on and knew that no hour had passed. A developer (a model) found that by reading, and showed it on the cores.
 A starting clock that a steady one contradicts now counts as stepped, and its node stores that. See `most_clocks_that_start_ahead_write_nothing_beside_one_that_has_stayed_steady` and the two tests after it.
-The cost is that `zonedb accept-time` is needed if the steady clock is the wrong one, as after a pause of its machine, and all that are right have restarted.
+The cost is that `zonedb accept-time` is needed if the steady clock is the wrong one, as after a pause of its machine, and all that are right have restarted. A node of release 0.3 passes for steady even if it has just started.
 
 ## What is left
 
