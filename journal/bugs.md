@@ -465,7 +465,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [knots-9](bugs/knots-9-directory-node-skips-the-preload.md) | Every node gave up its writers at a publish of a slow game | fixed |
 | [x-more-refusals](bugs/x-more-refusals-after-the-third-fixes.md) | Busy gateways refuse more calls than before | open |
 | [weigh-1](bugs/weigh-1-idle-ticks-slow-a-load.md) | Every zone logged every tick during a load | fixed |
-| [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | fixed |
+| [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | partly fixed |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
 | [proof-1](bugs/proof-1-failed-shared-migration-holds-all-calls.md) | A failed migration of a shared table got every call of every connected player refused | fixed |
 | [proof-2](bugs/proof-2-runaway-migration-holds-all-calls.md) | A migration that ran out of memory on one row got every call of every connected player refused | fixed |

@@ -1,6 +1,6 @@
 # surge-2: A gateway that is paused during a publish serves rows from before its migration
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -25,9 +25,13 @@ Two other rules lost. A lease from the directory would stop subscriptions to hea
 The rule relies on the nodes that a gateway can reach. If all of those have missed the publish too, and one still knows of a leader, the gateway cannot tell that from a stopped directory. That takes a second fault, or a partition with `--replicas 1`.
 A machine that is paused with its clocks stopped also keeps the rest of its lease.
 
+What is left is the refusal of a new name on a JSON socket. Its edge packs the arguments, and so judges the name, by the last game that the client has been told of. The refusal has no effect, and the `game` message follows when the gateway wakes up.
+An edge has no lease. To ask the gateway first, it would have to keep the text and all that follows it, and needs a message that release 0.3 lacks. A subscription as a probe would use up the player's rate. Neither has been built.
+
 ## Test
 
 `a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.
+`a_gateway_that_was_paused_during_a_publish_knows_its_new_call` in the cluster's `http_calls` covers HTTP. `testing/known-bugs/surge/2_json_socket_refuses_a_new_name.py` is expected to fail.
 
 ## Cost
 

@@ -17,6 +17,12 @@ If it differs, or the aim has moved on before the rewrite, the gateway cannot kn
 
 What is left: that replacement is of an unchanged query, against S6. A result's own rows also match nothing until they are migrated, so one that comes and goes before that is never shown.
 
+No gateway can do better, because two histories give it the same log. A view passes a row that lacks its migration, and a call then deletes that row. In one history the migrated row would pass the query's filter, and the client is owed its value. In the other it would not, and the client must not see it (M2).
+The migrated value is in neither log. Likewise, a rewrite that changes an aim may be the migration's work or that of a call which it came with.
+
+A writer could log each row's migration as a transaction of its own before any run changes or deletes the row. Every kind of run would then have to be given up and made again, and so would the deletion of an owner. A row whose migration fails would still have no value. That has not been built.
+A snapshot that waits for the migration to end in all zones would avoid both cases, but one stopped zone or failed row would then hold up every new subscription (L3).
+
 ## Test
 
 `a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence` in the gateway's `migrations`. `a_row_that_comes_and_goes_before_its_migration_is_shown` is expected to fail.

@@ -444,6 +444,12 @@ impl Gateway {
         }
     }
 
+    /// For a call that came at that time, and whose arguments the driver cannot pack by this game: `None` while it must
+    /// wait for a later game, `Ok` if this game may judge it, and otherwise its refusal.
+    pub fn on_unfit_call(&self, now: Moment, came: Moment) -> Option<Result<(), Error>> {
+        crate::map_age::on_unfit(now, came, self.cx.cluster.has_games_until)
+    }
+
     /// The answers to `on_service_call` that have not been taken yet.
     pub fn take_service_answers(&mut self) -> Vec<(u32, Answer)> {
         std::mem::take(&mut self.service_calls.answers)

@@ -11,9 +11,10 @@
 use std::time::Duration;
 use zonedb_format::operator::GAME_LEASE;
 use zonedb_model::Moment;
+use zonedb_protocol::{Error, ErrorCode};
 
 /// What may fit a later game waits this long for the nodes' word. That leaves a call time to be refused (C8).
-pub const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
+const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
 
 /// What one node has said. Each moment is when a checkup was sent.
 #[derive(Default)]
@@ -52,8 +53,12 @@ pub fn sure_until<'a>(
     Some(if needs_two { second? } else { latest } + GAME_LEASE)
 }
 
-/// The refusal of what does not fit a game that may be outdated.
-pub fn unsure() -> zonedb_protocol::Error {
+/// What becomes of a request that does not fit the game: `None` while it must wait, `Ok` if this game may judge it, and
+/// otherwise its refusal.
+pub fn on_unfit(now: Moment, came: Moment, has_games_until: Moment) -> Option<Result<(), Error>> {
+    if came <= has_games_until {
+        return Some(Ok(()));
+    }
     let why = "this gateway's game does not take that, and no node has told it whether there is a newer one";
-    zonedb_protocol::Error::new(zonedb_protocol::ErrorCode::Unavailable, why)
+    (now - came >= WORD_AWAITED_FOR).then(|| Err(Error::new(ErrorCode::Unavailable, why)))
 }

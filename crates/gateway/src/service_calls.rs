@@ -6,7 +6,7 @@
 use crate::client_id::ClientId;
 use crate::connection::{answer_to, check_call, fit_call, inquire};
 use crate::context::{Context, Services};
-use crate::map_age::{WORD_AWAITED_FOR, unsure};
+use crate::map_age::on_unfit;
 use crate::router::Finished;
 use zonedb_format::registry::{Account, Claimant};
 use zonedb_format::request;
@@ -81,12 +81,12 @@ impl ServiceCalls {
         services: &mut Services,
         (came, ticket, call): (Moment, u32, ServiceCall),
     ) -> Result<(), Error> {
-        if came > cx.cluster.has_games_until && fit_call(cx, &call.claims, &call.name, &call.args).is_err() {
-            if cx.now - came >= WORD_AWAITED_FOR {
-                return Err(unsure());
-            }
-            self.unfit.push((came, ticket, call));
-            return Ok(());
+        if fit_call(cx, &call.claims, &call.name, &call.args).is_err() {
+            let Some(may_judge) = on_unfit(cx.now, came, cx.cluster.has_games_until) else {
+                self.unfit.push((came, ticket, call));
+                return Ok(());
+            };
+            may_judge?;
         }
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
         let mut call = Call { number: 1, name: name.into(), args, settled_below: 1, born };

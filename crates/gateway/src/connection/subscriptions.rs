@@ -200,6 +200,7 @@ impl Connection {
         let is_changed = |query: &&Query| {
             let plan = self.plan(cx, &query.subscription, std::iter::empty());
             self.stream.starting.doubtful.contains_key(&query.subscription.id)
+                && !self.stream.is_live(query.subscription.id)
                 || !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
         };
         let changed =

@@ -4,7 +4,7 @@
 
 use super::{Connection, EarlyBytes, fit_call};
 use crate::context::{Context, Services};
-use crate::map_age::{WORD_AWAITED_FOR, unsure};
+use crate::map_age::on_unfit;
 use std::collections::VecDeque;
 use zonedb_model::Moment;
 use zonedb_protocol::{ClientMessage, Error};
@@ -38,15 +38,16 @@ impl Connection {
     #[inline]
     pub(super) fn release_unfit(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
         while let Some((came, message)) = self.unfit.as_ref().and_then(|it| it.messages.front()) {
-            let is_unsure = self.may_need_later_game(cx, *came, message);
-            if is_unsure && cx.now - *came < WORD_AWAITED_FOR {
-                return Ok(());
-            }
+            let may_judge = match self.may_need_later_game(cx, *came, message) {
+                true => on_unfit(cx.now, *came, cx.cluster.has_games_until),
+                false => Some(Ok(())),
+            };
+            let Some(may_judge) = may_judge else { return Ok(()) };
             let Some((came, message)) = self.unfit.as_mut().and_then(|it| it.messages.pop_front()) else {
                 break;
             };
             let before = services.router.latest();
-            self.take_up_message(cx, services, message, is_unsure.then(unsure))?;
+            self.take_up_message(cx, services, message, may_judge.err())?;
             services.router.count_wait(before, cx.now - came);
         }
         self.unfit = None;

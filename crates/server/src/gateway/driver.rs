@@ -112,7 +112,7 @@ impl Driver {
             self.check(start)?;
         }
         let (made, core_due) = turn::finish_turn(self, start, reading);
-        self.http_calls.finish(&mut self.core);
+        self.http_calls.finish(made, &mut self.core);
         self.schedule_packets(made, made - start);
         let mut links_due = self.send_packets(made).0;
         let (mut now, mut edge_due) = (made, made);

@@ -144,23 +144,30 @@ pub struct Pending {
     /// Each with why its call does not fit the game, if it has become an inquiry.
     replies: FastMap<u32, (oneshot::Sender<Response>, Option<Error>)>,
     last_ticket: u32,
+    /// Those that may fit a game which the gateway lacks, each with when it came.
+    unfit: Vec<(Moment, Request)>,
 }
 
 impl Pending {
-    pub fn start(
-        &mut self,
-        now: Moment,
-        core: &mut Gateway,
-        Request { call, args, validity, taken }: Request,
-    ) {
+    pub fn start(&mut self, now: Moment, core: &mut Gateway, request: Request) {
+        self.start_if_fit(now, core, (now, request));
+    }
+
+    fn start_if_fit(&mut self, now: Moment, core: &mut Gateway, (came, request): (Moment, Request)) {
+        let packed = json::call_arguments(schema_of(core), &request.call.name, &request.args);
+        let is_unfit = packed.is_err() && schema_of(core).is_some();
+        let Some(may_judge) = (if is_unfit { core.on_unfit_call(now, came) } else { Some(Ok(())) }) else {
+            return self.unfit.push((came, request));
+        };
+        let Request { call, args, validity, taken } = request;
         let (reply, response) = oneshot::channel();
         let _ = taken.send(response);
         let time =
             core.time(now).ok_or_else(|| Error::new(ErrorCode::Unavailable, "this gateway is starting"));
-        if let Err(error) = time.and_then(|time| validity.check(time)) {
+        if let Err(error) = time.and_then(|time| validity.check(time)).and(may_judge) {
             return drop(reply.send(respond(&Answer::Refused(error), &Schema::default())));
         }
-        let (call, objection) = match json::call_arguments(schema_of(core), &call.name, &args) {
+        let (call, objection) = match packed {
             Ok(args) => (ServiceCall { args, ..call }, None),
             Err(error) => match json::inquiry(schema_of(core), &call.name, &args) {
                 Some((name, args)) => (ServiceCall { name, args, ..call }, Some(error)),
@@ -172,8 +179,9 @@ impl Pending {
         core.on_service_call(now, self.last_ticket, call);
     }
 
-    /// Sends the responses for which the core has answers.
-    pub fn finish(&mut self, core: &mut Gateway) {
+    /// Goes on with the requests that have waited, and sends the responses for which the core has answers.
+    pub fn finish(&mut self, now: Moment, core: &mut Gateway) {
+        std::mem::take(&mut self.unfit).into_iter().for_each(|it| self.start_if_fit(now, core, it));
         for (ticket, answer) in core.take_service_answers() {
             let (reply, objection) = self.replies.remove(&ticket).expect("a call is answered once");
             let answer = json::answer_to_inquiry(answer, objection);

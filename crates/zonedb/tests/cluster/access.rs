@@ -24,7 +24,7 @@ export const boot_in_vain = call(player, {}, (ctx) => {
 export const whoami = call(player, {}, (ctx) => [...ctx.roles, ctx.hasRole("gm"), ctx.claim("name") ?? null]);
 "#;
 
-fn source() -> String {
+pub fn source() -> String {
     let guide = include_str!("../../../../docs/guides/access.md");
     let (code, _) = guide.split_once("```ts\n").unwrap().1.split_once("```").unwrap();
     code.to_owned() + MORE_CALLS

@@ -189,3 +189,21 @@ async fn a_repeated_request_gets_its_first_answer_after_a_publish_has_changed_or
         assert_eq!(again, answer);
     }
 }
+
+/// Bug surge-2.
+#[tokio::test]
+async fn a_gateway_that_was_paused_during_a_publish_knows_its_new_call() {
+    let cluster = Cluster::start(shape()).await;
+    let source = format!("{} export const fresh = call(player, {{}}, () => 1);", crate::access::source());
+    let game =
+        zonedb_script::compile(&zonedb_script::Sources::single(&source), Some(cluster.game())).unwrap();
+    let (gateway, service) = (&cluster.gateways[0], headers(json!(["service"]), "a"));
+    gateway.pause();
+    cluster.operator.publish(game, 1).await.unwrap();
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        gateway.resume();
+    };
+    let (status, body) = tokio::join!(post(gateway.address, "fresh", &service, "{}"), resume).0.unwrap();
+    assert!(status == 200 || body["error"]["code"] == "unavailable", "{body}");
+}
