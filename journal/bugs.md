@@ -469,6 +469,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
 | [proof-1](bugs/proof-1-failed-shared-migration-holds-all-calls.md) | A failed migration of a shared table got every call of every connected player refused | fixed |
 | [proof-2](bugs/proof-2-runaway-migration-holds-all-calls.md) | A migration that ran out of memory on one row got every call of every connected player refused | fixed |
+| [x-verdict-waits](bugs/x-verdict-waits.md) | After a publish, a zone that cannot run `onAdmit` holds up its players' calls to other zones | open |
 | [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
 | [plugs-10](bugs/plugs-10-test-cannot-publish-the-running-game.md) | `world.publish` of the running game failed the test | fixed |

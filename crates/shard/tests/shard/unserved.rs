@@ -185,3 +185,15 @@ fn a_search_waits_for_many_shared_rows_only_if_their_migration_works() {
         assert_eq!(world.ask(A, Ask::Presence(arrival)), Err(decline));
     }
 }
+
+/// Bug x-verdict-waits is open. On any decline but `NotRun`, a gateway holds the player's calls.
+#[test]
+#[should_panic(expected = "the player's calls are held")]
+fn a_hook_that_waits_for_the_shared_shard_holds_no_calls() {
+    let mut world = World::running(&format!(
+        "{HEAD} export const it = onAdmit(player, (ctx) => {{ ctx.get(price, 1); }});"
+    ));
+    let arrival = crate::leases::arrival(world.join(A, A), 1, 1);
+    let arrival = Presence { needs_admission: true, admitted: Some(Stamp(1)), ..arrival };
+    assert_eq!(world.ask(A, Ask::Presence(arrival)), Err(Decline::NotRun), "the player's calls are held");
+}
