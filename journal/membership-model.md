@@ -108,7 +108,7 @@ one wiped machine unless it says otherwise, and a move has three memberships. Al
 All of these, and those for fencing, have been run again since the fix of replication-1.
 
 The first version passed 4.6 million states at a depth of 12, with a move needing 30. What made it fit: a bound on campaigns, concluding in the same step as
-the last testimony (as the server does), and stopping where no further leader can arise.
+the last testimony (as the server does), and stopping where no further leader can arise. The counts above are from before [a further cut](bugs/x-model-bounds.md#a-smaller-search).
 
 ## Not covered
 

@@ -29,7 +29,9 @@ Place 39 lost an entry in 21 steps at first. A starting clone answered the inqui
 By reading, the fault was the model's: the server drops such an answer at the first packet of the later process (`Claimant::learn`). The model now does too.
 With that change, place 39 holds in 72.2 million states, and place 41 in 275.8 million.
 
-**Place 40 loses an entry,** after 208 million states. It takes three faults of one machine, and a waiver:
+## The loss in place 40
+
+Place 40 lost an entry after 208 million states, by three faults of one machine and a waiver:
 
 ```text
 Call { who: 2 }
@@ -43,12 +45,28 @@ Vote { who: 2, term: 2, candidate: 0 }
 Win { who: 0 }
 ```
 
-It resembles the fault model's exception for an unnoticed rollback together with `stop-waiting`. Nobody has checked that, or tried the history on the server.
+The clone and the loss of its disk play no part in it. Replica 2 goes back unnoticed, and the operator then names replica 1, which has the only other copy of the call. No server can tell that from a harmless history:
 
-## What is left to try
+- The writer crashes before the call has left it, and replica 1 is away and named.
+- The call commits on the writer and replica 1. The writer's disk goes back to before the call, and replica 1 is away and named.
 
-Decide whether that history is within the fault model, and run place 38 to its end.
+The fault model of release 0.3 excludes the second: an unnoticed old disk "loses calls only if it makes a majority together with doubted replicas and those named in `zonedb stop-waiting`".
+It is still a loss, which the known issues list under [x-revived-word](x-revived-word-old-disk-revives-a-name.md).
+
+The model's bounds also meant to exclude it, by allowing no waiver while a disk that has gone back unnoticed has yet to catch up. But the model marked only a node's latest process, so losing the clone's disk made it forget the original.
+It now keeps the original's mark until that process has stopped, or it or its successor has caught up. **Place 40 then holds, in 122.8 million states.**
+
+## A smaller search
+
+The search stores only a fingerprint of 8 bytes for each state, so we cut the number of states instead. `pruning.rs` leaves out those in which no candidate can still win, or the only one can lack no entry.
+Place 37 fell from 94.6 to 40.1 million states, and the model still finds every flaw that its tests plant. The count for place 40 is with that rule, and the earlier counts in this file are without it.
+
+## What is left
+
+Place 38 has never run to its end. Its first try ran out of memory. We stopped the second, with the smaller search, after 14 minutes of processor time and with no failure, since the machine was too busy for it to end that day.
+It is worth running on an idle machine.
 
 ## Test
 
-Place 40 of `WIDE` fails after about 15 minutes, and is run by hand.
+`crates/consensus/tests/membership/traces.rs` has that trace, which failed before the model was corrected, and the two histories.
+`naming_the_last_replica_that_has_a_call_beside_an_unnoticed_rollback_loses_nothing`, in `crates/node/tests/node/names.rs`, loses the calls on the cores, and is expected to fail. Places 38 and 40 are run by hand.

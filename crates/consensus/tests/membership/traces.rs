@@ -1,4 +1,4 @@
-//! Single histories, which take the wide bounds many minutes to reach. `journal/bugs/x-model-bounds.md` has their story.
+//! Single histories, which take the wide bounds many minutes to reach. See `journal/bugs/x-model-bounds.md`.
 
 use crate::AN_UNNOTICED_CLONE;
 use crate::bounds::Bounds;
