@@ -22,8 +22,8 @@ The messages are those of release 0.3, so the rule also holds before `finalize`.
 
 Two other rules lost. A lease from the directory would stop subscriptions to healthy zones while that is stopped (L3). A cut that is taken after the request would cost each snapshot a commit, and cannot vouch for a name.
 
-The rule relies on the nodes that a gateway can reach. If all of those have missed the publish too, and one still knows of a leader, the gateway cannot tell that from a stopped directory. That takes a second fault, or a partition with `--replicas 1`.
-A machine that is paused with its clocks stopped also keeps the rest of its lease.
+Nodes that have missed the publish can vouch for the earlier game if they have a leader among them. A publish then [does not report success](lease-1-cut-off-nodes-vouch-for-an-old-game.md).
+A machine that is paused with its clocks stopped keeps the rest of its lease.
 
 What is left is the refusal of a new name on a JSON socket. Its edge packs the arguments, and so judges the name, by the last game that the client has been told of. The refusal has no effect, and the `game` message follows when the gateway wakes up.
 An edge has no lease. To ask the gateway first, it would have to keep the text and all that follows it, and needs a message that release 0.3 lacks. A subscription as a probe would use up the player's rate. Neither has been built.

@@ -153,10 +153,10 @@ impl Operator {
             other => return Err(failure(other)),
         };
         let behind = |status: &Status| {
-            let runs_games = |node| status.map.nodes.get(node).is_some_and(|it| it.holds != Holds::Directory);
-            let (node, _) =
-                status.reports.iter().find(|(node, it)| runs_games(*node) && it.game_version < version)?;
-            Some(format!("the game is published as version {version}, but node {node} does not run it yet"))
+            Some(format!(
+                "the game is published as version {version}, but {}",
+                lack_of_game(status, version)?
+            ))
         };
         let cluster_version = self.wait_until(PATIENCE, behind).await?.map.cluster_version;
         // A gateway serves nobody without a game, so none relies on having no game.
@@ -323,6 +323,26 @@ impl Operator {
         );
         Err(if changes_map && was_unanswered { Error::InDoubt(Box::new(error)) } else { error })
     }
+}
+
+/// Why some node may still serve an earlier game, or vouch for it to a gateway. Those that are away do neither unless they
+/// can elect a leader.
+fn lack_of_game(status: &Status, version: u64) -> Option<String> {
+    let runs_games = |node| status.map.nodes.get(node).is_some_and(|it| it.holds != Holds::Directory);
+    if let Some((node, _)) =
+        status.reports.iter().find(|(node, it)| runs_games(*node) && it.game_version < version)
+    {
+        return Some(format!("node {node} does not run it yet"));
+    }
+    let is_away = |node: &NodeId| !status.reports.contains_key(node);
+    let shard = status
+        .map
+        .placements
+        .iter()
+        .position(|it| it.nodes().filter(is_away).count() > it.replicas.len() / 2)?;
+    Some(format!(
+        "most nodes of shard {shard} do not answer. If they are running, they and their gateways may have the earlier game"
+    ))
 }
 
 /// Names a node that is in use, and is given no replicas for now.

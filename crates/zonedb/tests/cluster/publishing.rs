@@ -176,3 +176,21 @@ async fn a_publish_returns_only_once_the_gateways_have_its_game() {
         }
     }
 }
+
+/// Bug lease-1. That node may be cut off with a gateway, and vouching for the earlier game.
+#[tokio::test]
+async fn a_publish_does_not_succeed_while_the_nodes_that_are_away_could_run_a_zone() {
+    let game = zonedb_script::compile(&Sources::single(GAME), None).unwrap();
+    let mut cluster =
+        Cluster::start(Shape { game: Some(game.clone()), replicas: 1, ..Shape::default() }).await;
+    let map = cluster.operator.latest_map().await.unwrap();
+    let away = map.placements.iter().map(|it| it.writer).find(|node| *node != map.directory.writer).unwrap();
+    let node = &mut cluster.nodes[crate::harness::node_index(away)];
+    node.kill();
+    let next =
+        zonedb_script::compile(&Sources::single(&format!("{GAME}// A comment.")), Some(&game)).unwrap();
+    let mut publish = std::pin::pin!(cluster.operator.publish(next, 1));
+    assert!(tokio::time::timeout(Duration::from_secs(8), &mut publish).await.is_err(), "it did not wait");
+    node.start();
+    publish.await.unwrap();
+}
