@@ -20,7 +20,8 @@ use zonedb_views::stream::Backlog;
 const CATCHING_UP_TIMES: u32 = 6;
 /// A stream has caught up once it is behind by less than this part of what makes it late.
 const CAUGHT_UP_ONE_IN: u32 = 5;
-/// If a connection's checks are this far apart, its gateway has been stopped and not busy.
+/// If a connection's checks are this far apart, its gateway may have been stopped and not busy. One with little processor
+/// time has such gaps again and again, so a stream is excused only one until the gateway has served it.
 const PAUSE: Duration = Duration::from_secs(3);
 
 pub struct Lateness {
@@ -28,6 +29,8 @@ pub struct Lateness {
     /// The least that the stream has been behind, plus the time for which it has waited for shards since.
     excused: Duration,
     phase: Phase,
+    /// It has been excused a pause, and has waited for the gateway ever since.
+    was_paused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +44,7 @@ enum Phase {
 impl Lateness {
     /// For a stream that may be behind through no fault of this gateway's.
     pub fn catching_up(now: Moment) -> Self {
-        Self { checked_at: now, excused: Duration::MAX, phase: Phase::CatchingUp }
+        Self { checked_at: now, excused: Duration::MAX, phase: Phase::CatchingUp, was_paused: false }
     }
 }
 
@@ -79,15 +82,20 @@ impl Connection {
             self.lateness.excused = Duration::MAX;
             return false;
         };
-        if self.is_blocked && !self.awaits_link || self.is_stalled() || since_check > PAUSE {
+        if self.is_blocked && !self.awaits_link || self.is_stalled() {
             self.lateness = Lateness::catching_up(cx.now);
+            return false;
+        }
+        if since_check > PAUSE && !std::mem::replace(&mut self.lateness.was_paused, true) {
+            self.lateness.excused = Duration::MAX;
             return false;
         }
         let waited = self.stream.oldest_unsent(feeds).map_or(Duration::ZERO, |mirrored| cx.now - mirrored);
         // A past that has just been fetched is older than its wait here.
         let behind = waited.max(backlog.span);
         let waits_for_gateway = self.is_owed_time() || self.standing.is_overdue(cx.now, &cx.config);
-        let Lateness { excused, phase, .. } = &mut self.lateness;
+        let Lateness { excused, phase, was_paused, .. } = &mut self.lateness;
+        *was_paused &= waits_for_gateway;
         if !waits_for_gateway {
             *excused = excused.saturating_add(since_check);
         }

@@ -128,6 +128,24 @@ fn a_gateway_that_was_paused_cuts_nobody() {
     assert!(crowd.longest_delay() < Duration::from_secs(1) && crowd.handed_over.is_empty());
 }
 
+/// weigh-3. Each long turn passed for a pause, and gave every stream another 30 s to lose.
+#[test]
+fn a_gateway_whose_turns_take_seconds_cuts_its_late_streams() {
+    for pauses in [1, 4] {
+        let mut crowd = Crowd::of_watchers();
+        crowd.add_gateway();
+        (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(id))));
+        crowd.commit_step(0);
+        let began = crowd.rig.now;
+        for _ in 0..pauses {
+            crowd.rig.now = crowd.rig.now + Duration::from_millis(3500);
+            crowd.play(Duration::from_millis(1), 0);
+        }
+        crowd.watch(15 - (crowd.rig.now - began).as_secs(), 10, 1);
+        assert!(!crowd.handed_over.is_empty(), "nobody was cut after {pauses} long turns");
+    }
+}
+
 /// edges-21.
 #[test]
 fn no_ordinary_call_is_refused_while_frames_are_under_a_second_late() {
