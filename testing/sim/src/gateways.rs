@@ -24,6 +24,8 @@ const SMALL_BACKLOG_BYTES: usize = 8 << 10;
 const EDGE_SHARE: Duration = millis(3);
 
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
+/// A stream may be cut for this long after an overload has ended.
+const OVERLOAD_LINGERS: Duration = Duration::from_secs(30);
 
 pub struct GatewayThread {
     pub id: GatewayId,
@@ -76,7 +78,20 @@ impl Sim {
     pub fn late_after(&self) -> Option<Duration> {
         self.scenario
             .short_late_after
-            .or(self.has_overloaded_streams.then_some(zonedb_protocol::STREAM_LATE_AFTER))
+            .or(self.overloaded_until.map(|_| zonedb_protocol::STREAM_LATE_AFTER))
+    }
+
+    /// Notes that a server is too slow for its work. A slow node makes no stream late.
+    pub fn note_overload(&mut self, host: Host, until: Moment) {
+        if !matches!(host, Host::Node(_)) {
+            self.overloaded_until = self.overloaded_until.max(Some(until));
+        }
+    }
+
+    /// Whether no overload is recent enough to explain a late stream.
+    fn is_too_calm_for_cuts(&self) -> bool {
+        self.scenario.short_late_after.is_none()
+            && self.overloaded_until.is_none_or(|until| self.now > until + OVERLOAD_LINGERS)
     }
 
     /// Gives the hub of a running gateway an input, and carries out what follows.
@@ -215,15 +230,16 @@ impl turn::Driver for Driver<'_> {
         let (host, thread, now, mut to_nodes) = (self.host, self.thread, self.sim.now, Vec::new());
         let newest_game = self.sim.newest_game;
         let GatewayThread { core, links, fitness, work_charged, .. } = self.gateway();
+        let earlier_cuts = fitness.late_streams;
         fitness.observe(now, core);
         core.carry_out(links, |to, message| to_nodes.push((to, message)));
         let work = core.metrics().work_nanos / 1000;
         let uncharged = work - std::mem::replace(work_charged, work);
-        let has_cut = fitness.late_streams > 0;
+        let has_cut = fitness.late_streams > earlier_cuts;
         self.sim.newest_game = fitness.game_version.max(newest_game);
         self.sim.spend(host, 1 + uncharged);
-        if has_cut && self.sim.late_after().is_none() {
-            self.sim.fail(format!("{host:?} cut a stream for overload in a calm run (S6, L4)"));
+        if has_cut && self.sim.is_too_calm_for_cuts() {
+            self.sim.fail(format!("{host:?} cut a stream for overload in a calm time (S6, L4)"));
         }
         for (to, mut message) in to_nodes {
             if let Message::GatewayReport(report) = &mut message {

@@ -95,8 +95,8 @@ pub struct Sim {
     pub absences: Absences,
     /// The version of the newest game that any gateway has had, even one that has since stopped.
     pub newest_game: u64,
-    /// A gateway or an edge has been made too slow for its work.
-    pub has_overloaded_streams: bool,
+    /// The end of the latest fault that has made a gateway or an edge too slow for its work.
+    pub overloaded_until: Option<Moment>,
     pub faults: u64,
     pub events: u64,
     pub healing_took: Duration,
@@ -193,7 +193,7 @@ impl Sim {
             parting: None,
             absences: Absences::default(),
             newest_game: 1,
-            has_overloaded_streams: false,
+            overloaded_until: None,
             faults: 0,
             events: 0,
             healing_took: Duration::ZERO,

@@ -34,8 +34,9 @@ impl Sim {
             }
             What::PauseThread(host) => has_struck = self.pause_one_thread(host, until),
             What::Pause(host) => {
-                let is_throttled = lasts == crate::faults::THROTTLED_FOR;
-                self.has_overloaded_streams |= is_throttled && !matches!(host, Host::Node(_));
+                if lasts == crate::faults::THROTTLED_FOR {
+                    self.note_overload(host, until);
+                }
                 self.pause(host, until)
             }
             What::Starve(host, by) => {
@@ -44,7 +45,7 @@ impl Sim {
             }
             What::Overload(host, times) => {
                 self.process(host).slowed = (until, times);
-                self.has_overloaded_streams |= !matches!(host, Host::Node(_));
+                self.note_overload(host, until);
                 self.note_trouble(host, until);
             }
             What::Outage { machines } => self.put_out(machines, until),
