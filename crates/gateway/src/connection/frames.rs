@@ -219,6 +219,7 @@ impl Connection {
     fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.release_unfit(cx, services)?;
         if cx.now >= self.pace.next_upkeep {
+            self.cut_if_late(cx, services)?;
             self.upkeep(cx, services)?;
         }
         self.leave_if_overdue(cx, services)

@@ -59,8 +59,8 @@ impl Gateway {
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
     }
 
-    /// Cuts the late streams among some of the clients. If turns are far apart, it also tells those clients their answers,
-    /// and hands over the ones that belong elsewhere.
+    /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers, and
+    /// hands over those that belong elsewhere. Otherwise it touches no connection, since each would be a cache miss.
     ///
     /// Neighbours go on handing clients to a late gateway. If it passed them on only in their turns, it would gather the
     /// more of a moving crowd the later it was.
@@ -70,11 +70,14 @@ impl Gateway {
         // The parts go by the clock, since a late gateway's upkeeps are late too.
         let due = (self.cx.now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
         let parts = (std::mem::replace(&mut self.tended_parts, due)..due).take(TENDED_PARTS);
+        if !has_long_rounds {
+            return;
+        }
         let clients = parts.flat_map(|part| self.clients.part(part % TENDED_PARTS, TENDED_PARTS));
         for client in clients.collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
                 connection.cut_if_late(cx, services)?;
-                if has_long_rounds { connection.between_turns(cx, services) } else { Ok(()) }
+                connection.between_turns(cx, services)
             });
         }
     }
