@@ -59,6 +59,8 @@ pub enum Input {
     Usable(EdgeId, Vec<GatewayId>),
     /// A client of this edge that no region claims belongs to the one of these that bids highest for its session.
     Spread(EdgeId, Vec<GatewayId>),
+    /// Whether all the other gateways to which this edge could move a client are full, so that shedding would not help.
+    OthersFull(EdgeId, bool),
     /// The URL and the release of this edge's process.
     Release(EdgeId, String, zonedb_format::versions::Release),
     /// This edge's channel has ended, and so have all its clients.
@@ -74,6 +76,8 @@ pub struct EdgeLinks {
     game: (u64, Arc<Schema>),
     is_ready: bool,
     may_delay: bool,
+    /// The edges have been told that the gateway is full.
+    is_full: bool,
     /// Every edge can read the records of `ClusterVersion::SECOND`.
     is_second_version: bool,
     reach: Reach,
@@ -173,6 +177,7 @@ impl EdgeLinks {
             game: Default::default(),
             is_ready: false,
             may_delay: false,
+            is_full: false,
             is_second_version: false,
             reach: Reach::default(),
             processor_percent: 0,
@@ -230,6 +235,13 @@ impl EdgeLinks {
     pub fn set_may_delay(&mut self, may_delay: bool) {
         if std::mem::replace(&mut self.may_delay, may_delay) != may_delay {
             self.broadcast(&Down::MayDelay(may_delay));
+        }
+    }
+
+    /// Tells the edges whether the gateway is too busy for clients that others shed, if every edge can read that.
+    pub fn set_full(&mut self, is_full: bool) {
+        if self.is_second_version && std::mem::replace(&mut self.is_full, is_full) != is_full {
+            self.broadcast(&Down::Full(is_full));
         }
     }
 
@@ -318,6 +330,7 @@ impl EdgeLinks {
         self.time.into_iter().for_each(|time| link.channel.sender.send_control(&Down::Time(time)));
         if self.is_second_version {
             link.channel.sender.send_control(&Down::HeedsLaden);
+            link.channel.sender.send_control(&Down::Full(self.is_full));
         }
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
@@ -426,6 +439,7 @@ impl EdgeLinks {
                 self.weigh_links();
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
+            Up::OthersFull(are_full) => self.inputs.push_back(Input::OthersFull(edge, are_full)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
             Up::Release(mut url, release) => {
                 url.truncate(url.floor_char_boundary(EDGE_URL_BYTES_MAX));

@@ -43,6 +43,10 @@ pub struct Gateway {
     pub is_ready: bool,
     /// It has said that it may keep a new client waiting for its `Welcome`.
     pub may_delay: bool,
+    /// It has said that it has no time for clients that others shed.
+    pub is_full: bool,
+    /// Whether it was last told that all the others are full.
+    told_others_full: bool,
     pub clients: usize,
     pub standing: standing::Standing,
     pub history: Option<HistoryId>,
@@ -110,6 +114,11 @@ impl Gateway {
     /// A link that is refused starts its channel again each time, so that channel never lasts long enough to be silent.
     fn answers(&self) -> bool {
         !self.is_silent() && (self.is_ready || !self.is_flapping)
+    }
+
+    /// Whether a client that another gateway sheds would be better off here.
+    pub fn has_room(&self) -> bool {
+        self.is_usable() && self.is_rested() && !self.is_full
     }
 
     fn is_rested(&self) -> bool {
@@ -202,6 +211,8 @@ impl Gateways {
             url: entry.url,
             is_ready: false,
             may_delay: false,
+            is_full: false,
+            told_others_full: false,
             clients: 0,
             standing: Default::default(),
             history: None,
@@ -239,6 +250,7 @@ impl Gateways {
             gateway.is_ready &= is_alive || gateway.standing.must_be_left && !gateway.is_silent();
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.told_laden = None;
+            (gateway.is_full, gateway.told_others_full) = (false, false);
             gateway.unconfirmed.clear();
             gateway.standing.restart();
             gateway.is_flapping =
@@ -268,6 +280,16 @@ impl Gateways {
                 .send_control(&Up::Load { window: window.max(self.limits.least_window), busy_percent });
         }
         self.announce_usable();
+        self.announce_whether_others_are_full();
+    }
+
+    /// Only a gateway that is full has clients to shed, and only one that has said so is known to read the record.
+    fn announce_whether_others_are_full(&mut self) {
+        let are_full = !self.all.values().any(Gateway::has_room);
+        for gateway in self.all.values_mut().filter(|it| it.is_full && it.told_others_full != are_full) {
+            gateway.told_others_full = are_full;
+            gateway.channel.sender.send_control(&Up::OthersFull(are_full));
+        }
     }
 
     /// Tells each gateway where it may send this edge's clients, if that has changed.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::Share;
 use zonedb_format::versions::Release;
-use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, SessionId};
+use zonedb_model::{EdgeId, FastMap, FastSet, GatewayId, Moment, SessionId};
 
 /// The most queued turns that pass an edge's full window in a row.
 const PASSES_MAX: u32 = 8;
@@ -15,6 +15,8 @@ const SHED_A_SECOND: u32 = 200;
 const SHED_AT_ONCE: usize = 20;
 /// After shedding a client, a gateway takes none like it for this long.
 const SHEDDING_LASTS: Duration = Duration::from_secs(1);
+/// A gateway counts as full for this long after its rounds were last long, or a light client was last overdue.
+const FULLNESS_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Edges {
@@ -27,6 +29,10 @@ pub struct Edges {
     rooms: FastMap<EdgeId, Room>,
     /// The edges that have room again, and clients who have waited for it.
     with_overdue: VecDeque<EdgeId>,
+    /// The edges whose other gateways are all full.
+    with_others_full: FastSet<EdgeId>,
+    /// Until when the edges are told that this gateway is full.
+    full_until: Moment,
 }
 
 /// Whether an edge can take more frames, and who waits until it can.
@@ -54,9 +60,28 @@ impl Edges {
         self.usable.get(&edge).is_none_or(|usable| usable.binary_search(&gateway).is_ok())
     }
 
-    /// Whether a late client of this edge is to be shed now. That takes another gateway which the edge can use.
+    pub fn note_full(&mut self, now: Moment) {
+        self.full_until = now + FULLNESS_LASTS;
+    }
+
+    /// Whether this gateway has no time for the clients that others shed.
+    pub fn is_full(&self, now: Moment) -> bool {
+        now < self.full_until
+    }
+
+    pub fn set_others_full(&mut self, edge: EdgeId, are_full: bool) {
+        if are_full {
+            self.with_others_full.insert(edge);
+        } else {
+            self.with_others_full.remove(&edge);
+        }
+    }
+
+    /// Whether a late client of this edge is to be shed now. That takes another gateway which the edge can use, and
+    /// which is not full.
     pub fn shed(&mut self, now: Moment, me: GatewayId, edge: EdgeId, is_guest: bool) -> bool {
-        if self.usable.get(&edge).is_none_or(|usable| usable.iter().all(|gateway| *gateway == me)) {
+        let is_alone = self.usable.get(&edge).is_none_or(|usable| usable.iter().all(|gateway| *gateway == me));
+        if is_alone || self.with_others_full.contains(&edge) {
             return false;
         }
         let shedding = &mut self.rooms.entry(edge).or_default().shedding[usize::from(is_guest)];
@@ -109,6 +134,7 @@ impl Edges {
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
+        self.with_others_full.remove(&edge);
         self.releases.remove(&edge);
         self.rooms.remove(&edge);
         self.note_whether_overdue(edge);

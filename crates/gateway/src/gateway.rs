@@ -500,6 +500,7 @@ impl Gateway {
             Input::Congested(edge, is_congested) => self.cx.edges.set_congested(edge, is_congested),
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
+            Input::OthersFull(edge, are_full) => self.cx.edges.set_others_full(edge, are_full),
             Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
             Input::Release(edge, url, release) => _ = self.cx.edges.releases.insert(edge, (url, release)),
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),
@@ -735,6 +736,7 @@ impl Gateway {
         if self.map().is_some() {
             edges.set_history(self.cx.history());
         }
+        edges.set_full(self.is_full());
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
@@ -771,6 +773,11 @@ impl Gateway {
     /// Whether it turns some newcomers away because it cannot keep up with its clients' streams.
     pub fn is_shedding(&self) -> bool {
         self.cx.edges.is_shedding_any(self.cx.now)
+    }
+
+    /// Whether it has no time for clients that other gateways shed.
+    pub fn is_full(&self) -> bool {
+        self.cx.edges.is_full(self.cx.now)
     }
 
     /// Whether every node has answered its reports. Until then it may turn away players of a game that has hooks.

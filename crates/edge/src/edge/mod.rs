@@ -424,6 +424,7 @@ impl Edge {
                 self.gateways.announce_usable();
                 self.attach_detached();
             }
+            Down::Full(is_full) => gateway.is_full = is_full,
             Down::Reach(reach) => gateway.standing.reach = reach,
             Down::ProcessorPercent(percent) => gateway.standing.processor_percent = percent,
             Down::MayDelay(may_delay) => gateway.may_delay = may_delay,

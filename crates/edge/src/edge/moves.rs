@@ -5,9 +5,10 @@
 
 use super::Edge;
 use super::table::Slot;
+use crate::gateways::Gateway;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Route;
-use crate::session::{another_world, key_unconfirmed};
+use crate::session::{another_world, gateway_overloaded, key_unconfirmed};
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -30,6 +31,10 @@ impl Edge {
     /// A gateway that may delay the `Welcome` is the last resort, and is not picked for a client whose answers are
     /// already waiting for one (C8). For `onAdmit` or a claim, every gateway would delay one that another has turned away.
     fn pick_gateway(&mut self, slot: Slot) -> Option<GatewayId> {
+        self.pick_among(slot, |_| true)
+    }
+
+    fn pick_among(&mut self, slot: Slot, is_allowed: impl Fn(&Gateway) -> bool) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
         let was_declined = !session.declined_by.is_empty();
@@ -39,6 +44,7 @@ impl Edge {
                 !session.declined_by.contains(&id)
                     && (accepts_delay || !gateway.may_delay)
                     && !awaits_admission
+                    && is_allowed(gateway)
                     && session.fits(gateway.history)
             })
         };
@@ -275,7 +281,9 @@ impl Edge {
                 session.note_declined(from);
                 session.lacks_key |= error == key_unconfirmed();
                 let forwards = !self.config.redirects && !Bug::EdgeDropsDeclinedClient.is_planted();
-                let other = self.pick_gateway(slot).or_else(|| self.pick_again(slot)).filter(|_| forwards);
+                let with_room = (error == gateway_overloaded()).then(|| self.pick_among(slot, Gateway::has_room));
+                let other = with_room.flatten().or_else(|| self.pick_gateway(slot));
+                let other = other.or_else(|| self.pick_again(slot)).filter(|_| forwards);
                 match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {
                     Some(other) => {
                         rare!("edge: a client is moved off a gateway that cannot serve it");

@@ -56,6 +56,8 @@ struct Rig {
     spread: Vec<GatewayId>,
     /// Whether a gateway was last told to hold long frames back.
     is_laden: bool,
+    /// Whether a gateway was last told that the others are full.
+    are_others_full: bool,
     /// What the gateways have sent to other edges.
     from_gateways: Vec<EdgeMessage>,
 }
@@ -93,6 +95,7 @@ impl Rig {
             admissions: Vec::new(),
             spread: Vec::new(),
             is_laden: false,
+            are_others_full: false,
             from_gateways: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
@@ -182,6 +185,7 @@ impl Rig {
                         Input::Drained(id) => self.drained.push(id),
                         Input::Admitted(_, admission) => self.admissions.push(admission),
                         Input::Laden(_, is_laden) => self.is_laden = is_laden,
+                        Input::OthersFull(_, are_full) => self.are_others_full = are_full,
                         Input::Spread(_, gateways) => self.spread = gateways,
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}

@@ -65,6 +65,8 @@ pub enum Up {
     EdgeLoad(EdgeLoad),
     /// Whether the edge has so many long frames to transcode that further ones must wait. It follows `Down::HeedsLaden`.
     Laden(bool),
+    /// Whether every other gateway to which the edge could move a client is full. It is sent only to a full gateway.
+    OthersFull(bool),
 }
 
 /// The load of an edge thread that takes new clients.
@@ -168,6 +170,8 @@ pub enum Down {
     HeedsLaden,
     /// The nodes' time. It is sent every second, from `ClusterVersion::SECOND`.
     Time(Timestamp),
+    /// Whether it has no time for clients that other gateways shed. It has time until it says so, from `ClusterVersion::SECOND`.
+    Full(bool),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

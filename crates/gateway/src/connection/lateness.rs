@@ -4,7 +4,8 @@
 //! that gains ground is never late, however far behind it is. A late stream is cut in whichever way leaves less work:
 //!
 //! - If it has missed more changes than its shards have rows, it is reset. Its token would only carry that work elsewhere.
-//! - Otherwise its client is *shed*: it goes to another gateway with its token, and misses nothing.
+//! - Otherwise its client is *shed*: it goes to another gateway with its token, and misses nothing. That takes a gateway
+//!   which is not *full*. Among full ones, the resumes would only add to the work. A stream that stays is reset in the end.
 //!
 //! So an overload leaves at most about one snapshot of work for each client. See `journal/ending-overload.md`.
 
@@ -51,6 +52,9 @@ impl Lateness {
 impl Connection {
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
     pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        if !self.standing.is_heavy && self.standing.is_overdue(cx.now, &cx.config) {
+            cx.edges.note_full(cx.now);
+        }
         if !self.is_late(cx, &services.feeds) {
             return Ok(());
         }

@@ -73,6 +73,7 @@ impl Gateway {
         if !has_long_rounds {
             return;
         }
+        self.cx.edges.note_full(self.cx.now);
         let clients = parts.flat_map(|part| self.clients.part(part % TENDED_PARTS, TENDED_PARTS));
         for client in clients.collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {

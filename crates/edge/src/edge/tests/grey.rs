@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Reach;
+use zonedb_format::versions::ClusterVersion;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -120,5 +121,41 @@ fn a_gateway_is_not_slow_for_the_phase_of_its_checks() {
         rig.paused.clear();
         rig.run(2 * SECOND);
         assert_eq!(rig.hellos.len(), 1, "after a pause of {phase} ms");
+    }
+}
+
+/// edges-21. Edges and gateways of release 0.3 cannot read these records.
+#[test]
+fn a_full_gateway_is_told_whether_another_has_room() {
+    let mut rig = Rig::new(2);
+    let mut are_others_full = |version, are_full: [bool; 2]| {
+        for (gateway, is_full) in are_full.into_iter().enumerate() {
+            worlds::publish_at(&mut rig, gateway, 1 + u64::from(version == ClusterVersion::SECOND), version);
+            rig.links[gateway].set_full(is_full);
+        }
+        rig.run(SECOND / 4);
+        rig.are_others_full
+    };
+    assert!(!are_others_full(ClusterVersion::FIRST, [true, true]));
+    let states = [[true, false], [true, true], [false, true], [true, true]];
+    assert_eq!(states.map(|it| are_others_full(ClusterVersion::SECOND, it)), [false, true, false, true]);
+    rig.links[1].set_full(false);
+    rig.paused.push(1);
+    rig.run(SECOND);
+    assert!(rig.are_others_full, "a silent gateway has no room");
+}
+
+/// edges-21.
+#[test]
+fn a_client_that_is_shed_goes_to_the_gateway_that_has_room() {
+    for offset in 1..3 {
+        let mut rig = Rig::new(3);
+        let with_room = (rig.gateway_in_use() + offset) % 3;
+        for gateway in 0..3 {
+            worlds::publish_at(&mut rig, gateway, 1, ClusterVersion::SECOND);
+            rig.links[gateway].set_full(gateway != with_room);
+        }
+        rig.run(SECOND / 4);
+        assert_eq!(rig.hand_over(Err(crate::gateway_overloaded())).0, with_room);
     }
 }

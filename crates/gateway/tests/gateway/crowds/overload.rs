@@ -90,6 +90,25 @@ fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
     assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
 }
 
+/// edges-21. Clients went from one full gateway to the next, and each resume added to the work.
+#[test]
+fn a_gateway_sheds_nobody_and_turns_nobody_away_while_the_others_are_full() {
+    let mut crowd = Crowd::new();
+    crowd.step_every = Duration::from_secs(1_000_000);
+    crowd.add_gateway();
+    crowd.hear_from_edge(Input::OthersFull(EDGE, true));
+    crowd.play(Duration::from_secs(3), 1);
+    assert!(!crowd.rig.gateway.is_full());
+    crowd.watch(12, 100, 1000);
+    assert!(crowd.rig.gateway.is_full());
+    assert!(crowd.handed_over.is_empty() && crowd.admits_newcomer(false));
+    crowd.hear_from_edge(Input::OthersFull(EDGE, false));
+    crowd.watch(5, 100, 1000);
+    assert!(!crowd.handed_over.is_empty());
+    crowd.watch(5, 100, 1);
+    assert!(!crowd.rig.gateway.is_full());
+}
+
 /// x-scheduler. A client whose frame waited for its edge counted as one that does not read.
 #[test]
 fn a_wait_for_an_edge_makes_a_client_late_and_a_wait_for_its_own_socket_does_not() {
