@@ -462,7 +462,7 @@ impl Gateway {
 
     fn block(&mut self, id: ConnectionId, awaits_link: bool) {
         if let Some(connection) = self.clients.named(id) {
-            (connection.is_blocked, connection.awaits_link) = (true, awaits_link);
+            connection.on_blocked(awaits_link);
         }
     }
 

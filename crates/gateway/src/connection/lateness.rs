@@ -50,6 +50,14 @@ impl Lateness {
 }
 
 impl Connection {
+    /// Its frames must stop, for its edge's link or else for its own socket. That may be over before the next check.
+    pub fn on_blocked(&mut self, awaits_link: bool) {
+        (self.is_blocked, self.awaits_link) = (true, awaits_link);
+        if !awaits_link && self.lateness.phase == Phase::Live {
+            self.lateness.phase = Phase::CatchingUp;
+        }
+    }
+
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
     pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         if !self.standing.is_heavy && self.standing.is_overdue(cx.now, &cx.config) {

@@ -124,6 +124,21 @@ fn a_wait_for_an_edge_makes_a_client_late_and_a_wait_for_its_own_socket_does_not
     assert!(crowd.admits_newcomer(false) && !crowd.admits_newcomer(true), "a guest keeps out only guests");
 }
 
+/// A socket that was full only between two checks went unnoticed, and its wait counted against the gateway.
+#[test]
+fn a_stream_has_time_to_catch_up_after_its_socket_was_briefly_full() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.add_gateway();
+    (1..=2).for_each(|id| crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(id))));
+    crowd.watch(3, 10, 1);
+    crowd.hear_from_edge(Input::Blocked(ConnectionId(1)));
+    crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(1)));
+    crowd.watch(4, 10, 1);
+    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(gateway_overloaded()))]);
+    crowd.watch(25, 10, 1);
+    assert_eq!(crowd.handed_over.len(), 2, "it is still cut in the end");
+}
+
 #[test]
 fn a_client_that_gains_ground_is_not_reset_however_long_it_takes() {
     let mut crowd = Crowd::of_watchers();
