@@ -95,3 +95,27 @@ What is left:
   A build that only resets had 16,393 and 78,000, at 67%. `f59cbf88` had 41,308 and 434,000, but at 40%. These are single runs. A gateway should probably shed only if another is known to have room.
 - A client that is shed has 30 s to lose at its next gateway, so views were up to 55 s late in a run that did converge.
 - `a_deep_overload_leaves_no_client_far_behind` still fails. Merely refusing its calls takes three quarters of its lone gateway, which can shed nobody.
+
+## Since shedding needs room
+
+A gateway now tells its edges whether it is *full*: in the last 2 s a round took over 0.4 s, or a light client waited over a second for it. An edge tells each full gateway whether all the others are full too.
+If so, that gateway sheds nobody and turns no newcomer away, and a late stream is reset once its backlog is costly. An edge gives a client that is shed to a gateway with room.
+Both records are gated by cluster version 2, and below it gateways shed as before. The cost is that one slow edge can make gateways full for all edges, which then only reset.
+
+The tests are `a_gateway_sheds_nobody_and_turns_nobody_away_while_the_others_are_full` in the gateway's `crowds/overload.rs`, and `a_full_gateway_is_told_whether_another_has_room` and `a_client_that_is_shed_goes_to_the_gateway_that_has_room` in the edge's `tests/grey.rs`.
+
+These are all the runs with the change, at full size, on virtual machines of 32 cores that ran nothing else. **None broke a promise.** The code without the change did not run there, so they do not show how much it helps.
+
+| Workload | Runs | Failed calls | Resnapshots | Reconnects | View p99 | Bounds met |
+|---|--:|---|---|---|---|---|
+| `three_armies.toml` | 2 | 23%, 30% | 2,262, 2,225 | 117,000, 119,000 | 4.1 s, 4.4 s | 2 of 20 |
+| `capacity.toml` | 1 | 53% | 0 | 0 | 4.8 s | 6 of 15 |
+| `action.toml` | 1 | 33% | 0 | 0 | 0.6 s | 4 of 14 |
+| `storm_tls.toml` | 1 | 1.1% | 1,229 | 167,000, with 100,000 on purpose | 6.8 s | 5 of 9 |
+| The wave of stress-1 | 1 | 0 | 0 | 0 | 0.1 s | 0 of 2 |
+
+The bug stays open for what is left:
+
+- Some gateways of `three_armies.toml` have room, so about 20,000 connections were still ended for overload. Its clients connect directly, so no edge can take them to those gateways.
+- `a_deep_overload_leaves_no_client_far_behind` still fails.
+- No workload has had the three runs in a row that were asked for.

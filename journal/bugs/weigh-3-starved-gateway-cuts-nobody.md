@@ -1,6 +1,6 @@
 # weigh-3: A gateway with a fiftieth of a core cuts no stream
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,8 +8,17 @@ An independent tester of the fixes (a model) gave one gateway about 2% of a core
 
 ## Cause
 
-It has not been traced. A stream whose checks are over 3 s apart counts as paused, and not as late.
+A trace showed single turns of 4 and 5 s on such a gateway. Any gap of 3 s between a stream's checks counted as a pause of the process. That forgave all that the stream had lost, and gave it another 30 s to lose, each time.
+
+## Fix
+
+A gateway cannot tell one long turn from a pause, so one gap is still forgiven. But the stream then has its usual 5 s, and no further gap is forgiven until the gateway has served it.
 
 ## Test
 
-`testing/known-bugs/weigh/3_late_stream_is_not_cut.py` is expected to fail.
+`a_gateway_whose_turns_take_seconds_cuts_its_late_streams` in `crates/gateway/tests/gateway/crowds/overload.rs`.
+
+## Cost
+
+After a real pause, a live stream may lose 5 s before it is cut, where it could lose 30 s.
+A starved process's own edge may also move a client to another gateway, and still be too slow to pass on its frames. That client has 30 s to lose, like any that has resumed.
