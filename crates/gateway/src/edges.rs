@@ -80,7 +80,8 @@ impl Edges {
     /// Whether a late client of this edge is to be shed now. That takes another gateway which the edge can use, and
     /// which is not full.
     pub fn shed(&mut self, now: Moment, me: GatewayId, edge: EdgeId, is_guest: bool) -> bool {
-        let is_alone = self.usable.get(&edge).is_none_or(|usable| usable.iter().all(|gateway| *gateway == me));
+        let is_alone =
+            self.usable.get(&edge).is_none_or(|usable| usable.iter().all(|gateway| *gateway == me));
         if is_alone || self.with_others_full.contains(&edge) {
             return false;
         }

@@ -76,9 +76,7 @@ impl Sim {
 
     /// How late a stream must be to be cut, unless the run has been too calm for any cut.
     pub fn late_after(&self) -> Option<Duration> {
-        self.scenario
-            .short_late_after
-            .or(self.overloaded_until.map(|_| zonedb_protocol::STREAM_LATE_AFTER))
+        self.scenario.short_late_after.or(self.overloaded_until.map(|_| zonedb_protocol::STREAM_LATE_AFTER))
     }
 
     /// Notes that a server is too slow for its work. A slow node makes no stream late.

@@ -281,7 +281,8 @@ impl Edge {
                 session.note_declined(from);
                 session.lacks_key |= error == key_unconfirmed();
                 let forwards = !self.config.redirects && !Bug::EdgeDropsDeclinedClient.is_planted();
-                let with_room = (error == gateway_overloaded()).then(|| self.pick_among(slot, Gateway::has_room));
+                let with_room =
+                    (error == gateway_overloaded()).then(|| self.pick_among(slot, Gateway::has_room));
                 let other = with_room.flatten().or_else(|| self.pick_gateway(slot));
                 let other = other.or_else(|| self.pick_again(slot)).filter(|_| forwards);
                 match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {
