@@ -344,7 +344,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | open |
+| [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | fixed |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
 | [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
 | [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |
@@ -463,7 +463,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [plugs-15](bugs/plugs-15-dev-writes-the-bindings-of-a-refused-game.md) | `zonedb dev` wrote the bindings of a game that it then refused | fixed |
 | [knots-10](bugs/knots-10-functions-lose-their-names.md) | Some functions and classes lost their `name` | fixed |
 | [knots-9](bugs/knots-9-directory-node-skips-the-preload.md) | Every node gave up its writers at a publish of a slow game | fixed |
-| [x-more-refusals](bugs/x-more-refusals-after-the-third-fixes.md) | Busy gateways refuse more calls than before | open |
+| [x-more-refusals](bugs/x-more-refusals-after-the-third-fixes.md) | Busy gateways refuse more calls than before | fixed |
 | [weigh-1](bugs/weigh-1-idle-ticks-slow-a-load.md) | Every zone logged every tick during a load | fixed |
 | [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | partly fixed |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
