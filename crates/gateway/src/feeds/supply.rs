@@ -56,7 +56,7 @@ pub struct Supply {
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
 #[derive(Default)]
 struct Past {
-    /// The node of each feed snapshot that has lacked it.
+    /// The node of each feed snapshot that has lacked it, since the last one that had what was asked for.
     lacking: Vec<NodeId>,
     ask_next: Option<NodeId>,
     /// No replica has more than the mirror does.
@@ -261,6 +261,8 @@ impl Supply {
             }
             self.past.ask_next =
                 Some(cx.cluster.replica_other_than(self.shard, coming.node, &self.past.lacking));
+        } else {
+            self.past.lacking.clear();
         }
         let adds_nothing = self.mirror().is_some_and(|old| {
             old.feed_filter == coming.feed_filter && (old.history.oldest()..=old.head()).contains(&oldest)

@@ -318,6 +318,30 @@ fn the_past_is_not_given_up_while_a_replica_that_may_have_it_is_only_busy() {
     }
 }
 
+/// Bug proof-3. The first search ends at the second replica. The feed is back at the first when the next one begins.
+#[test]
+fn each_search_for_the_past_asks_every_replica() {
+    let (mut rig, _) = Rig::new();
+    for (position, holder) in [(9, 2), (8, 3)] {
+        while rig.span().0 > position {
+            let is_sought = rig.1.want_past(&mut rig.0, ZONE, Since::Position(Position(position)));
+            assert!(is_sought, "the past was given up, and node {holder} has it");
+            let (node, feed) = rig.feed_snapshot_asked_of().unwrap();
+            let at = if node.0 == holder { position } else { 10 };
+            let stamp = Stamp(at);
+            let outline =
+                Outline { position: Position(at), stamp, stamp_before_past: stamp, ..Outline::default() };
+            let part = FeedEvent::Part { feed, index: 0, part: Part::End(outline), game_version: 0 };
+            rig.1.on_event(&mut rig.0, node, part);
+            for at in at + 1..=10 {
+                let batch = FeedEvent::Batch { feed, batch: batch_of(at, None), game_version: 0 };
+                rig.1.on_event(&mut rig.0, node, batch);
+            }
+        }
+        rig.1.supply(ZONE).unwrap().readings().next().unwrap().reopen_at(&mut rig.0, NODE);
+    }
+}
+
 /// Bug ledger-8 is open in part.
 #[test]
 #[should_panic(expected = "no other replica was tried")]
