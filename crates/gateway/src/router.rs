@@ -10,7 +10,8 @@
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
 //!
-//! The wait for an answer that leads somewhere new does not count as time without an answer.
+//! The wait for an answer that leads somewhere new does not count as time without an answer. Nor does the time between two
+//! moves of the row that a request has followed.
 //!
 //! A row that keeps leaving before its requests come is *chased*: see [`Chase`].
 //!
@@ -243,6 +244,13 @@ impl Dispatch {
         let is_new = !self.leads.contains(&lead);
         self.leads.extend(is_new.then_some(lead));
         is_new
+    }
+
+    /// Whether this decline names a new envelope, after the dispatch has followed another.
+    fn has_missed_again(&self, decline: &Decline) -> bool {
+        let Decline::Elsewhere { awaiting: Some(next), .. } = *decline else { return false };
+        let mut followed = self.leads.iter().filter_map(|(.., receipt)| *receipt).peekable();
+        followed.peek().is_some() && followed.all(|receipt| receipt != next)
     }
 
     /// The shard that it must ask, if it waits for the outcome of an exchange.
@@ -565,11 +573,13 @@ impl Router {
         let is_last = attempt == dispatch.attempts;
         dispatch.late_declines += usize::from(!is_last && decline == Decline::Early);
         let Some((shard, node, sent)) = dispatch.flying.take_if(|_| is_last) else { return };
+        let has_missed_again = dispatch.has_missed_again(&decline);
         if dispatch.takes_lead(shard, node, &decline)
             && let Some(route) = self.routes.get_mut(&dispatch.row)
         {
             let (total, last) = route.led_on;
-            route.led_on = (total + (cx.now - sent.max(last).max(route.answered)), cx.now);
+            let since = if has_missed_again && !route.lacks_writer { last } else { sent.max(last) };
+            route.led_on = (total + (cx.now - since.max(route.answered)), cx.now);
         }
         // The first few declines are followed at once. More than that may be a loop, or an election.
         let (mut is_news, mut is_sprinting) = (dispatch.attempts - dispatch.before_heading < 4, false);

@@ -327,6 +327,36 @@ fn one_that_they_lead_in_a_circle_is() {
     assert!(hops_followed(|_| 1) < 5);
 }
 
+/// A request keeps coming too early for a row, and then too late. The row stops moving after `moves` milliseconds, on its
+/// way to a zone that never takes it. Returns after how many the request is refused.
+fn refusal_after_a_chase(moves: u64) -> u64 {
+    let (mut cx, mut router) = one_request();
+    let mut is_early = true;
+    let is_refused = |millis: &u64| {
+        cx.now = cx.now + Duration::from_millis(1);
+        for effect in std::mem::take(&mut cx.effects.0) {
+            let Effect::Send(_, Message::Request(Request { ticket, shard, .. })) = effect else { continue };
+            is_early = !is_early || *millis > moves;
+            let awaiting = Some(Receipt { from: shard, seq: zonedb_model::Seq(*millis) });
+            let decline = if is_early { Decline::NotArrived } else { Decline::Elsewhere { shard, awaiting } };
+            router.on_reply(&mut cx, Reply::new(ticket, Err(decline)));
+        }
+        router.poll(&mut cx);
+        router.next_finished().is_some()
+    };
+    (0..20_000).find(is_refused).unwrap()
+}
+
+/// Bug proof-4. Nearly all the time goes in pauses, since the answers are quick.
+#[test]
+fn a_request_is_refused_only_once_its_row_has_stopped_moving() {
+    for moves in [0, 1000, 4000] {
+        let refused = refusal_after_a_chase(moves);
+        assert!((moves + 1000..moves + 1600).contains(&refused), "{refused} ms, for {moves} ms of moves");
+    }
+    assert!(refusal_after_a_chase(u64::MAX) < GIVE_UP_AFTER.as_millis() as u64);
+}
+
 /// Bug core-3. Each call moves the row, which takes 5 ms to arrive. An attempt is answered in a millisecond.
 #[test]
 fn a_long_line_of_calls_that_each_cross_a_border_runs_at_the_pace_of_the_crossings() {
