@@ -152,6 +152,12 @@ fn review_leases(mut tx: Transaction, context: &mut Context, row: RowId, review:
     tx.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });
 }
 
+/// Whether a review of this row would run its disconnect hook.
+fn runs_hook(state: &State, row: RowId, review: Review) -> bool {
+    let leases = state.system_state.leases.get(&row).filter(|leases| leases.online);
+    leases.is_some_and(|it| reviewed(it, row, review).as_ref().unwrap_or(&it.held).is_empty())
+}
+
 /// Reviews a bounded number of the rows whose leases are due for it.
 pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
     let (wall, watch) = (context.wall, &mut writer.lease_watch);
@@ -167,10 +173,19 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
             .leases
             .iter()
             .filter(|(row, it)| needs_review(it, **row, review.for_row(**row, &writer.waits)));
-        watch.due = changed.map(|(&row, _)| row).collect();
+        // A throttled hook holds up the rows behind it, and their kicks must still be repeated (A3).
+        let (hooked, others): (Vec<_>, Vec<_>) = changed
+            .map(|(&row, _)| row)
+            .partition(|row| runs_hook(state, *row, review.for_row(*row, &writer.waits)));
+        watch.due = others.into_iter().chain(hooked).collect();
     }
     for _ in 0..CHORES_PER_TICK {
-        let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
+        let may_run = |row: &mut RowId| {
+            !context.must_wait(state, Entry::Disconnect)
+                || !state.is_busy()
+                    && !context.logic.must_yield()
+                    && !runs_hook(state, *row, review.for_row(*row, &writer.waits))
+        };
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
         if !state.is_withheld(row) || state.is_detained(row) {
             let review = review.for_row(row, &writer.waits);

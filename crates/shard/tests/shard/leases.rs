@@ -6,7 +6,8 @@ use std::time::Duration;
 use zonedb_format::log::Receipt;
 use zonedb_format::map::GATEWAY_TIMEOUT;
 use zonedb_format::request::{Answer, Ask, Awaited, Call, Chase, Decline, Outcome, Presence, Request};
-use zonedb_model::{GatewayId, Seq, SessionId, ShardId, Stamp, Value};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
+use zonedb_model::{Cells, GatewayId, Seq, SessionId, ShardId, Stamp, Value};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -247,6 +248,41 @@ fn a_kick_that_a_dead_gateway_lacks_is_repeated_every_second_while_the_log_rests
     assert!(!is_admitted(&mut world, arrival(key, 1, 2)));
     world.wait(2);
     assert!(is_admitted(&mut world, arrival(key, 1, 2)));
+}
+
+/// A game whose `onDisconnect` is throttled.
+struct ThrottledDisconnects(Box<dyn Logic>);
+
+impl Logic for ThrottledDisconnects {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
+        self.0.run(entry, args, host)
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        matches!(entry, Entry::Disconnect)
+    }
+}
+
+/// Bug proof-5. Players leave whose keys are on both sides of the kicked one's.
+#[test]
+fn a_kick_is_repeated_while_the_disconnect_hooks_of_others_are_throttled() {
+    let (mut world, first) = guarded(HOOKS);
+    let (kicked, last) = (key_at(A, 1), key_at(A, 2));
+    [kicked, last].into_iter().for_each(|key| _ = world.call(key, "start", &[]).unwrap());
+    assert!([first, kicked, last].into_iter().all(|key| is_admitted(&mut world, arrival(key, 1, 1))));
+    [first, last].into_iter().for_each(|key| _ = tell(&mut world, key, 1, 1, false));
+    world.gateways_ignore_kicks = true;
+    world.call(kicked, "kick", &[]).unwrap();
+    let logic = std::mem::replace(&mut world.logic, Box::new(crate::game::Game));
+    world.logic = Box::new(ThrottledDisconnects(logic));
+    world.wait(10);
+    world.zone(A).writer.take_repeated_kicks();
+    world.wait(5);
+    assert_eq!(world.zone(A).writer.take_repeated_kicks().len(), 5);
+    assert_eq!(world.call(first, "hooks", &[]), Ok(Value::Text("+".into())));
+    world.replace_game(&[GUARDED, HOOKS].concat());
+    world.wait(1);
+    assert_eq!(world.call(first, "hooks", &[]), Ok(Value::Text("+-".into())));
 }
 
 /// Its gateway may not be one that the kick is sent to.
