@@ -39,7 +39,8 @@ enum Incoming {
         #[serde(deserialize_with = "whole")]
         id: SubscriptionId,
     },
-    Ping,
+    /// Without the braces, serde would accept unknown members.
+    Ping {},
 }
 
 #[derive(Default, Deserialize)]
@@ -106,7 +107,7 @@ impl Translator {
                 self.unwanted.extend(self.subscriptions.contains_key(&id).then_some(id));
                 ClientMessage::Unsubscribe(id)
             }
-            Incoming::Ping => ClientMessage::Ping,
+            Incoming::Ping {} => ClientMessage::Ping,
         })
     }
 
@@ -229,4 +230,13 @@ fn an_argument_that_is_named_twice_is_refused() {
             serde_json::from_str::<Incoming>(&format!(r#"{{"type":{head},"args":{{"a":1,"a":2}}}}"#)).err();
         assert!(error.unwrap().to_string().contains("`a` is named twice"));
     }
+}
+
+/// Bug proof-6.
+#[test]
+fn a_ping_with_an_unknown_member_is_an_error() {
+    let decode = |text: &str| Translator::new(SessionId(1)).decode(text.as_bytes(), None, Timestamp(0));
+    assert_eq!(decode(r#"{"type":"ping"}"#), Ok(ClientMessage::Ping));
+    let answer = decode(r#"{"type":"ping","id":1}"#).unwrap_err();
+    assert!(matches!(*answer, ServerMessage::Goodbye(why) if why.code == ErrorCode::Protocol));
 }
