@@ -587,6 +587,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
+| [proof-3](bugs/proof-3-old-search-cuts-the-next-short.md) | A search for history gave up before it had asked every replica | fixed |
+| [proof-4](bugs/proof-4-fast-row-gets-calls-refused.md) | Calls were refused while their row kept crossing borders | fixed |
+| [proof-5](bugs/proof-5-throttled-hook-holds-up-kicks.md) | A throttled `onDisconnect` held up the repeats of other players' kicks | fixed |
+| [proof-6](bugs/proof-6-ping-with-an-unknown-member.md) | A JSON `ping` with an unknown member was accepted | fixed |
 | [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
 | [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
 | [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | fixed |
@@ -645,7 +649,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [access-250](bugs/access-250-json-token-floors.md) | A stranger's JSON token could hold millions of floors | fixed |
 | [access-251](bugs/access-251-numeric-secret-printed.md) | An error in a config file or a secrets file could still print a secret | fixed |
-| [access-501](bugs/access-501-a-guest-buries-a-player-in-offers.md) | One guest buries a Wolfmarch player in offers or invitations | fixed |
+| [access-501](bugs/access-501-a-guest-buries-a-player-in-offers.md) | One guest buries a Wolfmarch player in offers or invitations | partly fixed |
 | [access-502](bugs/access-502-a-few-guests-use-up-the-room-for-dead-letters.md) | One guest fills a zone with dead letters without bound, and a few take a handler from everybody | fixed |
 | [access-503](bugs/access-503-slow-timers-on-shared-rows-hold-up-a-zone.md) | Slow timers hold up all of a zone's timers if their rows have another payer's timer too | fixed |
 | [access-504](bugs/access-504-a-message-overtakes-those-set-aside.md) | A message overtakes its caller's earlier ones when there is no room to set it aside | fixed |

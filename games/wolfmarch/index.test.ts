@@ -286,6 +286,23 @@ test("a crowd can neither flood a player with offers nor keep another's out", MA
   assert(counts.offer <= 130 * Math.ceil((world.now - start) / 1000), `Bob got ${counts.offer}`);
 });
 
+// Bug access-501 is open for a hundred players. The last check is expected to fail.
+test("known bug: a hundred players can push an honest offer out", MARCH, async (world) => {
+  const [ada, bob] = [await enter(world, "Ada"), await enter(world, "Bob")];
+  const crowd: (typeof ada)[] = [];
+  for (const first of "abcdefghij")
+    for (const second of "abcdefghij") crowd.push(await enter(world, `Eve${first}${second}`));
+  const isKept = () => world.rows<Tables["offer"]>("offer").some(({ name }) => name === "Ada");
+  await ada.db.call("propose", gift(bob.db.me, 2));
+  await world.advance(1100);
+  await Promise.all(crowd.slice(1).map(({ db }) => db.call("propose", gift(bob.db.me, 1))));
+  await world.advance(200);
+  assert(isKept(), "99 players were enough");
+  await crowd[0].db.call("propose", gift(bob.db.me, 1));
+  await world.advance(200);
+  await assert.rejects(async () => assert(isKept(), "the honest offer is gone"), "the honest offer is gone");
+});
+
 test("an offer gets past the thousands that an earlier version let one player make", MARCH, async (world) => {
   const [ada, bob, eve] = [await enter(world, "Ada"), await enter(world, "Bob"), await enter(world, "Eve")];
   const { gives, wants } = gift(bob.db.me, 1);

@@ -1,6 +1,6 @@
 # access-501: One guest buries a Wolfmarch player in offers or invitations
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -16,8 +16,8 @@ Both now send a message, whose handler makes the row. It keeps at most 5 from on
 
 ## Test
 
-"one player cannot bury another in offers or invitations" in `games/wolfmarch/index.test.ts`.
+"one player cannot bury another in offers or invitations" in `games/wolfmarch/index.test.ts`. The last check of "known bug: a hundred players can push an honest offer out" is expected to fail.
 
 ## Cost
 
-An offer takes one more transaction, and `invitation` has a new column. Twenty guests together can still push an honest offer out before it is read.
+An offer takes one more transaction, and `invitation` has a new column. A hundred guests together can still push an honest offer out before it is read. It took twenty until [access-1822](access-1822-offers-that-replace-each-other.md), after which the known issues gave that number by a slip.

@@ -26,6 +26,7 @@ A named node that really is gone, and alone had the last stored transaction, sti
 
 `a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back` in `crates/node/tests/node/restoring.rs` fails without the fix.
 `a_node_that_was_given_up_and_can_send_but_not_hear_does_not_hold_up_the_clock` is beside it.
+`a_restart_is_no_fork_if_the_next_agents_clock_is_far_behind` in `crates/backup/tests/moments/open_bugs.rs` is expected to fail.
 
 ## Cost
 

@@ -33,6 +33,7 @@ One narrow case has not been tried. A gateway that hears a majority of the direc
 
 - `a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it` (gateway) shows the present behaviour
 - `a_gateway_without_a_directory_keeps_only_the_players_whose_zones_answer` (gateway) is the first case of the table. It demanded that the player stay, and now demands the stated limit
+- `a_player_keeps_its_connection_while_the_directory_and_its_zone_are_stopped` (gateway) is expected to fail
 
 A script showed the same on real processes. It was `testing/known-bugs/hooks/stopped_directory_drops_players.py` at commit `142f0ca9`.
 

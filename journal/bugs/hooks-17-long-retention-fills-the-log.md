@@ -24,6 +24,7 @@ Refusing a long retention would not help the clusters that have one. Keeping the
 
 - `ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day` and `a_long_retention_keeps_an_eighth_of_the_logs_limit` (node)
 - `a_mirror_keeps_history_beyond_a_minute_only_while_it_is_small` (gateway)
+- `a_client_resumes_within_a_long_retention_however_much_it_has_missed` (gateway) is expected to fail
 
 The first test's log used to hold two minutes of its load. That also fails with the default retention, since each of six callers is then beyond its share of a half-full log. It now holds four minutes, and the load lasts five.
 

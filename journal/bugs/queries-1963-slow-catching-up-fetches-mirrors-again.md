@@ -31,7 +31,7 @@ A stream whose socket is full keeps them too, until its client has read nothing 
 `a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once` in `crates/gateway/tests/gateway/resuming.rs` was the test that was expected to fail. It shows the mirror that was fetched twice, not the time that this took.
 `a_stream_that_catches_up_slowly_keeps_no_zone_that_its_row_has_left_for_good` is beside it. `a_stream_that_catches_up_through_a_full_socket_fetches_each_zone_that_its_row_passed_once` is the same with a full socket.
 
-All three pass. What is left has no test that is expected to fail, because the feeds that were opened again have not been traced.
+All three pass. `a_stream_that_follows_its_row_through_slow_zones_is_not_reset` is expected to fail. It shows that the zones are fetched in turn, so that their times add up and outlast the retention. No test shows the feeds that were opened again.
 
 ## Cost
 

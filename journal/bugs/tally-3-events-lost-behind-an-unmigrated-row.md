@@ -23,9 +23,13 @@ The migrated value is in neither log. Likewise, a rewrite that changes an aim ma
 A writer could log each row's migration as a transaction of its own before any run changes or deletes the row. Every kind of run would then have to be given up and made again, and so would the deletion of an owner. A row whose migration fails would still have no value. That has not been built.
 A snapshot that waits for the migration to end in all zones would avoid both cases, but one stopped zone or failed row would then hold up every new subscription (L3).
 
+An independent tester of the core (a model) found one more case by reading. The migration changes the column, and the call that first writes the row sets it back. The gateway takes the column as unchanged, so the client gets the changes of the old aim from before that call, and is not told (M2, R7).
+A feed has the same changes for that history as for a migration that kept the value, so no gateway can tell them apart. Replacing the result in both would bring back the loss of events above, which takes no such coincidence.
+The zone would have to record which columns a call has written along with a migration. That changes the log, and has not been built.
+
 ## Test
 
-`a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence` in the gateway's `migrations`. `a_row_that_comes_and_goes_before_its_migration_is_shown` is expected to fail.
+`a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence` in the gateway's `migrations`. `a_row_that_comes_and_goes_before_its_migration_is_shown` is expected to fail, and so is `the_changes_show_whether_a_call_has_undone_the_migration_of_a_column_that_aims_queries` in the shard's `migrations`.
 
 ## Cost
 

@@ -14,4 +14,4 @@ The price of A5.
 
 ## Test
 
-None; the check of L4 was changed (332e753b).
+`a_first_sign_in_succeeds_while_its_keys_home_is_stopped` in the gateway's `key_claims` is expected to fail. The check of L4 was changed (332e753b).

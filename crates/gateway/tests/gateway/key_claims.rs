@@ -126,6 +126,16 @@ fn an_account_without_a_copy_of_its_claim_waits_for_its_home() {
     assert_eq!(world.sign_in(&mut rig), Ok(()));
 }
 
+/// Bug x-sign-in is open.
+#[test]
+#[should_panic(expected = "the sign-in needs that zone")]
+fn a_first_sign_in_succeeds_while_its_keys_home_is_stopped() {
+    let mut world = Registries::default();
+    let mut rig = world.gateway(&[]);
+    (world.stopped, rig.claimant) = (vec![3], Some(Claimant { fingerprint: OURS, second_key: None }));
+    assert_eq!(world.sign_in(&mut rig), Ok(()), "the sign-in needs that zone");
+}
+
 #[test]
 fn a_number_without_an_issuer_needs_no_zone_for_its_first_sign_in() {
     let mut world = Registries::default();

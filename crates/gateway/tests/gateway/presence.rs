@@ -352,28 +352,39 @@ fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_t
     assert_eq!((pass(9), pass(1)), (None, Some(ErrorCode::Unavailable)));
 }
 
-/// The limit of L3 from hooks-14. Two nodes of five have died, and with them the directory and perhaps the player's zone.
+/// Two nodes of five have died, and with them the directory. Returns in which second the player is sent away, and why,
+/// if its zone gives this reply.
+fn end_without_a_directory(reply: Result<Answer, Decline>) -> Option<(u32, ErrorCode)> {
+    let mut rig = with_one_player();
+    rig.acks_as_directory = Some(true);
+    rig.pass(Duration::from_secs(30), |_| Ok(done()));
+    let mut map = rig.gateway.map().unwrap().clone();
+    map.version += 1;
+    let member = map.nodes[&NodeId(1)].clone();
+    map.nodes.extend((2..=5).map(|node| (NodeId(node), member.clone())));
+    rig.hear(Message::Map(MapUpdate::Whole(map.into())));
+    rig.acks_as_directory = None;
+    (1..=30).find_map(|second| {
+        for node in 3..=5 {
+            let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
+            rig.gateway.on_message(rig.now, Peer::Node(NodeId(node)), Message::PresenceAck(ack));
+        }
+        goodbye(&rig.pass(Duration::from_secs(1), |_| reply.clone())).map(|code| (second, code))
+    })
+}
+
+/// The limit of L3 from hooks-14.
 #[test]
 fn a_gateway_without_a_directory_keeps_only_the_players_whose_zones_answer() {
-    for (reply, end) in [(Ok(done()), None), (Err(Decline::Early), Some((10, ErrorCode::Unavailable)))] {
-        let mut rig = with_one_player();
-        rig.acks_as_directory = Some(true);
-        rig.pass(Duration::from_secs(30), |_| Ok(done()));
-        let mut map = rig.gateway.map().unwrap().clone();
-        map.version += 1;
-        let member = map.nodes[&NodeId(1)].clone();
-        map.nodes.extend((2..=5).map(|node| (NodeId(node), member.clone())));
-        rig.hear(Message::Map(MapUpdate::Whole(map.into())));
-        rig.acks_as_directory = None;
-        let sent_away = (1..=30).find_map(|second| {
-            for node in 3..=5 {
-                let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
-                rig.gateway.on_message(rig.now, Peer::Node(NodeId(node)), Message::PresenceAck(ack));
-            }
-            goodbye(&rig.pass(Duration::from_secs(1), |_| reply.clone())).map(|code| (second, code))
-        });
-        assert_eq!(sent_away, end);
-    }
+    assert_eq!(end_without_a_directory(Ok(done())), None);
+    assert_eq!(end_without_a_directory(Err(Decline::Early)), Some((10, ErrorCode::Unavailable)));
+}
+
+/// Bug hooks-14 is open.
+#[test]
+#[should_panic(expected = "the player was sent away")]
+fn a_player_keeps_its_connection_while_the_directory_and_its_zone_are_stopped() {
+    assert_eq!(end_without_a_directory(Err(Decline::Early)), None, "the player was sent away");
 }
 
 fn guarded(table: u16) -> Schema {
@@ -685,6 +696,26 @@ fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no
 fn a_move_to_a_gateway_that_has_just_started_needs_the_admitted_players_shard() {
     assert!(!is_served_without_writer(&mut moved(1, |_, _| {})));
     assert_eq!(welcomes(&mut moved(1, |_, _| {}), 3000, Ok(admitted())), 1);
+}
+
+/// That part of checks-5 is open.
+#[test]
+#[should_panic(expected = "the admitted player was sent away")]
+fn an_admitted_player_can_be_moved_to_a_new_gateway_while_its_own_shard_has_no_writer() {
+    assert!(is_served_without_writer(&mut moved(1, |_, _| {})), "the admitted player was sent away");
+}
+
+/// So is this part. The shard's verdict, once it has a writer again, shows that the player was banned.
+#[test]
+#[should_panic(expected = "the banned player was served")]
+fn a_player_who_is_banned_without_a_kick_is_not_served_after_a_move() {
+    let mut rig = moved(OLD_ENOUGH, |_, _| {});
+    let mut told = rig.pass(Duration::from_secs(1), |_| Err(Decline::NotWriter(None)));
+    let outcome = Outcome::Rejected("no".into());
+    let banned = Answer::Done { shard: ShardId(0), position: Position(2), outcome };
+    told.extend(rig.pass(Duration::from_secs(3), |_| Ok(banned.clone())));
+    assert_eq!(goodbye(&told), Some(ErrorCode::Forbidden));
+    assert!(!told.iter().any(|it| matches!(it, ServerMessage::Welcome(_))), "the banned player was served");
 }
 
 #[test]

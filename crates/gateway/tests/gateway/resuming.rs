@@ -419,32 +419,44 @@ fn a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_sil
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)));
 }
 
-/// Bug hooks-17. The nodes have trimmed their logs, so a second connection can resume only from the mirror.
+/// A client resumes after so many shouts and seconds, within a retention of a day. The nodes have trimmed their logs, so
+/// only the mirror can serve it. Returns its reset, and how many shouts it hears.
+fn resumption_after(shouts: u64, seconds: u64) -> (Option<Reset>, u64) {
+    let mut world = World::new(GAME, |_| {});
+    let (day, zones) = (std::time::Duration::from_secs(86_400), vec![None; crate::logs::ZONES]);
+    world.rig =
+        crate::rig::Rig::retaining(day, zones, world.schema.clone(), |it| it.long_history_bytes = 10_000);
+    world.client = world.rig.connect(1, None);
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
+    world.subscribe("around", []);
+    world.pass(1);
+    let token = world.token();
+    for _ in 0..shouts {
+        shout(&mut world, 256, &"x".repeat(1000));
+        world.pass(1);
+    }
+    world.pass(seconds - shouts);
+    world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+    world.told.clear();
+    world.rig.token = Some(token);
+    world.rig.connect_session(1, 2, None);
+    world.pass(3);
+    (world.frames().find_map(|frame| frame.reset), world.heard().len() as u64)
+}
+
+/// Bug hooks-17.
 #[test]
 fn a_mirror_keeps_history_beyond_a_minute_only_while_it_is_small() {
-    for (shouts, seconds, reset) in [(8, 70, None), (12, 55, None), (12, 70, Some(Reset::Expired))] {
-        let mut world = World::new(GAME, |_| {});
-        let (day, zones) = (std::time::Duration::from_secs(86_400), vec![None; crate::logs::ZONES]);
-        world.rig =
-            crate::rig::Rig::retaining(day, zones, world.schema.clone(), |it| it.long_history_bytes = 10_000);
-        world.client = world.rig.connect(1, None);
-        world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
-        world.subscribe("around", []);
-        world.pass(1);
-        let token = world.token();
-        for _ in 0..shouts {
-            shout(&mut world, 256, &"x".repeat(1000));
-            world.pass(1);
-        }
-        world.pass(seconds - shouts);
-        world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
-        world.told.clear();
-        world.rig.token = Some(token);
-        world.rig.connect_session(1, 2, None);
-        world.pass(3);
-        assert_eq!(world.frames().find_map(|frame| frame.reset), reset, "{shouts} in {seconds} s");
-        assert_eq!(world.heard().len() as u64, if reset.is_none() { shouts } else { 0 });
-    }
+    assert_eq!(resumption_after(8, 70), (None, 8));
+    assert_eq!(resumption_after(12, 55), (None, 12));
+    assert_eq!(resumption_after(12, 70), (Some(Reset::Expired), 0));
+}
+
+/// What is left of hooks-17.
+#[test]
+#[should_panic(expected = "it was reset within the retention")]
+fn a_client_resumes_within_a_long_retention_however_much_it_has_missed() {
+    assert_eq!(resumption_after(12, 70), (None, 12), "it was reset within the retention");
 }
 
 /// The stream passes a change in the east without a frame, and then hears of an earlier step in the west.
@@ -725,4 +737,37 @@ fn a_stream_that_catches_up_slowly_keeps_no_zone_that_its_row_has_left_for_good(
     assert!(world.has_feed_of(MIDDLE, row));
     world.pass(20);
     assert!(!world.has_feed_of(MIDDLE, row));
+}
+
+/// Whether a client is reset that resumes at once after its row has passed through all three zones, if the gateway takes
+/// so many seconds over each zone's feed snapshot. The nodes trim their logs once the retention has passed.
+fn is_reset_while_catching_up(seconds_a_zone: u64) -> bool {
+    let mut world = World::new(GAME, |_| {});
+    let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
+    world.insert(WEST, sign(&world, WEST));
+    world.subscribe("track", []);
+    world.pass(1);
+    let token = world.token();
+    for (from, to) in [(WEST, MIDDLE), (MIDDLE, EAST)] {
+        world.travel(from, to, sign(&world, to));
+        world.update(world.row("sign", 7, &[("text", text("here"))]));
+    }
+    world.feed_snapshot_delay = std::time::Duration::from_secs(seconds_a_zone);
+    world.resume(token, Frontier::default());
+    world.pass(65);
+    for zone in [WEST, MIDDLE, EAST] {
+        world.log(zone).trimmed = world.head(zone).1.0 as usize;
+    }
+    world.feed_snapshot_delay = Default::default();
+    world.pass(20);
+    assert_eq!(world.heard().last().map(String::as_str), Some("here"));
+    world.frames().any(|frame| frame.reset.is_some())
+}
+
+/// What is left of queries-1963. Each feed snapshot takes well under the retention, but they are fetched in turn.
+#[test]
+#[should_panic(expected = "catching up outlasted the retention")]
+fn a_stream_that_follows_its_row_through_slow_zones_is_not_reset() {
+    assert!(!is_reset_while_catching_up(5));
+    assert!(!is_reset_while_catching_up(25), "catching up outlasted the retention");
 }

@@ -368,3 +368,22 @@ fn a_migration_whose_result_does_not_fit_is_corrected_by_widening_the_column() {
     scene.world.wait(2);
     scene.assert_gives(A, key, "gold", &(10u64 << 40).to_string());
 }
+
+/// This part of tally-3 is open. A gateway has only the changes, and aims a query by the old value in both histories.
+#[test]
+#[should_panic(expected = "the two histories look the same")]
+fn the_changes_show_whether_a_call_has_undone_the_migration_of_a_column_that_aims_queries() {
+    let source = FIRST.replace("note:", "ally: t.key().default(3), note:")
+        + "export const befriend = call(hero, {}, (ctx) => ctx.update(hero, ctx.caller, { ally: 3 }));";
+    let [kept, undone] = [3, 4].map(|ally| {
+        let game = zonedb_script::compile(&Sources::single(&source), None).unwrap();
+        let mut scene = Scene { world: World::running(&source), game };
+        let key = scene.world.join(A, A);
+        scene
+            .publish(&format!("{source}export const swap = migrate(hero, () => ({{ ally: {ally} }}));"), &[]);
+        scene.ask(A, key, "befriend", &[]);
+        scene.world.last_txn(A).changes
+    });
+    assert_eq!(kept.len(), 1);
+    assert_ne!(kept, undone, "the two histories look the same");
+}
