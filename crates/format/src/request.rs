@@ -352,7 +352,7 @@ pub enum RowsSent {
     /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
     #[default]
     Any,
-    /// As `Any`, from a replica that is not the writer, and only repeats a call's first answer.
+    /// As `Any`, from a replica that is not the writer, and only repeats a call's first answer. It takes cluster version 2.
     UnknownToFollower,
 }
 

@@ -21,6 +21,7 @@ mod publishing;
 mod rejections;
 mod relocating;
 mod repair;
+mod resends;
 mod restarts;
 mod restoring;
 mod rig;
