@@ -6,7 +6,8 @@
 //! nodes are restarted in turn too.
 //!
 //! A dead process stays on the map for a while. A process is known to have run at some moment if this node heard it
-//! then, or if the directory still listed it well afterwards. Only the directory's writer is sure to hear every gateway.
+//! then and again later, or if the directory still listed it well afterwards. Only the directory's writer is sure to hear
+//! every gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -17,8 +18,8 @@ use zonedb_model::{GatewayId, LEASE, Moment};
 const MISSED_FOR: Duration = Duration::from_secs(300);
 /// A directory that works takes a dead gateway off the map within this time, even if its writer changes meanwhile.
 const CLEARED_WITHIN: Duration = LEASE.saturating_mul(3);
-/// After a silence of this length, messages prove nothing for as long again. They may have outlived their sender.
-const SILENCE: Duration = Duration::from_secs(2);
+/// The messages that have piled up during a pause are read within this time.
+const BACKLOG_READ_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct GatewayRoster {
@@ -35,13 +36,13 @@ struct Process {
     unlisted_since: Option<Moment>,
     /// When it is known to have run.
     life: Range<Moment>,
-    heard_at: Moment,
-    doubted_until: Moment,
+    /// A message may have outlived its sender, so the time of its arrival counts only once a later one has come.
+    heard_at: Option<Moment>,
 }
 
 impl Process {
     fn new(now: Moment) -> Self {
-        Self { url: None, unlisted_since: Some(now), life: now..now, heard_at: now, doubted_until: now }
+        Self { url: None, unlisted_since: Some(now), life: now..now, heard_at: None }
     }
 
     fn is_remembered(&self, now: Moment) -> bool {
@@ -52,11 +53,10 @@ impl Process {
 impl GatewayRoster {
     pub fn hear_gateway(&mut self, now: Moment, from: GatewayId) {
         let process = self.processes.entry(from.process()).or_insert_with(|| Process::new(now));
-        if now - std::mem::replace(&mut process.heard_at, now) > SILENCE {
-            process.doubted_until = now + SILENCE;
-        }
-        if now >= process.doubted_until {
-            process.life.end = now + Duration::from_micros(1);
+        let earlier = *process.heard_at.get_or_insert(now);
+        if now - earlier >= BACKLOG_READ_WITHIN {
+            process.life.end = process.life.end.max(earlier + Duration::from_micros(1));
+            process.heard_at = Some(now);
         }
     }
 
@@ -177,6 +177,18 @@ mod tests {
     #[test]
     fn a_paused_node_does_not_count_a_restarted_gateway_twice() {
         assert_eq!(missing_after_pause(5..15, 40, &[("a", 0..10), ("b", 10..99)]), "");
+    }
+
+    #[test]
+    fn a_node_that_is_paused_briefly_does_not_count_a_restarted_gateway_twice() {
+        for pause in [9..10, 9..11] {
+            assert_eq!(missing_after_pause(pause, 40, &[("a", 0..10), ("b", 10..99)]), "");
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_has_run_beside_another_does_not_replace_it() {
+        assert_eq!(missing_at(60, &[("a", 0..30), ("b", 10..999)]), "a");
     }
 
     #[test]
