@@ -73,9 +73,7 @@ pub struct Net {
     avoided: Vec<String>,
     /// The addresses whose last answer was to refuse the cluster's secret.
     with_other_secret: FastSet<String>,
-    /// See [`Net::set_adoption`].
-    is_adopted: bool,
-    was_adopted: bool,
+    proofs: foreign::Proofs,
     links: FastMap<LinkId, Link>,
     last_link: LinkId,
     routes: FastMap<Peer, LinkId>,
@@ -117,8 +115,7 @@ impl Net {
             listed: Vec::new(),
             avoided: Vec::new(),
             with_other_secret: FastSet::default(),
-            is_adopted: false,
-            was_adopted: false,
+            proofs: foreign::Proofs::default(),
             addresses: FastMap::default(),
             links: FastMap::default(),
             last_link: 0,
@@ -164,6 +161,7 @@ impl Net {
         self.listed = map.nodes.iter().map(|(node, member)| (*node, member.address.clone())).collect();
         self.set_history(map.world.history);
         self.raise_cluster_version(map.cluster_version);
+        self.probe_addresses();
     }
 
     /// Whether the seeds belong to the cluster whose map has come from `sender`. They do if the sender is one of them, or if
@@ -336,6 +334,7 @@ impl Net {
             let (address, result) = joined.expect("a handshake does not panic");
             self.on_accepted(address, result);
         }
+        self.poll_probes(cx);
         events.append(&mut self.news);
         self.wakeups.take(cx.waker(), &mut self.to_read);
         let mut to_read = std::mem::take(&mut self.to_read);
@@ -467,10 +466,11 @@ impl Net {
     fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
         let wanted = self.links[&id].peer;
         let address = self.links[&id].dialled.clone().expect("it was dialled");
-        match result.and_then(|greeted| self.check_cluster(greeted)) {
+        let result = result.and_then(|greeted| self.check_cluster(greeted));
+        self.note_handshake(address.clone(), result.as_ref().err());
+        match result {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
-                self.with_other_secret.remove(&address);
                 if self.bypassed_address(greeted.peer) == Some(&address) {
                     self.routes.insert(greeted.peer, id);
                 }
@@ -489,9 +489,6 @@ impl Net {
                 self.pauses.insert(wanted, pause);
                 if let (Failure::Myself, Peer::Seed(_)) = (&failure, wanted) {
                     self.own_seeds.insert(wanted);
-                }
-                if let Failure::Refused(Refusal::Secret) = failure {
-                    self.with_other_secret.insert(address);
                 }
                 if failure.shows_absence() {
                     self.absent.insert(wanted);
@@ -524,6 +521,8 @@ impl Net {
                 let waiting =
                     old.filter(|old| old.stream.is_none()).map(|old| std::mem::take(&mut old.outbox));
                 self.open(id, greeted, waiting.unwrap_or_default());
+                // The peer may be a node that has just started.
+                self.probe_addresses();
             }
             Err(Failure::Refused(refusal)) => {
                 self.traffic.refused_connections += 1;

@@ -52,6 +52,11 @@ impl Incarnations {
         self.known.get(&node).map(|known| known.incarnation)
     }
 
+    /// Whether some node has changed its address, or nothing is known yet of any but this one.
+    pub fn may_have_moved(&self) -> bool {
+        self.known.len() < 2 || self.known.values().any(|it| it.incarnation.moves > 0)
+    }
+
     pub fn vector(&self) -> CrashVector {
         self.known.iter().map(|(node, known)| (*node, known.incarnation)).collect()
     }

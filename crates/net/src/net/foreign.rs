@@ -5,10 +5,14 @@
 //! node tells an operator before each `Pong` which of the listed addresses are foreign, and the operator does not dial those.
 
 use super::Net;
+use crate::handshake::{Failure, Identity};
+use crate::{Refusal, random};
 use std::cmp::Ordering;
+use std::task::{Context, Poll};
+use tokio::task::JoinSet;
 use zonedb_format::fencing::Fencing;
 use zonedb_format::{Message, Peer};
-use zonedb_model::{FastMap, NodeId, codec};
+use zonedb_model::{FastMap, FastSet, NodeId, codec};
 
 /// What an operator has been told.
 #[derive(Default)]
@@ -48,29 +52,77 @@ impl ForeignAddresses {
     }
 }
 
+/// Which addresses lead to this node's own world.
+#[derive(Default)]
+pub(super) struct Proofs {
+    /// See [`Net::set_may_be_copy`].
+    are_needed: bool,
+    /// The addresses at which a node has proved the cluster's secret.
+    proved: FastSet<String>,
+    probed: FastSet<String>,
+    probes: JoinSet<(String, Result<(), Failure>)>,
+}
+
 impl Net {
-    /// An adopted node may be a copy, so it vouches only for the nodes to which it has a connection. Once its adoption
-    /// is past, it doubts only those that it has tried to reach, since a large cluster's nodes do not all meet.
-    pub fn set_adoption(&mut self, is_adopted: bool, was_adopted: bool) {
-        (self.is_adopted, self.was_adopted) = (is_adopted, was_adopted);
+    /// A node whose world may be a copy vouches only for the addresses at which its secret has been proved.
+    pub fn set_may_be_copy(&mut self, may_be_copy: bool) {
+        if std::mem::replace(&mut self.proofs.are_needed, may_be_copy) != may_be_copy {
+            self.probe_addresses();
+        }
     }
 
-    fn is_unproved(&self, node: NodeId, address: &String) -> bool {
-        let peer = Peer::Node(node);
-        let link = self.routes.get(&peer).and_then(|id| self.links.get(id));
-        let is_connected = link.is_some_and(|link| link.stream.is_some());
-        let was_tried = link.is_some() || self.pauses.contains_key(&peer);
-        (self.is_adopted || self.was_adopted && was_tried)
-            && !(is_connected && self.addresses.get(&peer) == Some(address))
+    fn is_foreign(&self, address: &String) -> bool {
+        self.avoided.contains(address) || self.with_other_secret.contains(address)
+    }
+
+    fn is_unproved(&self, address: &String) -> bool {
+        self.proofs.are_needed && !self.proofs.proved.contains(address)
+    }
+
+    /// Makes a handshake at each unproved address, since a large cluster's nodes do not all meet. It goes by a random name,
+    /// so that the connection becomes no route.
+    pub(super) fn probe_addresses(&mut self) {
+        for (_, address) in &self.listed {
+            if self.is_unproved(address)
+                && !self.is_foreign(address)
+                && self.proofs.probed.insert(address.clone())
+            {
+                let identity = Identity { dials_as: Peer::Starting(random()), ..self.identity.clone() };
+                let address = address.clone();
+                self.proofs.probes.spawn(async move {
+                    (address.clone(), identity.dial(address, Peer::Seed(0)).await.map(drop))
+                });
+            }
+        }
+    }
+
+    pub(super) fn poll_probes(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some(joined)) = self.proofs.probes.poll_join_next(cx) {
+            let (address, result) = joined.expect("a handshake does not panic");
+            self.proofs.probed.remove(&address);
+            self.note_handshake(address, result.as_ref().err());
+        }
+    }
+
+    /// Takes the outcome of a handshake that this process has begun.
+    pub(super) fn note_handshake(&mut self, address: String, failure: Option<&Failure>) {
+        match failure {
+            None | Some(Failure::Myself) => {
+                self.with_other_secret.remove(&address);
+                self.proofs.proved.insert(address);
+            }
+            Some(Failure::Refused(Refusal::Secret)) => _ = self.with_other_secret.insert(address),
+            Some(_) => {}
+        }
     }
 
     /// Names the listed addresses that this node's cluster has left, at which its secret was refused, or that are unproved.
     pub(super) fn tell_foreign_addresses(&mut self, operator: Peer) {
-        let is_foreign = |address| self.avoided.contains(address) || self.with_other_secret.contains(address);
+        self.probe_addresses();
         let list = Vec::from_iter(
             self.listed
                 .iter()
-                .filter(|(node, address)| is_foreign(address) || self.is_unproved(*node, address))
+                .filter(|(_, address)| self.is_foreign(address) || self.is_unproved(address))
                 .cloned(),
         );
         if !list.is_empty() {

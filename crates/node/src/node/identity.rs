@@ -147,14 +147,11 @@ pub(super) struct Claimant<'a> {
 }
 
 impl Node {
-    /// Whether its folder runs here on the word of `zonedb adopt`.
-    pub fn is_adopted(&self) -> bool {
-        self.context.trust.is_adopted()
-    }
-
-    /// Whether its folder came here by `zonedb adopt`, however long ago.
-    pub fn was_adopted(&self) -> bool {
-        self.context.trust.was_adopted_for(self.context.peers.badge.incarnation)
+    /// Whether its cluster may be a copy of another, whose nodes its map then lists. A copy's nodes have been adopted or
+    /// have moved. A node that has joined them learns that from their incarnations.
+    pub fn may_be_in_copy(&self) -> bool {
+        let NodeContext { trust, peers, incarnations, .. } = &self.context;
+        trust.is_adopted() || trust.was_adopted_for(peers.badge.incarnation) || incarnations.may_have_moved()
     }
 
     pub(super) fn claimant(&mut self) -> Claimant<'_> {

@@ -382,7 +382,7 @@ impl Driver {
     fn follow_map(&mut self) {
         self.net.lock().dial_as(self.node.peer());
         self.net.lock().avoid(self.node.vacated());
-        self.net.lock().set_adoption(self.node.is_adopted(), self.node.was_adopted());
+        self.net.lock().set_may_be_copy(self.node.may_be_in_copy());
         let holds_id = self.node.peer() == Peer::Node(self.config.id);
         let (is_stored, moved) = (self.node.has_stored_map(), self.node.moved_nodes());
         let has_moves = !moved.clone().eq(self.moved_nodes.iter().map(|(node, address)| (*node, &**address)));

@@ -494,3 +494,30 @@ async fn a_copy_leads_no_command_to_live_nodes_that_have_yet_to_answer_it() {
         }
     }
 }
+
+/// Bug bolts-4. The copy lacks the third node, which is paused while a node with an empty folder joins the copy.
+#[tokio::test]
+async fn a_node_that_joins_a_copy_leads_no_command_to_a_live_node() {
+    let (live, _client) = one_zone().await;
+    let original = async || live.operator.survey(None, Duration::from_secs(2)).await.ok()?.pop()?.timeline;
+    let original = eventually("the live timeline", original).await;
+    let mut copies = copy_all(&live);
+    let mut newcomer = elsewhere(&live, &copies.pop().unwrap());
+    for copy in &mut copies {
+        start_for_staging(copy).await;
+    }
+    live.nodes[2].pause();
+    newcomer.set("--id", 9);
+    newcomer.set("--secret", STAGING_SECRET);
+    newcomer.start();
+    let address = newcomer.address.to_string();
+    let operator = Operator::new(vec![address.clone()], ADMIN_TOKEN);
+    eventually("the newcomer", async || operator.map().await.ok()?.node_at(&address)).await;
+    live.nodes[2].resume();
+    let reaches_the_copy = async || {
+        let surveys = operator.survey(None, Duration::from_secs(2)).await.ok()?;
+        assert!(surveys.iter().all(|it| it.timeline != Some(original)), "a live node answered");
+        (surveys.len() == 3).then_some(())
+    };
+    eventually("every node of the copy", reaches_the_copy).await;
+}
