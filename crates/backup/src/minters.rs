@@ -13,6 +13,7 @@ use zonedb_shard::Shard;
 pub struct Minters {
     cluster: HistoryId,
     family: Family,
+    game: Option<u32>,
     grid: Grid,
     /// By shard.
     spans: Vec<Vec<KeySpan>>,
@@ -22,12 +23,12 @@ pub struct Minters {
 }
 
 impl Minters {
-    /// Those of this world.
-    pub fn of(restored: &Restored, family: Family) -> Self {
+    /// Those of this world. For `game`, see [`Source::game`].
+    pub fn of(restored: &Restored, family: Family, game: Option<u32>) -> Self {
         let spans = restored.shards.iter().map(Shard::key_spans).collect();
         let (cluster, grid) = (restored.world.history, restored.world.grid);
         let counters = restored.shards.iter().map(Shard::minted).collect();
-        let mut minters = Self { cluster, family, grid, spans, counters, unrecorded: BTreeMap::new() };
+        let mut minters = Self { cluster, family, game, grid, spans, counters, unrecorded: BTreeMap::new() };
         for key in Shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
@@ -41,7 +42,11 @@ impl Minters {
 
     /// What goes with rows that have no other cluster's keys.
     pub fn plain_source(&self) -> Source {
-        Source { has_unknown_family: self.family == Family::Unknown, ..Source::of(self.cluster) }
+        Source {
+            has_unknown_family: self.family == Family::Unknown,
+            game: self.game,
+            ..Source::of(self.cluster)
+        }
     }
 
     /// What goes with this row, so that any world can tell whose its keys are.

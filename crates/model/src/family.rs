@@ -36,10 +36,46 @@ impl Family {
     }
 
     /// Whether an export may be a relative's. One that names no source may.
-    pub fn may_have(self, source: Option<&Source>) -> bool {
+    fn may_have(self, source: Option<&Source>) -> bool {
         match (self, source) {
             (Self::Of(own), Some(source)) => source.has_unknown_family || own.is_related_to(source.cluster),
             _ => true,
+        }
+    }
+}
+
+/// How the world that an export is from stands to the one that takes it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    /// The two count a name's meanings from the same first game.
+    Relative,
+    /// It is unrelated, but its game had the same code, which reads each name in the same way.
+    SameGame,
+    /// Nothing shows which of a name's meanings the taker's game has.
+    Stranger,
+}
+
+/// The world that is to take an export.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Destination {
+    /// Its relatives.
+    pub family: Family,
+    /// The checksum of its game's code.
+    pub game: Option<u32>,
+}
+
+impl Destination {
+    /// One of which nothing is known.
+    pub const UNKNOWN: Self = Self { family: Family::Unknown, game: None };
+
+    /// That of an export with this source.
+    pub fn origin_of(self, source: Option<&Source>) -> Origin {
+        if self.family.may_have(source) {
+            Origin::Relative
+        } else if self.game.is_some() && source.is_some_and(|it| it.game == self.game) {
+            Origin::SameGame
+        } else {
+            Origin::Stranger
         }
     }
 }

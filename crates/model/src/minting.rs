@@ -26,6 +26,9 @@ pub struct Source {
     /// See [`Family::Unknown`](crate::family::Family::Unknown).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unknown_family: bool,
+    /// The checksum of its game's code, if a name has had several meanings there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub game: Option<u32>,
 }
 
 /// The cluster that has minted the keys of one shard, from one key on.
@@ -45,7 +48,13 @@ impl Source {
 
     /// One whose keys are all its own.
     pub fn of(cluster: HistoryId) -> Self {
-        Self { cluster, ancestors: Vec::new(), minters: BTreeSet::new(), has_unknown_family: false }
+        Self {
+            cluster,
+            ancestors: Vec::new(),
+            minters: BTreeSet::new(),
+            has_unknown_family: false,
+            game: None,
+        }
     }
 
     /// `None` for a chosen key.

@@ -2,10 +2,11 @@
 
 use crate::module::Module;
 use crate::signatures::Signatures;
-use crate::sources::{self, Links, Sources};
+use crate::sources::{self, AT_REST_ENTRY, Links, Sources};
 use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use zonedb_model::schema::Game;
 
 /// A game travels in the cluster's map, to every server.
 const SOURCE_LIMIT_BYTES: usize = 1 << 20;
@@ -56,6 +57,13 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
         program.has_former_rules = postcard::from_bytes(rest).map_err(foreign)?;
     }
     Ok((program, Some(lineage)))
+}
+
+/// A checksum of a game's own JavaScript. It is the same in every world, and whether or not the game is at rest.
+pub fn code_checksum(game: &Game) -> Option<u32> {
+    let (program, _) = unpack(&game.program).ok()?;
+    let own = program.modules.iter().filter(|(name, _)| *name != AT_REST_ENTRY);
+    Some(crc32fast::hash(&zonedb_model::codec::encode(&Vec::from_iter(own.map(|(_, it)| &it.code)))))
 }
 
 impl Program {

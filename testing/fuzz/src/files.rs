@@ -113,7 +113,7 @@ fn json_rows(input: &[u8]) -> bool {
         Dialect::default().decode(input),
         &SCHEMA,
         &[],
-        zonedb_model::family::Family::Unknown,
+        zonedb_model::family::Destination::UNKNOWN,
         &mut Default::default(),
     )
     .filter(|(_, row)| row.is_ok())

@@ -8,6 +8,7 @@
 //! no revision has no marks.
 
 use super::{Extension, Field, Schema, Table, former_names};
+use crate::family::Origin;
 use crate::query::QueryDef;
 use crate::{Cells, CellsRef, ColumnId, ColumnSet, TableId, Value};
 use serde::{Deserialize, Serialize};
@@ -188,7 +189,7 @@ impl Schema {
 
     /// Checks that a row which was exported after the migrations that it has `had` means the same in `table`. No column
     /// need show that it does not, since a migration may change only a unit. `has_member` says which columns the row gives.
-    /// A tag counts meanings from its world's first game, so only that of a world which `is_related` says anything here.
+    /// A tag counts meanings from its world's first game, so only a relative's can be compared with this world's.
     /// The error is a sentence for an operator.
     pub fn check_exported(
         &self,
@@ -196,11 +197,20 @@ impl Schema {
         has_member: impl Fn(&str) -> bool,
         had: &[String],
         ignored: &[String],
-        is_related: bool,
+        origin: Origin,
     ) -> Result<(), String> {
         let here = self.migrations_of(table);
-        let had = Vec::from_iter(had.iter().filter(|name| is_related || !former_names::is_tag(name)));
+        let (had, unmatched): (Vec<_>, Vec<_>) =
+            had.iter().partition(|name| origin == Origin::Relative || !former_names::is_tag(name));
         let counts = |name: &&String| !ignored.contains(name);
+        let is_ambiguous =
+            |tag: &&String| origin == Origin::Stranger && former_names::concerns(tag, &has_member);
+        if let Some(tag) = unmatched.into_iter().filter(counts).find(is_ambiguous) {
+            return Err(format!(
+                "it was exported with the migration `{tag}`, by which a name got another meaning. That world's game had \
+                 other code, so this one may take the name in an earlier meaning"
+            ));
+        }
         if let Some(name) = here.iter().copied().filter(counts).find(|name| !had.contains(name)) {
             return Err(format!("it was exported without the migration `{name}`, which this world has had"));
         }

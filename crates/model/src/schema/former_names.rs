@@ -99,6 +99,11 @@ impl Evolution {
 }
 
 impl Schema {
+    /// Whether any table or column has a name that has had another meaning.
+    pub fn has_tags(&self) -> bool {
+        self.tables.iter().any(|table| !self.tags(table.id).is_empty())
+    }
+
     /// The tags of a table's names, each with the member of a row that it is for. The table's own is for none.
     pub(super) fn tags(&self, id: TableId) -> Vec<(Option<String>, String)> {
         let Some(table) = self.table(id) else { return Vec::new() };
@@ -116,4 +121,9 @@ impl Schema {
 /// Whether an export lists this as a tag, and not as a migration.
 pub(super) fn is_tag(listed: &str) -> bool {
     listed.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u32>().is_ok())
+}
+
+/// Whether a tag is for a row's table or for one of its members.
+pub(super) fn concerns(tag: &str, has_member: impl Fn(&str) -> bool) -> bool {
+    tag.rsplit_once('#').is_some_and(|(name, _)| name == TABLE || has_member(name))
 }

@@ -4,7 +4,7 @@ use super::{new_row, read_unambiguous};
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
-use zonedb_model::family::Family;
+use zonedb_model::family::{Destination, Origin};
 use zonedb_model::minting::Source;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Contents;
@@ -60,8 +60,8 @@ pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> 
 pub struct SharedRows<'a> {
     pub schema: &'a Schema,
     pub contents: Contents,
-    /// That of the world which is to take the rows.
-    pub family: Family,
+    /// The world that is to take the rows.
+    pub destination: Destination,
     /// The migrations in which an export may differ from that world.
     pub ignored_migrations: Vec<String>,
 }
@@ -71,7 +71,7 @@ impl<'a> SharedRows<'a> {
         Self {
             schema,
             contents: Contents::default(),
-            family: Family::Unknown,
+            destination: Destination::UNKNOWN,
             ignored_migrations: Vec::new(),
         }
     }
@@ -82,9 +82,9 @@ impl<'a> SharedRows<'a> {
         })?;
         if source.is_some() || migrations.is_some() {
             let mut migrations = migrations.unwrap_or_default();
-            let is_related = self.family.may_have(source.as_ref());
+            let origin = self.destination.origin_of(source.as_ref());
             for (name, rows) in &tables {
-                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default(), is_related)?;
+                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default(), origin)?;
             }
         }
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
@@ -114,14 +114,14 @@ impl<'a> SharedRows<'a> {
         name: &str,
         rows: &[&RawValue],
         had: &[String],
-        is_related: bool,
+        origin: Origin,
     ) -> Result<(), String> {
         let Some(table) = self.schema.table_named(name) else { return Ok(()) };
         let has_member = |member: &str| {
             rows.iter().any(|row| read_unambiguous(row.get()).is_ok_and(|it| it.get(member).is_some()))
         };
         let check =
-            |had| self.schema.check_exported(table.id, has_member, had, &self.ignored_migrations, is_related);
+            |had| self.schema.check_exported(table.id, has_member, had, &self.ignored_migrations, origin);
         let past = self.schema.exported_past(table.id);
         check(had).map_err(|why| {
             let how = match check(&past) {

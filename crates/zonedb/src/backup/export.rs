@@ -39,6 +39,7 @@ such a file back, with the same keys. DuckDB reads it too:
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
 Each line names its cluster and any other minters of its keys, since a key is unique only within one world. It also names
 any migrations that its row has had. A name that has had another meaning in the world counts as one, such as gold#2.
+The lines' `game` is then a checksum of the game's code.
 A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to all keys, and a load
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
@@ -143,7 +144,8 @@ fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &
     let claims = Claims::of_world(&restored.shards, restored.world.grid);
     write_claims(&claims, &folder.join(CLAIMS_FILE))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
-    let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family));
+    let game = zonedb_script::code_checksum(&restored.game).filter(|_| schema.has_tags());
+    let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family, game));
     let mut shared_source = minters.plain_source();
     for table in tables {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));

@@ -12,11 +12,11 @@ use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
 use std::path::PathBuf;
 use std::time::Duration;
-use zonedb_model::family::Family;
+use zonedb_model::family::Destination;
 use zonedb_model::minting::{Minter, Source};
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Game, Schema};
 use zonedb_model::{HistoryId, NewRow};
-use zonedb_operator::{Error, JobFile, ParsedRow};
+use zonedb_operator::{Error, JobFile, Operator, ParsedRow};
 use zonedb_protocol::json;
 use zonedb_server::access::Access;
 
@@ -108,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let (schema, family) = (&map.game.schema, operator.family().await?);
+    let (schema, destination) = (&map.game.schema, destination(&operator, &map.game).await?);
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
@@ -124,9 +124,13 @@ pub async fn run(args: Args) -> Result<()> {
                 });
                 Box::new(rows.fuse().map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => {
-                Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, family, &mut claims))
-            }
+            None => Box::new(json_lines(
+                decode_json(input),
+                schema,
+                &args.ignore_migrations,
+                destination,
+                &mut claims,
+            )),
         };
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
@@ -160,6 +164,11 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// The world that runs this game, as an export is compared with it.
+pub async fn destination(operator: &Operator, game: &Game) -> Result<Destination> {
+    Ok(Destination { family: operator.family().await?, game: zonedb_script::code_checksum(game) })
+}
+
 /// What to do about a load that has failed after its rows were checked.
 fn advice(error: &Error, has_name: bool) -> &'static str {
     match (error, has_name) {
@@ -178,14 +187,14 @@ pub fn json_lines(
     input: impl BufRead,
     schema: &Schema,
     ignored: &[String],
-    family: Family,
+    destination: Destination,
     claims: &mut Claims,
 ) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema, ignored, family, claims).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, schema, ignored, destination, claims).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -205,6 +214,7 @@ struct Line {
     minters: BTreeSet<Minter>,
     #[serde(default)]
     has_unknown_family: bool,
+    game: Option<u32>,
     migrations: Option<Vec<String>>,
     claim: Option<Claim>,
 }
@@ -213,17 +223,17 @@ fn row(
     line: &str,
     schema: &Schema,
     ignored: &[String],
-    family: Family,
+    destination: Destination,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, minters, has_unknown_family, migrations, claim } =
+    let Line { table, row, cluster, ancestors, minters, has_unknown_family, game, migrations, claim } =
         serde_json::from_str(line).map_err(|why| {
             anyhow!(
                 "{}: see `zonedb load --help` for the format",
                 why.to_string().replace(" at line 1 column ", " at character ")
             )
         })?;
-    let source = cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family });
+    let source = cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family, game });
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         let has_member = |name: &str| row.0.get(name).is_some();
         schema
@@ -232,7 +242,7 @@ fn row(
                 has_member,
                 &migrations.unwrap_or_default(),
                 ignored,
-                family.may_have(source.as_ref()),
+                destination.origin_of(source.as_ref()),
             )
             .map_err(|why| {
                 anyhow!(

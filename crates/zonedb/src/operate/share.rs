@@ -73,7 +73,8 @@ pub async fn share(
 ) -> Result<String> {
     let map = operator.latest_map().await?;
     ensure!(!map.game.schema.shared_tables().is_empty(), "the published game has no shared table");
-    let mut rows = SharedRows { family: operator.family().await?, ..SharedRows::new(&map.game.schema) };
+    let destination = super::load::destination(operator, &map.game).await?;
+    let mut rows = SharedRows { destination, ..SharedRows::new(&map.game.schema) };
     read(&mut rows)?;
     if only_check {
         operator.check_share(&rows.contents).await?;

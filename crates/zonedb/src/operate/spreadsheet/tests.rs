@@ -209,7 +209,7 @@ fn no_file_with_one_slip_is_read_as_fewer_rows() {
             file.as_bytes(),
             schema,
             &[],
-            zonedb_model::family::Family::Unknown,
+            zonedb_model::family::Destination::UNKNOWN,
             &mut Default::default(),
         )
         .try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))

@@ -141,14 +141,21 @@ async fn relatives_that_have_passed_a_name_to_different_columns_refuse_each_othe
     assert!(stderr_of_failure(give(&unlike, &["load", "carried"], &line).await).contains("another meaning"));
 }
 
-/// The bug seals-3 is open for a stranger that was founded with an older game.
+/// Bug seals-3.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "Loaded 1 rows")]
 async fn a_stranger_with_the_first_game_refuses_a_later_meaning() {
     let _turn = take_turn().await;
     let (old, new) = tokio::join!(with_a_chest(1), with_a_chest(2));
     let copper = GOLD.replace("gold", "copper");
     stdout(publish(&old, &game(&copper), &["--drop", "chest.gold,ware.gold"]).await);
     stdout(publish(&old, &game(&format!("{GOLD}.was('copper')")), &[]).await);
-    stderr_of_failure(give(&new, &["load", "moved"], exported(&old, "chest.jsonl").await).await);
+    stdout(give(&old, &["share", "ware.csv"], "id,gold\n1,5\n").await);
+    let moved = Cluster::start_out_of_turn(one_zone()).await;
+    stdout(publish(&moved, &game(&format!("{GOLD}.was('copper')")), &["--for-load"]).await);
+    for command in [["load", "chest.jsonl"], ["share", "shared-tables.json"]] {
+        let file = exported(&old, command[1]).await;
+        assert!(stderr_of_failure(give(&new, &command, &file).await).contains("gold#2"));
+        stdout(new.cli(&[&command[..], &["--ignore-migrations", "gold#2"]].concat()).await);
+        stdout(give(&moved, &command, &file).await);
+    }
 }
