@@ -495,10 +495,18 @@ async fn a_copy_leads_no_command_to_live_nodes_that_have_yet_to_answer_it() {
     }
 }
 
-/// Bug bolts-4. The copy lacks the third node, which is paused while a node with an empty folder joins the copy.
+/// Bug bolts-4. The copy lacks the fourth node, which is paused while a node with an empty folder joins the copy.
 #[tokio::test]
 async fn a_node_that_joins_a_copy_leads_no_command_to_a_live_node() {
-    let (live, _client) = one_zone().await;
+    let grid = Grid { columns: 2, rows: 1, zone_mm: 100_000 };
+    let arrange = |map: &mut Map| {
+        let [one, other] = &mut map.placements[..] else { unreachable!() };
+        for (placement, last) in [(&mut map.directory, 2), (one, 2), (other, 3)] {
+            placement.replicas.iter_mut().zip([0, 1, last]).for_each(|(it, node)| it.1 = node_id(node));
+            placement.writer = node_id(0);
+        }
+    };
+    let live = Cluster::start(Shape { grid, nodes: 4, gateways: 0, arrange, ..Shape::default() }).await;
     let original = async || live.operator.survey(None, Duration::from_secs(2)).await.ok()?.pop()?.timeline;
     let original = eventually("the live timeline", original).await;
     let mut copies = copy_all(&live);
@@ -506,18 +514,18 @@ async fn a_node_that_joins_a_copy_leads_no_command_to_a_live_node() {
     for copy in &mut copies {
         start_for_staging(copy).await;
     }
-    live.nodes[2].pause();
+    live.nodes[3].pause();
     newcomer.set("--id", 9);
     newcomer.set("--secret", STAGING_SECRET);
     newcomer.start();
     let address = newcomer.address.to_string();
     let operator = Operator::new(vec![address.clone()], ADMIN_TOKEN);
     eventually("the newcomer", async || operator.map().await.ok()?.node_at(&address)).await;
-    live.nodes[2].resume();
+    live.nodes[3].resume();
     let reaches_the_copy = async || {
         let surveys = operator.survey(None, Duration::from_secs(2)).await.ok()?;
         assert!(surveys.iter().all(|it| it.timeline != Some(original)), "a live node answered");
-        (surveys.len() == 3).then_some(())
+        (surveys.len() == 4).then_some(())
     };
     eventually("every node of the copy", reaches_the_copy).await;
 }
