@@ -6,7 +6,7 @@ use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_model::family::Family;
 use zonedb_model::minting::{BLOCK, Minter, Source, each_key};
 use zonedb_model::schema::Table;
-use zonedb_model::{Grid, HistoryId, Key, Row};
+use zonedb_model::{FastSet, Grid, HistoryId, Key, Row, RowId};
 use zonedb_shard::Shard;
 
 /// A world's records of its keys.
@@ -14,6 +14,7 @@ pub struct Minters {
     cluster: HistoryId,
     family: Family,
     game: Option<u32>,
+    online: FastSet<RowId>,
     grid: Grid,
     /// By shard.
     spans: Vec<Vec<KeySpan>>,
@@ -28,7 +29,9 @@ impl Minters {
         let spans = restored.shards.iter().map(Shard::key_spans).collect();
         let (cluster, grid) = (restored.world.history, restored.world.grid);
         let counters = restored.shards.iter().map(Shard::minted).collect();
-        let mut minters = Self { cluster, family, game, grid, spans, counters, unrecorded: BTreeMap::new() };
+        let online = Shard::online_at_cut(&restored.shards);
+        let mut minters =
+            Self { cluster, family, game, online, grid, spans, counters, unrecorded: BTreeMap::new() };
         for key in Shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
@@ -55,7 +58,7 @@ impl Minters {
         each_key(table, Some(row.id.key()), &row.cells, |key| {
             source.minters.extend(self.minter_of(key).filter(|minter| Some(*minter) != plain.minter_of(key)));
         });
-        source
+        Source { online: self.online.contains(&row.id), ..source }
     }
 
     /// A key in no span may have been loaded at the first cluster version, which kept no record. But any client can put a

@@ -319,6 +319,9 @@ pub enum AroundLoad {
     ClaimKeys(Vec<crate::minting::KeySpan>),
     /// The outcome's value is the digest with which the shard holds this job, or null. It takes cluster version 2.
     ReadJob(u64),
+    /// [`Ask::Load`], or `Make` if it has `after`. The players of the `online` rows are owed their disconnect hook, which runs
+    /// once the game is newer than `game_version`. It takes cluster version 2.
+    MakeOnline { load: Load, after: Option<Position>, online: Vec<RowId>, game_version: u64 },
 }
 
 /// A job that may be run again.

@@ -29,6 +29,9 @@ pub struct Source {
     /// The checksum of its game's code, if a name has had several meanings there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub game: Option<u32>,
+    /// The row's player was online there, and is owed its disconnect hook.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub online: bool,
 }
 
 /// The cluster that has minted the keys of one shard, from one key on.
@@ -54,6 +57,7 @@ impl Source {
             minters: BTreeSet::new(),
             has_unknown_family: false,
             game: None,
+            online: false,
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
 use zonedb_format::versions::ClusterVersion;
-use zonedb_model::{NewRow, NodeId, Place, Position, RowId, ShardId, Value};
+use zonedb_model::{FastSet, NewRow, NodeId, Place, Position, RowId, ShardId, Value};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -52,11 +52,11 @@ impl Operator {
         let (mut cutter, mut sender) = (Cutter::new(&map, zonedb_net::random()), Sender::new(self, &map));
         for row in rows {
             if let Some(part) = cutter.push(row)? {
-                sender.send(part, Purpose::ReserveAndMake).await?;
+                sender.send(part, Purpose::ReserveAndMake, Vec::new()).await?;
             }
         }
         for part in cutter.finish()? {
-            sender.send(part, Purpose::ReserveAndMake).await?;
+            sender.send(part, Purpose::ReserveAndMake, Vec::new()).await?;
         }
         sender.finish().await
     }
@@ -67,10 +67,14 @@ impl Operator {
         map: &Arc<Map>,
         parts: impl Iterator<Item = Result<(ShardId, Load)>>,
         purpose: Purpose,
+        online: &FastSet<RowId>,
     ) -> Result<u64> {
         let mut sender = Sender::new(self, map);
         for part in parts {
-            sender.send(part?, purpose).await?;
+            let (shard, load) = part?;
+            let ids = load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key?)));
+            let online = ids.filter(|id| online.contains(id)).collect();
+            sender.send((shard, load), purpose, online).await?;
         }
         sender.finish().await
     }
@@ -184,6 +188,14 @@ fn route(
     Ok((shard, false))
 }
 
+fn ask_to_make(load: Load, after: Option<Position>, online: Vec<RowId>, game_version: u64) -> Ask {
+    match (after, online.is_empty()) {
+        (None, true) => Ask::Load(load),
+        (Some(after), true) => Ask::AroundLoad(AroundLoad::Make { load, after }),
+        (_, false) => Ask::AroundLoad(AroundLoad::MakeOnline { load, after, online, game_version }),
+    }
+}
+
 /// Sends each shard's parts one after another.
 struct Sender<'a> {
     operator: &'a Operator,
@@ -215,7 +227,13 @@ impl<'a> Sender<'a> {
         }
     }
 
-    async fn send(&mut self, (shard, load): (ShardId, Load), purpose: Purpose) -> Result<()> {
+    /// `online` are those of its rows whose players are owed their disconnect hook.
+    async fn send(
+        &mut self,
+        (shard, load): (ShardId, Load),
+        purpose: Purpose,
+        online: Vec<RowId>,
+    ) -> Result<()> {
         let (answered, next) = oneshot::channel();
         let previous = std::mem::replace(&mut self.writers[usize::from(shard.0)], next);
         let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
@@ -230,8 +248,8 @@ impl<'a> Sender<'a> {
             let delivery = async {
                 let ask = match purpose {
                     Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
-                    Purpose::MakeHeld => Ask::Load(load),
                     _ if map.cluster_version < ClusterVersion::SECOND => Ask::Load(load),
+                    Purpose::MakeHeld => ask_to_make(load, None, online, map.game_version),
                     Purpose::Make | Purpose::ReserveAndMake => {
                         let after = match reached {
                             Some(position) => position,
@@ -242,7 +260,7 @@ impl<'a> Sender<'a> {
                                     .1
                             }
                         };
-                        Ask::AroundLoad(AroundLoad::Make { load, after })
+                        ask_to_make(load, Some(after), online, map.game_version)
                     }
                 };
                 operator.ask_writer_for_position(shard, ask, &mut writer).await

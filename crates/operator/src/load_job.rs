@@ -27,6 +27,8 @@ pub struct CheckedLoad {
     pub count: u64,
     /// How many of them no earlier run of its job has made.
     pub missing: u64,
+    /// The rows whose players were online at their export. Each gets its disconnect hook after the next publish.
+    pub online: FastSet<RowId>,
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
@@ -74,12 +76,29 @@ impl Operator {
             Load::job_of(name.map_or_else(zonedb_net::random, |name| {
                 first_word(&digest::digest(&SHA256, name.as_bytes()))
             }));
+        let mut online = FastSet::default();
+        let rows = rows.inspect(|(_, row)| {
+            if let Ok((row, Some(Source { online: true, .. }))) = row
+                && map.game.schema.presence == Some(row.table)
+            {
+                online.extend(row.key.map(|key| RowId::new(row.table, key)));
+            }
+        });
         let (spool, keys, count) = read(&map, id, rows)?;
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
         let records = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
-        let mut load =
-            CheckedLoad { count, missing: 0, map, job, file: records, is_known_by_file: false, spool, keys };
+        let mut load = CheckedLoad {
+            count,
+            missing: 0,
+            online,
+            map,
+            job,
+            file: records,
+            is_known_by_file: false,
+            spool,
+            keys,
+        };
         match (self.ask_about_job(&load, AroundLoad::CheckJob).await, name.zip(file)) {
             (Err(error @ Error::JobHasOtherRows(_)), Some((name, file))) => {
                 if load.map.cluster_version >= ClusterVersion::SECOND {
@@ -95,7 +114,8 @@ impl Operator {
             (checked, _) => checked?,
         }
         self.check_keys(&load.map, &load.keys).await?;
-        load.missing = self.send_parts(&load.map, load.spool.parts(), Purpose::Try).await?;
+        load.missing =
+            self.send_parts(&load.map, load.spool.parts(), Purpose::Try, &FastSet::default()).await?;
         if let Some([_, migrations]) = load.file.filter(|_| load.is_known_by_file && load.missing > 0)
             && !self.holds(&load, migrations).await?
         {
@@ -129,7 +149,7 @@ impl Operator {
     /// Makes the missing rows of a load that has begun. It is not one transaction: after an error, some of them are there.
     pub async fn finish_load(&self, load: &CheckedLoad) -> Result<()> {
         let purpose = if load.job.is_some() { Purpose::MakeHeld } else { Purpose::Make };
-        self.send_parts(&load.map, load.spool.parts(), purpose).await.map(drop)
+        self.send_parts(&load.map, load.spool.parts(), purpose, &load.online).await.map(drop)
     }
 
     /// A zone agrees to any digest for a job that it does not hold.

@@ -47,7 +47,7 @@ mod watchdog;
 pub use budget::TimeLimit;
 pub use loading::begin_loading;
 pub use migrate::may_follow;
-pub use program::{Bundle, code_checksum};
+pub use program::{Bundle, code_checksum, is_at_rest};
 pub use runtime::Observer;
 pub use signatures::Signatures;
 pub use sources::{Sources, read_text};

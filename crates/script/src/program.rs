@@ -66,6 +66,11 @@ pub fn code_checksum(game: &Game) -> Option<u32> {
     Some(crc32fast::hash(&zonedb_model::codec::encode(&Vec::from_iter(own.map(|(_, it)| &it.code)))))
 }
 
+/// Whether a game was made by [`Sources::at_rest`].
+pub fn is_at_rest(game: &Game) -> bool {
+    unpack(&game.program).is_ok_and(|(program, _)| program.entry == AT_REST_ENTRY)
+}
+
 impl Program {
     pub fn build(sources: &Sources) -> Result<Self, String> {
         if sources.bytes() > SOURCE_LIMIT_BYTES + sources.wrapper_bytes {

@@ -55,6 +55,9 @@ pub enum Status {
     /// No writer of its row has heard its gateway for this long. The silence is counted here and not in the node,
     /// because the row's last writer may have heard a gateway that this one never has.
     Silent(Stopwatch),
+    /// It has no gateway. Its player was online in the world that the row was loaded from, and it lapses once the game is
+    /// newer than this version. It takes cluster version 2.
+    Loaded(u64),
 }
 
 /// A player's latest kick, for as long as it may still have to take effect.

@@ -302,9 +302,10 @@ pub fn size(request: &Request) -> usize {
                 name.len() + args.view().bytes().len()
             }
             Ask::Call(call) => call.args.view().bytes().len(),
-            Ask::Load(load) | Ask::AroundLoad(AroundLoad::Try(load) | AroundLoad::Make { load, .. }) => {
-                load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
-            }
+            Ask::Load(load)
+            | Ask::AroundLoad(
+                AroundLoad::Try(load) | AroundLoad::Make { load, .. } | AroundLoad::MakeOnline { load, .. },
+            ) => load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum(),
             Ask::Locate(_)
             | Ask::Head(_)
             | Ask::Close(..)

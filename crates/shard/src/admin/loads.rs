@@ -5,6 +5,7 @@
 use super::jobs;
 use crate::limits::shorten;
 use crate::outputs::Held;
+use crate::presence::leases;
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
@@ -18,7 +19,24 @@ use zonedb_model::logic::Host;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
-pub fn serve_load(mut tx: Transaction, schema: &Schema, load: &Load) -> Held {
+pub fn serve_load(tx: Transaction, schema: &Schema, load: &Load) -> Held {
+    make(tx, schema, load, None, |_| {})
+}
+
+/// For `after`, see [`AroundLoad::Make`]. `prepare` runs only if the rows are made, and before any of them departs.
+fn make(
+    mut tx: Transaction,
+    schema: &Schema,
+    load: &Load,
+    after: Option<Position>,
+    prepare: impl FnOnce(&mut Transaction),
+) -> Held {
+    let system_state = &tx.state.system_state;
+    if jobs::last_part(system_state, load.id).is_none()
+        && after.is_some_and(|after| jobs::may_have_forgotten(system_state, after))
+    {
+        return tx.reply(Ok(Answer::Unknown));
+    }
     let done = Outcome::Committed(Value::Int(load.rows.len() as i64));
     if let Some(position) = made_by(&tx, load) {
         rare!("shard: load sent again");
@@ -29,6 +47,7 @@ pub fn serve_load(mut tx: Transaction, schema: &Schema, load: &Load) -> Held {
         Ok(plan) if tx.overloads(&plan) => return tx.reply(Err(Decline::Overloaded)),
         Ok(plan) => {
             revive_trails(&mut tx, load);
+            prepare(&mut tx);
             tx.carry_out(plan, schema);
             done
         }
@@ -45,10 +64,12 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
         AroundLoad::Try(ref load) => {
             plan_load(&mut tx, schema, load).map(|_| Value::Int(load.rows.len() as i64))
         }
-        AroundLoad::Make { ref load, after } => {
-            let is_unknown = jobs::last_part(system_state, load.id).is_none()
-                && jobs::may_have_forgotten(system_state, after);
-            return if is_unknown { tx.reply(Ok(Answer::Unknown)) } else { serve_load(tx, schema, load) };
+        AroundLoad::Make { ref load, after } => return make(tx, schema, load, Some(after), |_| {}),
+        AroundLoad::MakeOnline { ref load, after, ref online, game_version } => {
+            let prepare = |tx: &mut Transaction| {
+                online.iter().for_each(|row| leases::open_loaded(tx, *row, game_version))
+            };
+            return make(tx, schema, load, after, prepare);
         }
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))

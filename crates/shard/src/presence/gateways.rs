@@ -39,6 +39,7 @@ pub struct Review<'a> {
     pub wall: Timestamp,
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
+    pub game_version: u64,
     /// The row's disconnect hook has lately gone beyond a limit.
     pub is_resting: bool,
 }

@@ -34,7 +34,7 @@ use zonedb_format::shard::stopwatch::{Reading, Stopwatch};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::{CallId, Cells, Moment, RowId, SessionId, Timestamp, rare};
+use zonedb_model::{CallId, Cells, GatewayId, Moment, RowId, SessionId, Timestamp, rare};
 
 fn needs_review(leases: &Leases, row: RowId, review: Review) -> bool {
     leases.kick.as_ref().is_some_and(|kick| kicks::needs_review(kick, review))
@@ -72,8 +72,10 @@ fn reviewed(leases: &Leases, row: RowId, review: Review) -> Option<Vec<Lease>> {
 }
 
 /// This lease with its status brought up to date. The clock that dated it may have been hours ahead.
-fn updated(lease: &Lease, Review { wall, steady, gateways, .. }: Review) -> Lease {
+fn updated(lease: &Lease, Review { wall, steady, gateways, game_version, .. }: Review) -> Lease {
     let status = match lease.status {
+        Status::Loaded(version) if game_version <= version => lease.status,
+        Status::Loaded(_) => Status::Closed(wall),
         Status::Closed(since) => Status::Closed(since.min(wall)),
         _ if gateways.is_heard(lease.gateway) => Status::Open,
         Status::Open | Status::Unheard(_) => {
@@ -98,6 +100,15 @@ fn is_over(lease: &Lease, Review { wall, gateways, .. }: Review) -> bool {
 /// A lease that is over, as if it had lapsed only at `wall`.
 fn renewed(lease: Lease, wall: Timestamp) -> Lease {
     Lease { status: if lease.is_closed() { Status::Closed(wall) } else { Status::Orphaned(wall) }, ..lease }
+}
+
+/// Makes a loaded row's player online, as it was in the world that the row is from. Its disconnect hook may need any row, so
+/// that waits for the publish which follows the last load.
+pub fn open_loaded(tx: &mut Transaction, row: RowId, game_version: u64) {
+    let mut leases = tx.state.system_state.leases.get(&row).cloned().unwrap_or_default();
+    let status = Status::Loaded(game_version);
+    leases.held.push(Lease { session: SessionId(0), connection: 0, gateway: GatewayId(0), status });
+    tx.note(SystemChange::Leases(row, Some(Leases { online: true, ..leases })));
 }
 
 /// Runs a hook, and returns what to carry out once the leases have changed.
@@ -162,7 +173,13 @@ fn runs_hook(state: &State, row: RowId, review: Review) -> bool {
 pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
     let (wall, watch) = (context.wall, &mut writer.lease_watch);
     let now = if Bug::TimeSilenceByWallClock.is_planted() { Moment(wall.0) } else { gateways.now() };
-    let review = Review { wall, steady: Reading { now, ..watch.looked_at.0 }, gateways, is_resting: false };
+    let review = Review {
+        wall,
+        steady: Reading { now, ..watch.looked_at.0 },
+        gateways,
+        game_version: context.game_version,
+        is_resting: false,
+    };
     watch.looked_at = (review.steady, wall);
     if wall >= watch.next_scan || watch.next_scan - wall > LEASE_CHECK_EVERY {
         watch.next_scan = wall + LEASE_CHECK_EVERY;

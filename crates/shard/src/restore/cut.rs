@@ -4,12 +4,14 @@
 //! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
 
 use crate::shard::Shard;
+use crate::state::State;
 use std::collections::BTreeMap;
 use zonedb_format::log::Batch;
 use zonedb_format::minting::KeySpan;
-use zonedb_format::shard::mail::{DeferredTask, Envelope};
+use zonedb_format::shard::mail::{Content, DeferredTask, Envelope};
+use zonedb_format::shard::row_metadata::RowMetadata;
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
+use zonedb_model::{FastMap, FastSet, Position, Row, RowId, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,9 +95,19 @@ impl Shard {
         }
     }
 
-    /// How many of its players have had their connect hook, and are owed their disconnect hook.
-    pub fn online_count(&self) -> usize {
-        self.state().system_state.leases.values().filter(|leases| leases.online).count()
+    /// The players who have had their connect hook, and are owed their disconnect hook. `shards` are as for
+    /// [`Shard::rows_at_cut`].
+    pub fn online_at_cut(shards: &[Self]) -> FastSet<RowId> {
+        let mut online = FastSet::default();
+        for state in shards.iter().map(Self::state) {
+            online.extend(state.system_state.leases.iter().filter(|(_, it)| it.online).map(|(row, _)| *row));
+            for envelope in under_way(shards, state) {
+                let Content::Bundle { rows, .. } = &*envelope.content else { continue };
+                let is_online = |it: &&RowMetadata| it.extras.leases.as_ref().is_some_and(|it| it.online);
+                online.extend(rows.iter().map(|(_, metadata)| metadata).filter(is_online).map(|it| it.id));
+            }
+        }
+        online
     }
 
     /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
@@ -115,10 +127,7 @@ impl Shard {
     /// The same, and the rows of large owners that are deleted but still stored.
     pub(crate) fn stored_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
         shards.iter().map(Self::state).flat_map(|state| {
-            let under_way = state.system_state.outbox.iter().flat_map(|(to, queue)| {
-                queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))
-            });
-            let moving = under_way.flat_map(Envelope::transits).map(|transit| transit.row);
+            let moving = under_way(shards, state).flat_map(Envelope::transits).map(|transit| transit.row);
             // The shared shard may be half way through a change, which it would finish before anyone saw its rows.
             let parts = state.system_state.staged.values().filter(|_| state.is_applying_upload());
             let edits: FastMap<_, _> = parts.flat_map(|part| part.iter().cloned()).collect();
@@ -149,4 +158,11 @@ impl Shard {
         let system_state = &self.state().system_state;
         system_state.key_history.next_count(system_state.minted)
     }
+}
+
+/// The envelopes that one of `shards` has sent, and that their receivers have yet to take.
+fn under_way<'a>(shards: &'a [Shard], state: &'a State) -> impl Iterator<Item = &'a Envelope> {
+    state.system_state.outbox.iter().flat_map(|(to, queue)| {
+        queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))
+    })
 }

@@ -44,7 +44,7 @@ A line's `claim` says which account has its key. FOLDER/claims.ndjson has the cl
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
-All the tables are of one moment. Timers, messages that were under way, and who was online are not exported.";
+All the tables are of one moment. A line has `online` if its player was. Timers and messages under way are not exported.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -76,16 +76,28 @@ pub async fn run(args: Args) -> Result<()> {
         let parent = backup.commands().map(|commands| Command::restored_from(&commands));
         let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
         let count = write_tables(&restored, family, &args.tables, &args.folder)?;
-        if let online @ 1.. = restored.shards.iter().map(Shard::online_count).sum::<usize>() {
-            eprintln!(
-                "warning: {online} players were online, and a world that loads their rows will not run `onDisconnect` for \
-                 them. To move a world, stop its gateways, and export it again until this warning has gone"
-            );
-        }
+        warn_of_online(&restored.shards);
         println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
         Ok(())
     })
     .await
+}
+
+fn warn_of_online(shards: &[Shard]) {
+    let mut online = Shard::online_at_cut(shards);
+    if let count @ 1.. = online.len() {
+        eprintln!(
+            "warning: {count} players were online. A world that loads their rows runs `onDisconnect` for them only if it was \
+             published with --for-load"
+        );
+        Shard::rows_at_cut(shards).for_each(|row| _ = online.remove(&row.id));
+    }
+    if let count @ 1.. = online.len() {
+        eprintln!(
+            "warning: {count} of them have no row, so no other world will run that hook. To move a world, stop its gateways, \
+             and export it again until this warning has gone"
+        );
+    }
 }
 
 /// A backup with one restore point, which has everything that was committed before this was called.

@@ -134,7 +134,11 @@ pub async fn run(args: Args) -> Result<()> {
         };
     let rows =
         rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
-    let load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
+    let mut load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
+    // A world in play has had its own hooks for these players.
+    if !zonedb_script::is_at_rest(&map.game) {
+        load.online.clear();
+    }
     if load.missing > 0 {
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
@@ -215,6 +219,8 @@ struct Line {
     #[serde(default)]
     has_unknown_family: bool,
     game: Option<u32>,
+    #[serde(default)]
+    online: bool,
     migrations: Option<Vec<String>>,
     claim: Option<Claim>,
 }
@@ -226,14 +232,15 @@ fn row(
     destination: Destination,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, minters, has_unknown_family, game, migrations, claim } =
+    let Line { table, row, cluster, ancestors, minters, has_unknown_family, game, online, migrations, claim } =
         serde_json::from_str(line).map_err(|why| {
             anyhow!(
                 "{}: see `zonedb load --help` for the format",
                 why.to_string().replace(" at line 1 column ", " at character ")
             )
         })?;
-    let source = cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family, game });
+    let source =
+        cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family, game, online });
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         let has_member = |name: &str| row.0.get(name).is_some();
         schema

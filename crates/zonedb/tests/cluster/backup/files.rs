@@ -159,6 +159,45 @@ async fn an_export_warns_of_players_who_are_owed_their_disconnect_hook() {
     assert!(warnings().await.contains("1 players were online"));
 }
 
+/// Bug crew-5. Player 1 is online at the export, and the hook needs a table that is loaded later.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_moved_world_sees_off_the_players_who_were_online_once_it_is_published() {
+    let game = "import { onConnect, onDisconnect } from 'zonedb';
+        export const player = table({ id: t.key(), at: t.position(), hooks: t.string().default('') });
+        export const sign = shared({ id: t.key(), text: t.string() });
+        const note = (ctx, text) => void ctx.update(player, ctx.key, { hooks: ctx.get(player, ctx.key).hooks + text });
+        export const came = onConnect(player, (ctx) => note(ctx, '+'));
+        export const went = onDisconnect(player, (ctx) => note(ctx, ctx.get(sign, 1)?.text ?? 'early'));";
+    let hooks = async |world: &Cluster| {
+        Vec::from_iter(rows(world, "player").await.iter().map(|it| it["hooks"].as_str().unwrap().to_owned()))
+    };
+    let _turn = take_turn().await;
+    let mut old = Cluster::start_out_of_turn(bare()).await;
+    stdout(publish(&old, game, &[]).await);
+    stdout(give(&old, &["load", "player.csv"], "id,at.x,at.y\n1,5,5\n2,5,5\n3,105,105\n").await);
+    old.add_gateway().start();
+    old.wait_ready().await;
+    let _clients = (old.client(Key(1)).await, old.client(Key(3)).await);
+    eventually("the connect hooks", async || (hooks(&old).await == ["+", "", "+"]).then_some(())).await;
+    let players = exported(&old, "player.jsonl").await;
+
+    let (mut moved, live) =
+        (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    for (world, flags) in [(&moved, &["--for-load"][..]), (&live, &[])] {
+        stdout(publish(world, game, flags).await);
+        stdout(give(world, &["load", "player.jsonl"], &players).await);
+    }
+    moved.nodes[0].terminate().await;
+    moved.nodes[0].start();
+    moved.wait_ready().await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    stdout(give(&moved, &["share", "sign.csv"], "id,text\n1,-\n").await);
+    stdout(publish(&moved, game, &[]).await);
+    eventually("the disconnect hooks", async || (hooks(&moved).await == ["+-", "", "+-"]).then_some(()))
+        .await;
+    assert_eq!(hooks(&live).await, ["+", "", "+"], "a world in play has seen its players off already");
+}
+
 /// Bugs backups-11 and leads-25.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default() {
