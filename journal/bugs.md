@@ -273,6 +273,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-empty-cells](bugs/x-empty-cells-change-meaning-within-a-load.md) | An interrupted CSV load read its empty cells in two ways | fixed |
 | [crew-3](bugs/crew-3-moved-world-repeats-a-tick.md) | A moved world ran a daily tick twice | fixed |
 | [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | partly fixed |
+| [x-short-pause](bugs/x-short-pause-counts-a-gateway-twice.md) | A node that was paused briefly counted a restarted gateway twice | fixed |
 | [bolts-3](bugs/bolts-3-relatives-share-a-tag.md) | Relatives that gave a name to different columns took each other's rows | fixed |
 | [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
 
@@ -345,6 +346,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | fixed |
+| [shift-1](bugs/shift-1-follower-breaks-an-old-gateways-link.md) | A follower sent a gateway of release 0.3 a reply that it could not decode | fixed |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
 | [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
 | [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |

@@ -48,4 +48,13 @@ Only keys of over 53 bits, which JavaScript clients cannot hold, or a registry t
 The argument above is sound, so the sentence of B1 that no key is minted twice was withdrawn, and the test that was expected to fail was deleted. A key is unique within one world. Where two worlds meet, a collision is now refused ([keys of two worlds](../keys-of-two-worlds.md)).
 The tests are `an_export_is_refused_by_another_world_that_has_minted_one_of_its_keys` and `inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from_a_stranger`, in `crates/zonedb/tests/cluster`.
 
-The argument was checked once more, and holds. `worlds_that_are_restored_from_two_backups_can_never_mint_the_same_key`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.
+## What is left
+
+No restore can tell these two histories apart:
+
+1. A world has two backups, and only the first is restored.
+2. The same, but the second has been restored at another site, and that world has minted keys.
+
+The restore reads only the first backup, which has the same bytes in both. The other restore is in the same position, so whatever keys one may choose, the other may choose too. Each draws its range at random ([backup-2341](backup-2341-two-backups-give-the-same-keys.md)), which makes a collision unlikely but cannot rule it out.
+
+No fix is left to try within keys of 53 bits. `worlds_that_are_restored_from_two_backups_can_never_mint_the_same_key`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.

@@ -97,5 +97,16 @@ The tests are in `crates/backup/tests/moments/retention.rs`, and `a_whole_copy_e
 
 The cost is that a move of all folders at once leaves up to one `--keep` of objects until an operator deletes them. So does each timeline that ended before the upgrade from release 0.3 was finalized, since nodes name no folder until then. The agent warns of both, and makes one more survey each minute.
 
-**Still open:** clones of whole disks, at the world's own addresses, have the world's inodes too. Every byte that they and the store can read is what a restart would give, and a restart must expire its past. So their agent expires the world's moments once it has run for the world's whole `--keep` while the world has stored nothing, or sooner if its own is shortened or the store is full.
-`a_whole_copy_never_expires_the_worlds_last_moment` is expected to fail. A clone of running machines is as before.
+## What is left
+
+No server can tell these two histories apart:
+
+1. The world stops, and starts again on its own disks.
+2. The world stops. Clones of its whole disks start at its addresses, with its secrets and its backup's location, and the world stays down.
+
+Every byte that the nodes, the agent and the store can read is the same, inodes included. In the first, the earlier moments must expire after `--keep`. In the second they must not, and do: once the clone has run for the world's whole `--keep`, or sooner if its own is shortened or the store is full.
+Keeping each timeline's last moment for good would only move the fault to the first history, where every restart would add a snapshot of the world that never expires.
+
+A clone of running machines has the world's timeline too. Once its logs are trimmed, it gives the answers of a world whose agent has been away for as long.
+
+No fix is left to try. `a_whole_copy_never_expires_the_worlds_last_moment`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.

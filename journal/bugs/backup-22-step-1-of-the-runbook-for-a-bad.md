@@ -24,3 +24,12 @@ The last good source can be published unchanged if the operator gives up the add
 
 `testing/known-bugs/backup/last_good_source_refused.py` showed the refusal up to commit 77cd9168. It was deleted, because the runbook describes that refusal.
 `backup::files::the_last_good_source_can_be_published_after_one_that_added_a_table` shows it again, and is expected to fail.
+
+## What is left
+
+No server can tell these two histories apart:
+
+1. Version 2 added a table and spoils data, and the operator publishes version 1 again in order to stop that.
+2. Version 2 added a table and is sound, and the operator publishes version 1 from a stale checkout.
+
+The world and the command are the same in both. The first should be accepted, but the second would lose the table or leave it without its logic, and a publish that loses data must be refused. So the operator has to say which it is, with `--drop` or `--break-handlers`, or by copying the declarations. The refusal names what is missing.

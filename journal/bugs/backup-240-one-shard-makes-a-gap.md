@@ -20,9 +20,16 @@ A writer also tells the agent where it took over, and how long ago by its steady
 
 Both arguments are about one shard at a time, so they now also serve when every shard lacks a writer, or no node answers. A survey without answers is taken to have the game that the agent knows, and is dropped if that has changed by the end of the outage.
 
-**No fix is possible for the rest:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, which is reported as B2 promises. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
-Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
 Holes of under 10 s were at first not reported, because `--at` then refuses the seconds around every slow election. [record-5](record-5-short-hole-in-a-backup-is-no-gap.md) ended that.
+
+## What is left
+
+A shard whose next writer finds transactions that the agent had not seen committed leaves a gap, which is reported. No server can tell these two histories apart:
+
+1. The writer and one follower have stored a call. The writer commits it, answers its player and is destroyed before it tells any server.
+2. The follower has stored the call, and the writer is destroyed just before its own sync. The next writer commits the call at the end of the outage.
+
+The followers, the agent and the store hold the same bytes in both. By B2, a moment in the middle of the outage must have the call in the first, and must not in the second. So the agent can store no such moment. No fix is left to try.
 
 ## Test
 

@@ -16,7 +16,7 @@ The procedure now stops all servers and puts back the folders that were copied b
 
 ## Test
 
-None. A script followed the old advice with a build of release 0.1, and was deleted with that build. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
+`old_folders::a_folder_of_release_0_2_keeps_a_format_that_it_can_read` is expected to fail. A script followed the old advice with a build of release 0.1, and was deleted with that build. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
 
 ## Cost
 
@@ -26,3 +26,16 @@ None.
 
 Releases 0.1 and 0.2 refuse an exported line for its member `cluster`. On real processes, release 0.2 loaded a small export, with a chosen and a generated key, once each line had only `table` and `row`. Release 0.1 refused the generated key. The manual now gives that way.
 Timers, messages and claims cannot go back, and the stop remains, since those releases cannot be changed.
+
+## What is left
+
+Going back loses what was written since the upgrade. These attempts to keep it failed, with release 0.2 on real processes, and a folder of its own to which this release had added one row:
+
+| Attempt | Result |
+|---|---|
+| Start release 0.2 on the folder | It refuses format 5 |
+| Set the folder's mark back to format 4 | It takes `identity.toml` for damaged |
+| Delete that file too, as it advises | The node starts, but answers no command |
+| Have it read this release's backup | It refuses format 3 |
+
+Those releases cannot be changed. All that remains is for this one to write their folders and speak their protocol, and so to run without the records on which the later fixes of lost data rest. That would bring back worse bugs than this one, so no fix is left to try.

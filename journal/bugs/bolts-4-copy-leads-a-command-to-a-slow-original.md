@@ -12,12 +12,16 @@ The fix of [seals-5](seals-5-publish-to-a-copy-drops-a-live-table.md) trusted an
 
 ## Fix
 
-Only an adopted folder can be such a copy. Its node now names as foreign each listed address to whose node it has no connection. Once it takes part, it names only those that it has tried to reach, since the nodes of a large cluster do not all meet.
+A node whose world may be a copy vouches only for the addresses at which a handshake of its own has proved the cluster's secret. It names the others as foreign. It probes each unproved address under a random name, when its map changes, a peer connects or a command asks.
+
+A world may be a copy if this node was adopted or any node has moved. A node that knows no other's incarnation yet assumes so too.
+
+The first fix doubted only in adopted nodes, and later only the addresses that they had dialled. A node with an empty folder that joined the copy still vouched for a paused live node.
 
 ## Test
 
-`fencing::a_copy_leads_no_command_to_live_nodes_that_have_yet_to_answer_it`.
+`fencing::a_copy_leads_no_command_to_live_nodes_that_have_yet_to_answer_it` and `a_node_that_joins_a_copy_leads_no_command_to_a_live_node`.
 
 ## Cost
 
-A command that has heard only adopted nodes does not dial a node that none of them reaches, unless `--join` lists it. By reading, a large copy that lacks some nodes still vouches for a live node that it has never dialled.
+In a cluster in which a node has moved or been replaced, each node makes one more handshake with every other. A command there does not dial a node that none of those it has asked has reached since their start, unless `--join` lists it.

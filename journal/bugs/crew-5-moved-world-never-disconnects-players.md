@@ -12,14 +12,18 @@ Who is online is kept beside the rows, as timers are, and an export has only row
 
 ## Fix
 
-The export warns while any player is owed that hook, and the manual says to wait for that warning to go.
+An export marks the line of each player who is online, also between two zones. A world that was published with `--for-load` makes such a row together with a lease that has no gateway. The hook may need any row, so the lease lasts until the next publish, which the manual puts after the last load. The player is then seen off like any other who has stayed away.
 
-**Still open:** a world that loads such an export all the same. The hook would have to run after the last file, since it may need any row, but a load cannot know which is last. Refusing those rows would also refuse the undoing of a bad publish, whose export is from a moment of play. The warning does not count a player who is between two zones.
+A world in play ignores the mark. Its lines come from its own past, as when a bad publish is undone, and it has run the hook already.
+
+## What is left
+
+A player who is online and has no row in the hooks' table has no line to mark. A line without a row would break every reader of exports, and a file beside them is lost when lines are picked out or piped. The export counts such players in a warning. A file of its own for them has not been tried.
 
 ## Test
 
-`backup::files::an_export_warns_of_players_who_are_owed_their_disconnect_hook`. `testing/known-bugs/crew/5_moved_world_never_disconnects_its_players.py` is expected to fail.
+`backup::files::a_moved_world_sees_off_the_players_who_were_online_once_it_is_published` and `an_export_warns_of_players_who_are_owed_their_disconnect_hook`. `testing/known-bugs/crew/5_moved_world_never_disconnects_its_players.py` showed the bug for a player with a row. It now has one without, and is expected to fail.
 
 ## Cost
 
-A move waits for the hooks, and an export of a world in play prints a warning.
+Cluster version 2 has one more request and one more status of a lease. An export of a world in play prints a warning.

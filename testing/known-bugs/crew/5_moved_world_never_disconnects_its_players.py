@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A player who is online at a world's export never gets `onDisconnect` in the moved world, and gets `onConnect` again.
+"""A player who is online without a row at a world's export never gets `onDisconnect` in the moved world.
 
 --control: the export waits until the old world has run `onDisconnect`.
 """
@@ -10,21 +10,22 @@ from launcher import Stage, eventually, is_listening, judge, require
 from world_kit import CONTROL, Client, World
 
 GAME = """import { onConnect, onDisconnect, t, table } from "zonedb";
-export const player = table({ id: t.key(), hooks: t.string().default("") });
-const note = (ctx, sign) => void ctx.update(player, ctx.key, { hooks: ctx.get(player, ctx.key).hooks + sign });
+export const player = table({ id: t.key() });
+export const book = table({ id: t.key(), hooks: t.string().default("") });
+const note = (ctx, sign) => void ctx.update(book, ctx.key, { hooks: ctx.get(book, ctx.key).hooks + sign });
 export const came = onConnect(player, (ctx) => note(ctx, "+"));
 export const went = onDisconnect(player, (ctx) => note(ctx, "-"));"""
 
 
 def hooks(world: World) -> str:
-    return world.export("player")[0][0]["hooks"]
+    return world.export("book")[0][0]["hooks"]
 
 
 def check() -> tuple[bool, str]:
     with Stage() as stage:
         old = World(stage, "old").found(GAME)
-        stage.write("player.csv", "id\n1\n")
-        old.must("load", "player.csv")
+        stage.write("book.csv", "id\n1\n")
+        old.must("load", "book.csv")
         Client(old, gateway := old.gateway(), 1)
         require(eventually(lambda: hooks(old) == "+", 20), "the player does not come online")
         old.servers[gateway].terminate()
@@ -36,7 +37,7 @@ def check() -> tuple[bool, str]:
         require(eventually(lambda: all(map(is_listening, new.nodes)), 30), "the nodes do not listen")
         new.must("found", "--zones", "3x3", "--zone-size", 100)
         new.must("publish", "game", "--for-load")
-        new.must("load", "rows/player.jsonl")
+        new.must("load", "rows/book.jsonl")
         new.must("publish", "game")
         gateway = new.gateway()
         time.sleep(30)
