@@ -16,11 +16,15 @@ One zone also holds a hash of the file's bytes with the number of rows in each p
 
 Parts of rows of over about 130 bytes are cut by size, and a publish can move those cuts. So zones also hold the lengths of such parts, and the job is cut again as it began. The file's hash covers the cuts, so a wrong record can only get the job refused. Cutting by the file's own bytes was rejected, because the jobs of release 0.3 would then count as other rows.
 
-**Still open:** missing rows that need the migration, or a column's former name. They would have to be read with the earlier game, which the world does not keep, and to go through a function that the game may have deleted by then. The lengths can be read only once an upgrade from release 0.3 is finalized.
+A job that the world has begun may use the names that its tables and columns have since given up. It is still taken only if its rows or its file are those with which it began, so no name can be misread. The lengths can be read only once an upgrade from release 0.3 is finalized.
+
+## What is left
+
+A file whose values fit only through a migration, that has a dropped column or a name that has been used again, or that names a renamed table as an owner. Its rows would have to be read with the earlier game, which the world does not keep, and to go through a function that the game may have deleted by then. Running the migrations that the game still has on the missing rows has not been tried.
 
 ## Test
 
-`backup::files::an_interrupted_load_is_finished_after_a_migration_once_the_operator_says_that_its_rows_fit` and `an_interrupted_load_of_larger_rows_is_finished_after_a_migration`. `a_job_can_be_run_again_after_one_of_its_columns_was_renamed` is expected to fail.
+`backup::files::an_interrupted_load_is_finished_after_a_migration_once_the_operator_says_that_its_rows_fit` and `an_interrupted_load_of_larger_rows_is_finished_after_a_migration`. `a_job_can_be_run_again_after_one_of_its_columns_was_renamed` passes, and `a_job_can_be_run_again_after_one_of_its_columns_was_retyped` is expected to fail.
 
 ## Cost
 

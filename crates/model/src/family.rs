@@ -62,11 +62,13 @@ pub struct Destination {
     pub family: Family,
     /// The checksum of its game's code.
     pub game: Option<u32>,
+    /// It has begun to load this job, perhaps while its tables and columns had other names.
+    pub has_begun: bool,
 }
 
 impl Destination {
     /// One of which nothing is known.
-    pub const UNKNOWN: Self = Self { family: Family::Unknown, game: None };
+    pub const UNKNOWN: Self = Self { family: Family::Unknown, game: None, has_begun: false };
 
     /// That of an export with this source.
     pub fn origin_of(self, source: Option<&Source>) -> Origin {

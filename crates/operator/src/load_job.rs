@@ -72,10 +72,7 @@ impl Operator {
         rows: impl Iterator<Item = (u64, ParsedRow)>,
     ) -> Result<CheckedLoad> {
         let map = self.latest_map().await?;
-        let id =
-            Load::job_of(name.map_or_else(zonedb_net::random, |name| {
-                first_word(&digest::digest(&SHA256, name.as_bytes()))
-            }));
+        let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
         let mut online = FastSet::default();
         let rows = rows.inspect(|(_, row)| {
             if let Ok((row, Some(Source { online: true, .. }))) = row
@@ -128,6 +125,16 @@ impl Operator {
         Ok(load)
     }
 
+    /// Whether the world holds a job with this name. Its zone then refuses at least one of two digests.
+    pub async fn has_begun(&self, name: Option<&str>) -> Result<bool> {
+        let map = self.map().await?;
+        let jobs =
+            name.into_iter().flat_map(|name| [0, 1].map(|digest| HeldJob { id: job_id(name), digest }));
+        let answers =
+            self.ask_all(jobs.map(|job| (picked_zone(&map, &job), AroundLoad::CheckJob(job)))).await?;
+        Ok(answers.iter().any(|(_, outcome)| *outcome == Outcome::Committed(Value::Bool(false))))
+    }
+
     /// Has the shards hold the job, and keeps the world from minting the keys of rows that have yet to be made. It makes no row.
     pub async fn begin_load(&self, load: &CheckedLoad) -> Result<()> {
         if load.count > 0 {
@@ -176,6 +183,10 @@ impl Operator {
         }
         Ok(())
     }
+}
+
+fn job_id(name: &str) -> u64 {
+    Load::job_of(first_word(&digest::digest(&SHA256, name.as_bytes())))
 }
 
 /// The id under which a zone holds one more fact about the job with this name.

@@ -99,6 +99,23 @@ impl Evolution {
 }
 
 impl Schema {
+    /// The names that a table's key and columns have given up, and that nothing has taken since, each with the present one.
+    pub fn former_members(&self, table: &Table) -> Vec<(String, String)> {
+        let present = holders(table);
+        let renamed = |record: Record| {
+            let holder = present.iter().find(|it| it.holder == record.holder && it.name != record.name)?;
+            (record.holder != TABLE && record.meanings == 1).then(|| (record.name, holder.name.clone()))
+        };
+        self.evolution(table.id).into_iter().flat_map(Evolution::records).filter_map(renamed).collect()
+    }
+
+    /// The table that has given up this name, unless another has had it too.
+    pub fn table_formerly_named(&self, name: &str) -> Option<&Table> {
+        let mut holders = self.evolutions().filter(|it| it.records().any(|it| it.is_for(name, TABLE)));
+        let only = holders.next().filter(|it| !it.is_dropped && holders.next().is_none())?;
+        self.table(only.table).filter(|_| self.table_named(name).is_none())
+    }
+
     /// Whether any table or column has a name that has had another meaning.
     pub fn has_tags(&self) -> bool {
         self.tables.iter().any(|table| !self.tags(table.id).is_empty())

@@ -64,7 +64,7 @@ pub struct Args {
     access: Access,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let (input, file_name): (Box<dyn Read>, _) = if args.file.as_os_str() == "-" {
         (Box::new(std::io::stdin().lock()), None)
     } else {
@@ -108,7 +108,11 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let (schema, destination) = (&map.game.schema, destination(&operator, &map.game).await?);
+    // Only the rows with which a job began are taken under its name, so former names cannot be misread.
+    let has_begun = operator.has_begun(job.as_deref()).await.context(UNCHANGED)?;
+    let (schema, destination) =
+        (&map.game.schema, Destination { has_begun, ..destination(&operator, &map.game).await? });
+    args.dialect.takes_former_names = has_begun;
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
@@ -170,7 +174,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The world that runs this game, as an export is compared with it.
 pub async fn destination(operator: &Operator, game: &Game) -> Result<Destination> {
-    Ok(Destination { family: operator.family().await?, game: zonedb_script::code_checksum(game) })
+    Ok(Destination {
+        family: operator.family().await?,
+        game: zonedb_script::code_checksum(game),
+        has_begun: false,
+    })
 }
 
 /// What to do about a load that has failed after its rows were checked.
@@ -225,6 +233,20 @@ struct Line {
     claim: Option<Claim>,
 }
 
+/// Gives a line's table and members their present names. A member that the row has under both stays, and is refused.
+fn update_names(schema: &Schema, name: &mut String, row: &mut Json) {
+    let table = schema.table_named(name).or_else(|| schema.table_formerly_named(name));
+    let (Some(table), Json::Object(members)) = (table, row) else { return };
+    name.clone_from(&table.name);
+    for (former, present) in schema.former_members(table) {
+        if !members.contains_key(&present)
+            && let Some(value) = members.remove(&former)
+        {
+            members.insert(present, value);
+        }
+    }
+}
+
 fn row(
     line: &str,
     schema: &Schema,
@@ -232,13 +254,26 @@ fn row(
     destination: Destination,
     claims: &mut Claims,
 ) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, minters, has_unknown_family, game, online, migrations, claim } =
-        serde_json::from_str(line).map_err(|why| {
-            anyhow!(
-                "{}: see `zonedb load --help` for the format",
-                why.to_string().replace(" at line 1 column ", " at character ")
-            )
-        })?;
+    let Line {
+        mut table,
+        mut row,
+        cluster,
+        ancestors,
+        minters,
+        has_unknown_family,
+        game,
+        online,
+        migrations,
+        claim,
+    } = serde_json::from_str(line).map_err(|why| {
+        anyhow!(
+            "{}: see `zonedb load --help` for the format",
+            why.to_string().replace(" at line 1 column ", " at character ")
+        )
+    })?;
+    if destination.has_begun {
+        update_names(schema, &mut table, &mut row.0);
+    }
     let source =
         cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family, game, online });
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {

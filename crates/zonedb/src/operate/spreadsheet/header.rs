@@ -7,6 +7,9 @@ use zonedb_model::schema::{Field, Table, Type};
 /// A title and notes may take this many rows above the headings.
 const TITLE_ROWS_MAX: usize = 20;
 
+/// Names that headings may still have, each with its column's present one.
+type FormerNames = [(String, String)];
+
 /// A column of a table, or a part of one.
 #[derive(Clone)]
 pub struct Target {
@@ -25,11 +28,12 @@ pub enum Heading {
 }
 
 /// The delimiter, and the index of the record, that name most of the table's columns. The first of equals wins.
-pub fn find(start: &[u8], table: &Table) -> Option<(u8, usize)> {
+pub fn find(start: &[u8], table: &Table, former: &FormerNames) -> Option<(u8, usize)> {
     let candidates = b",;\t".iter().flat_map(|&delimiter| {
         let records = super::records::lenient(start, delimiter).into_byte_records().take(TITLE_ROWS_MAX + 1);
         records.map_while(Result::ok).enumerate().map(move |(index, record)| {
-            let named = record.iter().filter(|cell| resolve(table, &String::from_utf8_lossy(cell)).is_some());
+            let named =
+                record.iter().filter(|cell| resolve(table, former, &String::from_utf8_lossy(cell)).is_some());
             (named.count(), (delimiter, index))
         })
     });
@@ -37,12 +41,17 @@ pub fn find(start: &[u8], table: &Table) -> Option<(u8, usize)> {
     best.filter(|(named, _)| *named > 0).map(|(_, found)| found)
 }
 
-pub fn read(record: &ByteRecord, line: u64, table: &Table) -> Result<Vec<Heading>, String> {
+pub fn read(
+    record: &ByteRecord,
+    line: u64,
+    table: &Table,
+    former: &FormerNames,
+) -> Result<Vec<Heading>, String> {
     let (mut headings, mut paths, mut faults) = (Vec::new(), Vec::<Vec<String>>::new(), Faults::default());
     let mut fault = |why: String| faults.add(format!("line {line}: {why}"));
     for cell in record {
         let text = String::from_utf8_lossy(cell);
-        match (text.trim(), resolve(table, &text)) {
+        match (text.trim(), resolve(table, former, &text)) {
             ("", _) => headings.push(Heading::Blank),
             (text, _) if text.starts_with('#') => headings.push(Heading::Notes),
             (text, None) => fault(format!(
@@ -80,11 +89,13 @@ pub fn named<'a, T>(items: &'a [T], text: &str, name: impl Fn(&T) -> &str) -> Op
         .or_else(|| alike.next().filter(|_| alike.next().is_none()))
 }
 
-fn resolve(table: &Table, heading: &str) -> Option<Target> {
+fn resolve(table: &Table, former: &FormerNames, heading: &str) -> Option<Target> {
     let mut found: Option<Target> = None;
     for text in heading.split('.') {
         let choices = found.as_ref().map_or_else(|| columns(table), |outer| parts(&outer.kind));
-        let part = named(&choices, text, |choice| &choice.path[0])?.clone();
+        let choose = |text| named(&choices, text, |choice| &choice.path[0]);
+        let renamed = || choose(&named(former, text, |it| &it.0).filter(|_| found.is_none())?.1);
+        let part = choose(text).or_else(renamed)?.clone();
         found =
             Some(Target { path: [found.map_or(Vec::new(), |outer| outer.path), part.path].concat(), ..part });
     }

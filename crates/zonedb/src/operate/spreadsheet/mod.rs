@@ -56,6 +56,9 @@ pub struct Dialect {
     /// Take integers of 16 digits in CSV as they are, even if they all end in 0, as after a spreadsheet has rounded them.
     #[arg(long)]
     exact_digits: bool,
+    /// A heading may have a name that its column has given up.
+    #[arg(skip)]
+    pub takes_former_names: bool,
 }
 
 fn encoding(label: &str) -> Result<&'static Encoding> {
@@ -97,10 +100,13 @@ impl Dialect {
         let Some(name) = self.table.as_deref().or_else(|| stem.as_ref()?.rsplit(" - ").next()) else {
             return Ok(None);
         };
-        header::named(&schema.tables, name, |table| &table.name).map(Some).with_context(|| {
-            let names = Vec::from_iter(schema.tables.iter().map(|table| table.name.as_str())).join(", ");
-            format!("the published game has no table `{name}`, only [{names}]: name one with --table")
-        })
+        let renamed = || schema.table_formerly_named(name).filter(|_| self.takes_former_names);
+        header::named(&schema.tables, name, |table| &table.name).or_else(renamed).map(Some).with_context(
+            || {
+                let names = Vec::from_iter(schema.tables.iter().map(|table| table.name.as_str())).join(", ");
+                format!("the published game has no table `{name}`, only [{names}]: name one with --table")
+            },
+        )
     }
 
     /// The rows of a file that `decode` has read, each with the line on which it begins.
@@ -112,7 +118,8 @@ impl Dialect {
     ) -> Result<Sheet<'a>> {
         let (mut input, mut start) = (LineFeeds::new(input), Vec::new());
         input.by_ref().take(START_BYTES).read_to_end(&mut start)?;
-        let (delimiter, index) = header::find(&start, table).with_context(|| {
+        let former = if self.takes_former_names { schema.former_members(table) } else { Vec::new() };
+        let (delimiter, index) = header::find(&start, table, &former).with_context(|| {
             format!(
                 "no row at its top has the headings of `{}`, which are [{}]",
                 table.name,
@@ -135,8 +142,8 @@ impl Dialect {
         };
         let mut titles = sheet.records.by_ref().take(index + 1).map(checked).collect::<Result<Vec<_>>>()?;
         let (line, headings) = titles.pop().expect("the headings were found there");
-        sheet.headings =
-            header::read(&headings.cells, line, &as_declared(schema, table)).map_err(|why| anyhow!(why))?;
+        sheet.headings = header::read(&headings.cells, line, &as_declared(schema, table), &former)
+            .map_err(|why| anyhow!(why))?;
         sheet.is_spaced = headings.cells.iter().skip(1).all(|heading| heading.starts_with(b" "));
         for (line, record) in titles.iter().map(|(line, title)| (*line, title)).chain([(line, &headings)]) {
             ensure!(!sheet.may_be_several_rows(record), "line {line}: {SEVERAL_ROWS}");

@@ -407,17 +407,41 @@ async fn an_interrupted_load_of_larger_rows_is_finished_after_a_migration() {
     finish_after_a_migration(200).await;
 }
 
-/// The bug manual-39 is open for a file that no longer fits the game.
+/// Bug manual-39.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "`gold`")]
 async fn a_job_can_be_run_again_after_one_of_its_columns_was_renamed() {
     let cluster = Cluster::start(bare()).await;
-    for column in ["gold: t.u32()", "coins: t.u32().was('gold')"] {
-        stdout(
-            publish(&cluster, &format!("export const chest = table({{ id: t.key(), {column} }});"), &[])
-                .await,
-        );
-        stdout(give(&cluster, &["load", "chest.csv"], "id,gold\n1,5\n").await);
+    let files = [("chest.csv", "id,gold\n1,5\n"), ("lines", r#"{"table":"chest","row":{"id":2,"gold":6}}"#)];
+    for (table, count) in [
+        ("chest = table({ id: t.key(), gold: t.u32() })", 1),
+        ("chest = table({ id: t.key(), coins: t.u32().was('gold') })", 0),
+        ("crate = table({ key: t.key().was('id'), cash: t.u32().was('coins') }).was('chest')", 0),
+    ] {
+        stdout(publish(&cluster, &format!("export const {table};"), &[]).await);
+        for (name, text) in files {
+            assert_eq!(
+                stdout(give(&cluster, &["load", name], text).await),
+                format!("Loaded {count} rows.\n")
+            );
+        }
+    }
+    for (name, text) in files {
+        let others = text.replace(['1', '2'], "3");
+        assert!(stderr_of_failure(give(&cluster, &["load", name], others).await).contains("with other rows"));
+        assert!(stderr_of_failure(cluster.cli(&["load", name, "--job", "new"]).await).contains("`chest`"));
+    }
+}
+
+/// The bug manual-39 is open for a file that fits the game only through a migration.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "`rank`")]
+async fn a_job_can_be_run_again_after_one_of_its_columns_was_retyped() {
+    let cluster = Cluster::start(bare()).await;
+    let migration = "export const count = migrate(hero, (old) => ({ rank: old.rank.length }));";
+    for (kind, more) in [("t.string()", ""), ("t.u32().default(0)", migration)] {
+        let game = format!("export const hero = table({{ id: t.key(), rank: {kind} }}); {more}");
+        stdout(publish(&cluster, &game, &[]).await);
+        stdout(give(&cluster, &["load", "hero.csv"], "id,rank\n1,III\n").await);
     }
 }
 
