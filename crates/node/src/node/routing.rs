@@ -5,6 +5,7 @@ use crate::accounts::REQUEST_OVERHEAD;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
+use zonedb_format::map::MapUpdate;
 use zonedb_format::members::{GroupMember, NO_REPLICA};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
@@ -40,7 +41,14 @@ impl Node {
                 self.context.send(from, Message::CheckedUp { gateway, sent, is_stranded: self.is_stranded() })
             }
             (Message::MapWanted { have }, _) => {
-                if let Some(update) = self.context.atlas.since(have) {
+                if let Some(mut update) = self.context.atlas.since(have) {
+                    // The directory has yet to dismiss these gateways, which may be those of a copy's original.
+                    if let (MapUpdate::Whole(map), Peer::Operator(_)) = (&mut update, from)
+                        && self.context.lists_vacated_replicas()
+                    {
+                        map.gateways.clear();
+                        map.regions.clear();
+                    }
                     self.context.send(from, Message::Map(update));
                 }
             }
