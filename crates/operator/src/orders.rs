@@ -1,5 +1,6 @@
 //! The orders that change a cluster.
 
+use crate::hub::Hub;
 use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use zonedb_format::versions::ClusterVersion;
 use zonedb_model::family::Family;
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
+use zonedb_net::Config;
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -252,11 +254,13 @@ impl Operator {
         let is_starting = |node| {
             status.reports.get(node).is_some_and(|it| it.replicas.iter().any(|it| it.role == Role::Starting))
         };
+        let silent = lost.iter().copied().filter(|node| !status.reports.contains_key(node));
+        let unasked = self.those_that_answer(&status.map, silent).await;
         let refusal = |status: &Status| {
             let stalls = status.map.groups().filter_map(|(group, _)| status.stall(group));
             let awaited = FastSet::from_iter(stalls.filter_map(|it| it.cause.nodes_to_write_off()).flatten());
-            let alive =
-                lost.iter().find(|node| status.reports.contains_key(node) && !awaited.contains(node))?;
+            let answers = |node| status.reports.contains_key(node) || unasked.contains(node);
+            let alive = lost.iter().find(|node| answers(node) && !awaited.contains(node))?;
             Some(format!("node {alive} answers, so it is not lost: mend its network, or stop it first"))
         };
         match refusal(&status) {
@@ -280,6 +284,20 @@ impl Operator {
             }
         }
         Ok(())
+    }
+
+    /// Asks at these nodes' listed addresses, even if other nodes have named those as foreign. Such a node may be another
+    /// world's, so it is asked apart from the others, and is given no order.
+    async fn those_that_answer(&self, map: &Map, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let ask = |node: NodeId| {
+            let hub =
+                Hub::start(Config { seeds: vec![map.nodes[&node].address.clone()], ..self.config.clone() });
+            async move {
+                let response = hub.order(Peer::Seed(0), Order::Status, ANSWER_WITHIN).await;
+                matches!(response, Some(Response::Report(report)) if report.id == node).then_some(node)
+            }
+        };
+        nodes.map(ask).collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
     }
 
     /// It waits for a seed that is still starting.

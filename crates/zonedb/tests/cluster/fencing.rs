@@ -529,3 +529,21 @@ async fn a_node_that_joins_a_copy_leads_no_command_to_a_live_node() {
     };
     eventually("every node of the copy", reaches_the_copy).await;
 }
+
+/// Bug shift-4. The third node has another secret, so the others name its address as foreign.
+#[tokio::test]
+async fn stop_waiting_refuses_a_running_node_that_other_commands_do_not_dial() {
+    let (mut cluster, _client) = one_zone().await;
+    let seeds = addresses(&cluster.nodes[..2]);
+    cluster.nodes[2].wipe();
+    cluster.nodes[2].set("--secret", STAGING_SECRET);
+    cluster.nodes[2].start();
+    cluster.nodes[2].wait_for_log("refused a connection").await;
+    let is_avoided = async || {
+        let status = Operator::new(seeds.clone(), ADMIN_TOKEN).status().await.ok()?;
+        (status.reports.len() == 2).then_some(())
+    };
+    eventually("both nodes to name it", is_avoided).await;
+    let output = cluster.cli(&["stop-waiting", &node_id(2).to_string(), "--join", &seeds.join(",")]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not lost"), "{output:?}");
+}
