@@ -130,6 +130,8 @@ pub(crate) struct Converter {
     plain: (qjs::JSClassID, Option<usize>),
     /// Release 0.1 read an object's own properties, and ignored any that it inherits.
     ignores_inherited: bool,
+    /// Release 0.3 let a migration's result have `undefined` inside a column.
+    has_former_rules: bool,
     _specimens: Vec<Owned>,
 }
 
@@ -148,7 +150,7 @@ pub(crate) struct Names {
 }
 
 impl Converter {
-    pub fn new(cx: &Cx, ignores_inherited: bool) -> JsResult<Self> {
+    pub fn new(cx: &Cx, ignores_inherited: bool, has_former_rules: bool) -> JsResult<Self> {
         let raw = Raw::of(cx);
         let names = Names {
             x: raw.intern("x")?,
@@ -169,6 +171,7 @@ impl Converter {
         Ok(Self {
             plain: (raw::class_of(&empty), raw::identity(&*raw.prototype(&empty)?)),
             ignores_inherited,
+            has_former_rules,
             _specimens: kept,
             cx: cx.clone(),
             vetted: Cell::new(None),
@@ -295,10 +298,12 @@ impl Converter {
             return not_plain();
         }
         let (mut key, mut given, values) = (None, ColumnSet::NONE, self.fields.frame());
+        let flag = &self.is_reading_migration;
+        let refuses_undefined = if self.has_former_rules { flag.take() } else { flag.get() };
         self.raw.for_each_key(object, |name| {
             let value = self.raw.get(object, name)?;
             match shape.fields.iter().find(|(known, _)| *known == name) {
-                _ if value.is_undefined() && self.is_reading_migration.get() => {
+                _ if value.is_undefined() && refuses_undefined => {
                     let name = copies::excerpt(&*self.raw.text_of(name)?, QUOTED_BYTES).unwrap_or_default();
                     return self.fail(&format!(
                         "a migration returns undefined for `{name}` of `{}`: its row has the earlier game's names",

@@ -301,7 +301,7 @@ impl Bindings {
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx, declared.is_from_first_release)?,
+            convert: Converter::new(cx, declared.is_from_first_release, engine.has_former_rules())?,
             budget: engine.budget.clone(),
             table_indexes: tables
                 .iter()

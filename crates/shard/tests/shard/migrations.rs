@@ -355,6 +355,23 @@ fn a_migration_that_returns_an_undefined_field_of_a_struct_fails() {
     }
 }
 
+/// Bug shift-2. That release stored a game without its last byte, and refused `undefined` only for a whole column.
+#[test]
+fn a_migration_that_release_0_3_has_published_may_leave_a_field_of_a_struct_undefined() {
+    for (value, behind) in [("{ coins: undefined }", 0), ("undefined", 1)] {
+        let mut scene = Scene::new();
+        scene.world.join(A, A);
+        let source = FIRST
+            .replace("note:", "purse: t.struct({ coins: t.u32().optional() }).optional(), note:")
+            + &format!("export const pack = migrate(hero, () => ({{ purse: {value} }}));");
+        scene.game = zonedb_script::compile(&Sources::single(&source), Some(&scene.game)).unwrap();
+        scene.game.program.truncate(scene.game.program.len() - 1);
+        scene.world.switch_to(scene.world.game_version + 1, &scene.game);
+        scene.world.wait(2);
+        assert_eq!(scene.behind(), behind);
+    }
+}
+
 #[test]
 fn a_migration_whose_result_does_not_fit_is_corrected_by_widening_the_column() {
     let large = "export const large = migrate(hero, (row) => ({ gold: row.gold * 2 ** 40 }));";
