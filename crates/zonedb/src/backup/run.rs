@@ -105,7 +105,7 @@ async fn keep_going(
 ) -> Result<()> {
     let operator = crate::operate::operator(&args.access)?;
     let settings = Settings {
-        location: Some(args.to.clone()),
+        location: Some(store::canonical_name(&args.to)),
         interval: args.interval,
         snapshot_every: args.snapshot_every,
         keep: args.keep,

@@ -413,6 +413,8 @@ async fn the_status_names_a_location_whose_agent_has_died_beside_another() {
     let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
     let stores = [Store::in_folder(), Store::in_folder()];
     let mut agents = stores.each_ref().map(|store| store.agent(&cluster));
+    // Bug shift-3. Another spelling is the same location.
+    agents[0].set("--to", format!("{}/", stores[0].location));
     agents.iter_mut().for_each(Process::start);
     let until_status = async |text: &str, is_there: bool| {
         eventually(text, async || (status_text(&cluster).await.contains(text) == is_there).then_some(()))
