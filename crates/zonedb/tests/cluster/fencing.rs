@@ -536,6 +536,8 @@ async fn stop_waiting_refuses_a_running_node_that_other_commands_do_not_dial() {
     let (mut cluster, _client) = one_zone().await;
     let seeds = addresses(&cluster.nodes[..2]);
     cluster.nodes[2].wipe();
+    let own = cluster.nodes[2].address;
+    cluster.nodes[2].set("--join", own);
     cluster.nodes[2].set("--secret", STAGING_SECRET);
     cluster.nodes[2].start();
     cluster.nodes[2].wait_for_log("refused a connection").await;
