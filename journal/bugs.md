@@ -272,7 +272,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
 | [x-empty-cells](bugs/x-empty-cells-change-meaning-within-a-load.md) | An interrupted CSV load read its empty cells in two ways | fixed |
 | [crew-3](bugs/crew-3-moved-world-repeats-a-tick.md) | A moved world ran a daily tick twice | fixed |
-| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | partly fixed |
+| [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | fixed |
 | [x-short-pause](bugs/x-short-pause-counts-a-gateway-twice.md) | A node that was paused briefly counted a restarted gateway twice | fixed |
 | [bolts-3](bugs/bolts-3-relatives-share-a-tag.md) | Relatives that gave a name to different columns took each other's rows | fixed |
 | [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
