@@ -31,6 +31,8 @@ Until an upgrade is finalized, a peer stores only the greatest version of each d
 `nor_can_it_before_an_upgrade_is_finalized` is expected to fail. Release 0.3 has the same loss, and `finalize` ends it.
 A peer that already runs this release could keep the evidence in memory until it restarts. That would narrow the case without closing it, and has not been built.
 
+By reading, a falsely adopted folder can answer an inquiry just before it hears the evidence against it, and so vouch for a disk that has gone back unnoticed ([x-early-answer](x-early-answer-unchecked-disk-vouches.md)). No fix has been tried.
+
 Two lost disks of three need a restore even if the third has everything. In one history, C is cut off from A and B, whose disks are then lost. In the other, A and B commit a call in between. C's disk and memory are the same in both.
 `two_lost_disks_are_filled_from_a_third_that_has_everything`, in `crates/node/tests/node/limits.rs`, is expected to fail.
 

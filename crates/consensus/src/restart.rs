@@ -255,12 +255,11 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        let response = self.recovery_response(host);
-        self.tell(
-            host,
-            from,
-            ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::new(response) },
-        );
+        // The asker would keep an undoubted answer, though a peer may be about to show that this disk has gone back.
+        if self.standing.is_trusted() || self.knows_its_disk(host) {
+            let recovery_response = Box::new(self.recovery_response(host));
+            self.tell(host, from, ReplicaMessage::RecoveryResponse { nonce, recovery_response });
+        }
         if self.raft.leader_id == from.replica.0 {
             self.stand_down(host);
             host.emit(Output::Rouse);
@@ -343,10 +342,15 @@ impl Consensus {
         }
     }
 
+    /// A peer in another group may be the only one to know that this disk has gone back.
+    fn knows_its_disk(&self, host: &impl Host) -> bool {
+        self.provenance.doubt.is_some() || host.is_disk_checked()
+    }
+
     fn try_to_conclude(&mut self, host: &mut impl Host) {
         let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
         let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
-        let may_be_new = may_be_new(host, self.group);
+        let (may_be_new, is_checked) = (may_be_new(host, self.group), self.knows_its_disk(host));
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
@@ -368,8 +372,6 @@ impl Consensus {
             },
             is_beside: &|group_member| host.is_beside(group_member.node),
         };
-        // A peer in another group may be the only one to know that this disk has gone back.
-        let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         if is_checked && inquiry.hearing.is_enough(&outlook) {
             if outlook.is_doubted && inquiry.hearing.begin_second_round(me) {
                 inquiry.nonce = inquiry.nonce.wrapping_add(1);

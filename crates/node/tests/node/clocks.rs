@@ -856,10 +856,12 @@ fn a_node_whose_jurors_have_all_ended_holds_no_call() {
 /// Bug hooks-9. The third machine has kept running, so the hour that the two seem to have been off has not passed.
 #[test]
 fn most_clocks_that_start_ahead_write_nothing_beside_one_that_has_stayed_steady() {
-    for (apart, is_emptied) in [(0, false), (3000, false), (0, true)] {
+    for (apart, is_blank) in [(0, false), (3000, false), (0, true)] {
         let mut rig = ticking();
-        if is_emptied {
-            rig.hosts[0].disk.trust = None;
+        if is_blank {
+            let mut trust = zonedb_node::trust::Trust::restore(&rig.hosts[0].disk);
+            trust.record.confirmed_time = None;
+            rig.hosts[0].disk.apply(trust.transcribe());
         }
         restart_with(&mut rig, 0, HOUR);
         write_on_time(&mut rig, apart);

@@ -118,6 +118,25 @@ fn naming_the_last_replica_that_has_a_call_beside_an_unnoticed_rollback_loses_no
     });
 }
 
+/// Bug x-early-answer. Only the lagging node can show that the first disk has gone back, and it answers a little late.
+#[test]
+fn a_disk_that_has_yet_to_be_checked_does_not_vouch_for_one_that_has_gone_back_unnoticed() {
+    let mut rig = one_zone();
+    let [noticed, unnoticed, behind] = rig.cast();
+    let copies = [noticed, unnoticed].map(|node| rig.hosts[node].disk.clone());
+    rig.run(ms(3000));
+    take_away(&mut rig, behind, Absence::Frozen);
+    commit_more(&mut rig);
+    [noticed, unnoticed].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    start_in_place(&mut rig, noticed, copies[0].clone());
+    go_back_unnoticed(&mut rig, unnoticed, copies[1].clone());
+    rig.run(ms(200));
+    bring_back(&mut rig, behind);
+    rig.run(ms(5000));
+    assert_eq!(rig.role(unnoticed), Some(Role::Starting));
+}
+
 #[test]
 fn a_named_node_that_was_only_frozen_comes_back_by_itself() {
     let mut rig = one_zone();

@@ -280,7 +280,8 @@ fn a_former_folder_can_be_adopted_after_a_replacement_that_ran_the_last_release(
     (0..5).for_each(|node| rig.restart(node));
     as_of_the_last_release(&mut former);
     start_adopted(&mut rig, restored, former);
-    rig.write_off(&[empty]);
+    // The former folder is doubted in the shards in which its replacement has caught up, and all others have restarted.
+    rig.write_off(&[empty, restored]);
     rig.finish();
 }
 
@@ -338,7 +339,7 @@ fn adopt_an_old_copy_after_a_replacement(cluster_version: ClusterVersion) {
     let cause = assert_zone_waits(&mut rig, restored);
     assert_eq!(cause.nodes_to_write_off(), None, "the adoption is accepted: {cause:?}");
     start_adopted(&mut rig, restored, latest);
-    rig.write_off(&[empty]);
+    rig.write_off(&[empty, restored]);
     rig.finish();
 }
 
