@@ -16,10 +16,18 @@ use zonedb_protocol::{Error, ErrorCode};
 /// What may fit a later game waits this long for the nodes' word. That leaves a call time to be refused (C8).
 const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
 
+/// A node that is stranded for longer than any failover takes may have been cut off, and have missed a publish.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
+/// Such a node hears a leader before it has the map. It asks for that once a second, and its links take time to return.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(3);
+
 /// What one node has said. Each moment is when a checkup was sent.
 #[derive(Default)]
 pub struct Word {
     checked: Option<Moment>,
+    stranded_since: Option<Moment>,
+    /// It vouches for nothing before this.
+    caught_up_at: Moment,
     /// The version of its map after that checkup.
     named: Option<(Moment, u64)>,
     /// The gateway has the map that the node had then.
@@ -28,7 +36,11 @@ pub struct Word {
 
 impl Word {
     pub fn on_checked_up(&mut self, sent: Moment, is_stranded: bool) {
-        self.checked = (!is_stranded).then_some(sent);
+        if self.stranded_since.is_some_and(|since| sent - since > CUT_OFF_AFTER) {
+            self.caught_up_at = sent + CATCHES_UP_WITHIN;
+        }
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(sent));
+        self.checked = (!is_stranded && sent >= self.caught_up_at).then_some(sent);
     }
 
     pub fn on_pong(&mut self, map_version: u64) {
@@ -61,4 +73,18 @@ pub fn on_unfit(now: Moment, came: Moment, has_games_until: Moment) -> Option<Re
     }
     let why = "this gateway's game does not take that, and no node has told it whether there is a newer one";
     (now - came >= WORD_AWAITED_FOR).then(|| Err(Error::new(ErrorCode::Unavailable, why)))
+}
+
+/// Bug lease-3. It is checked ten times a second.
+#[test]
+fn a_node_that_was_stranded_for_long_vouches_only_once_it_has_had_time_to_get_the_map() {
+    for (stranded_rounds, first_word) in [(7, 7), (40, 70)] {
+        let mut word = Word::default();
+        let first = (0..100).find(|round| {
+            word.on_checked_up(Moment(round * 100_000), *round < stranded_rounds);
+            word.on_pong(1);
+            word.settle(1)
+        });
+        assert_eq!(first, Some(first_word));
+    }
 }

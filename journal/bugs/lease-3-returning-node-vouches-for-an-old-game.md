@@ -1,0 +1,24 @@
+# lease-3: A node that came back from a partition vouched for the game from before a publish
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester of the fixes (a model) cut off a machine with a node and a gateway during a publish, on a network with 60 ms between nodes. As the partition healed, a waiting subscription got an unmigrated value, in five of five runs.
+
+## Cause
+
+The node heard a leader before it had the new map. It was then no longer stranded, and its word renewed [the gateway's lease](surge-2-paused-gateway-serves-unmigrated-rows.md).
+
+## Fix
+
+A node that has been stranded for over a second vouches for nothing in the 3 s after that. Other nodes can vouch meanwhile.
+This rests on time: it fails if the node hears a leader for 3 s and still lacks the map, while the gateway reaches no node that has it. To demand the directory's word instead would stop subscriptions while that is stopped (L3).
+
+## Test
+
+`a_node_that_was_stranded_for_long_vouches_only_once_it_has_had_time_to_get_the_map` in `crates/gateway/src/map_age.rs`.
+
+## Cost
+
+After an outage in which a gateway's nodes knew of no leader for over a second, new subscriptions can wait for 3 s more. Those that resume do not.
