@@ -180,6 +180,7 @@ namespace ZoneDb
         void Connect()
         {
             firstWelcomeDue = double.NaN;
+            core.LastGoodbye = null;
             core.GoOnline(driver.Now);
             driver.Perform();
         }

@@ -27,6 +27,9 @@ namespace ZoneDb.Tests
             client.Stopped += refusal => heard = refusal.Message;
             for (next = new byte[] { 8, 6, 3, (byte)'k', (byte)'e', (byte)'y' }; heard == null;) client.Update();
             Check.That(heard.EndsWith(": key"), heard);
+            client.GoOnline();
+            for ((heard, next) = (null, null); heard == null;) client.Update();
+            Check.That(heard.StartsWith("no server answers"), heard);
             client.Dispose();
         }
 

@@ -150,7 +150,8 @@ class SharedQuery {
   result?: AnyResult;
   ending?: ReturnType<typeof setTimeout>;
   private subscription?: Subscription<any>;
-  private retry?: ReturnType<typeof setTimeout>;
+  /** Each stops the wait for one reason to try again after a failure. */
+  private readonly waits: (() => void)[] = [];
   private retryMs = RETRY_MS.first;
   private readonly changedTables = new Set<string>();
   private error?: Error;
@@ -191,7 +192,7 @@ class SharedQuery {
   end(): void {
     this.hasEnded = true;
     clearTimeout(this.ending);
-    clearTimeout(this.retry);
+    this.stopWaiting();
     this.subscription?.unsubscribe();
     this.onEnd();
   }
@@ -199,9 +200,25 @@ class SharedQuery {
   private fail(error: Error): void {
     this.error = error;
     this.copySoon();
-    if (this.hasEnded || !PASSING_CODES.includes((error as Refusal).code)) return;
-    this.retry = setTimeout(() => (this.watchers.size ? this.start() : this.end()), this.retryMs);
-    this.retryMs = Math.min(2 * this.retryMs, RETRY_MS.longest);
+    if (this.hasEnded) return;
+    const retry = () => {
+      this.stopWaiting();
+      if (this.watchers.size) this.start();
+      else this.end();
+    };
+    if (PASSING_CODES.includes((error as Refusal).code)) {
+      const timer = setTimeout(retry, this.retryMs);
+      this.waits.push(() => clearTimeout(timer));
+      this.retryMs = Math.min(2 * this.retryMs, RETRY_MS.longest);
+    } else {
+      // Any other refusal holds only for one player, game and credential.
+      this.waits.push(this.db.on("caller", retry), this.db.on("game", retry));
+      this.waits.push(this.db.on("state", (state) => state === "live" && retry()));
+    }
+  }
+
+  private stopWaiting(): void {
+    for (const stop of this.waits.splice(0)) stop();
   }
 
   /** A listener that throws is reported, and the others still hear the event. */

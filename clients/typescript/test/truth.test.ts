@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import ts from "typescript";
-import type { Options } from "../src/index.js";
+import { type Options, Refusal } from "../src/index.js";
 import { packArguments } from "../src/values.js";
 import { FakeServer, receivedIn, scenes } from "./fake.js";
 
@@ -135,6 +135,31 @@ test("React's result of a query that the game lacks has no rows in any table", a
   assert.deepEqual([resultOf("gone").status, resultOf("gone").rows.hero], ["failed", []]);
 });
 
+// Bug plugs-16.
+test("React asks again for a refused query after a change of player, a publish or a reconnect", async (t) => {
+  const changes: ((server: FakeServer, db: any) => unknown)[] = [
+    (_, db) => db.emit("caller", 2),
+    (_, db) => db.emit("game", db.schema),
+    (server, db) => (db.goOffline(), db.goOnline(), server.accept(receivedIn(scenes[0])[0])),
+  ];
+  for (const change of changes) {
+    const { server, db, watch, resultOf } = await start(t);
+    const subscribe = t.mock.method(db, "subscribe");
+    subscribe.mock.mockImplementationOnce(() => {
+      throw new Refusal("forbidden", "only for game masters");
+    });
+    watch("near");
+    await setImmediate();
+    assert.equal(resultOf("near").status, "failed");
+    await change(server, db);
+    await change(server, db);
+    assert.equal(subscribe.mock.callCount(), 2);
+    server.frame({ id: 1, fresh: true, key: 7 });
+    await setImmediate();
+    assert.equal(resultOf("near").status, "ready");
+  }
+});
+
 /** With this React, a call of the hook is a render, and returns what React would call in an effect. */
 function hooksWithoutReact() {
   const fakeReact = moduleOf(`export const useCallback = (it) => it, useMemo = (make) => make(),
@@ -157,7 +182,7 @@ test("`useQuery` subscribes with what its arguments held at the render", async (
     packed.push(packArguments(name, params, args)),
     { on() {} }
   );
-  const db = { schema: { queries: [] }, subscribe };
+  const db = { schema: { queries: [] }, subscribe, on() {} };
   class Vector {
     #x = 1;
     get x() {
