@@ -20,7 +20,7 @@ A `require` of such a name fails the publish or the run, and cannot be caught. T
 
 ## Cost
 
-A package that probes for absent files by computed names is refused.
+A package that probes for absent files or packages by computed names is refused.
 
 ## Review
 

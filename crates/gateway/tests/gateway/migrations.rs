@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, ShardId, Value};
-use zonedb_protocol::{Features, ServerMessage};
+use zonedb_protocol::{Features, Reset, ServerMessage};
 use zonedb_script::Sources;
 
 const HERE: ShardId = ShardId(0);
@@ -206,6 +206,35 @@ fn a_snapshot_that_waits_for_a_failed_row_lets_the_other_queries_go_on() {
     world.migrate(2, &[("secret", Value::Bool(false))]);
     world.expect(&[], &["meanwhile", "failed"]);
     assert_eq!(world.dropped(), [2]);
+}
+
+/// Bug wires-1. A client that has just unsubscribed takes the drop for the answer, and ignores the snapshot.
+#[test]
+fn a_token_may_lack_a_subscription_only_if_its_result_has_been_dropped() {
+    for (forgotten, moves) in [(2, 0), (2, 1), (1, 0)] {
+        let mut world = World::with_letters(&[(HERE, 9, "mine"), (HERE, 500, "failed")]);
+        ["own", "board"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        world.resume_with_partial_resets();
+        world.pass(1);
+        world.publish_migration(&retyped());
+        world.pass(6);
+        world.migrate(2, &[("secret", Value::Bool(false))]);
+        world.expect(&[], &["failed"]);
+        assert_eq!(world.dropped(), [2]);
+        for _ in 0..moves {
+            world.resume_with_partial_resets();
+            world.pass(1);
+        }
+        let mut token = world.token();
+        token.subscriptions.retain(|it| it.id.0 != forgotten);
+        world.write(1, "meanwhile");
+        world.resume(token, Frontier::default());
+        world.pass(1);
+        let reset = world.frames().find_map(|frame| frame.reset);
+        assert_eq!(reset, (forgotten == 1).then_some(Reset::BadToken));
+        assert_eq!(world.heard(), [if forgotten == 1 { "failed" } else { "meanwhile" }]);
+    }
 }
 
 /// The same for a result that meets such a row later. A client that cannot lose a result waits, but misses nothing.

@@ -99,6 +99,9 @@ pub struct Stream {
     ended: Vec<SubscriptionId>,
     /// The subscriptions that go on, and whose results the next frame drops unless it replaces them.
     dropped: Vec<SubscriptionId>,
+    /// Those whose results have ever been dropped. The client may have taken that for the answer to an `Unsubscribe`
+    /// that is still on its way, so its token may lack them.
+    maybe_forgotten: Vec<SubscriptionId>,
     reset: Option<Reset>,
     /// The subscriptions whose results the next frame must replace, because of that reset or of a new game.
     cut: Vec<SubscriptionId>,

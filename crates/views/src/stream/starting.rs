@@ -223,6 +223,8 @@ impl Stream {
         }
         self.cut.retain(|other| *other != id);
         self.dropped.push(id);
+        let is_kept = |other: &SubscriptionId| *other == id || self.maybe_forgotten.contains(other);
+        self.maybe_forgotten = self.subscriptions().map(|it| it.subscription.id).filter(is_kept).collect();
         self.report_ended(&[]);
     }
 

@@ -153,6 +153,9 @@ impl From<&SealedAnchor> for Anchor {
 /// A token whose seal some gateway made for this caller, and whose frontier may follow from that seal.
 pub struct OpenedToken<'a> {
     state: TokenState,
+    /// The subscriptions that the token may lack. If there are any, they follow the token state. Release 0.3 could not read
+    /// that, but no result is dropped while it runs.
+    maybe_forgotten: Vec<SubscriptionId>,
     is_dated: bool,
     frontier: Frontier,
     keys: &'a TokenKeys,
@@ -165,7 +168,9 @@ pub(super) fn checksum(subscription: &Subscription) -> [u8; 4] {
 
 impl<'a> Sealer<'a> {
     pub fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<OpenedToken<'a>> {
-        let state: TokenState = codec::decode(&self.decrypt(frontier, seal)?).ok()?;
+        let mut rest = &self.decrypt(frontier, seal)?[..];
+        let state: TokenState = codec::take(&mut rest).ok()?;
+        let maybe_forgotten = if rest.is_empty() { Vec::new() } else { codec::decode(rest).ok()? };
         let follows = frontier.shards().eq(state.frontier.shards())
             && frontier
                 .iter()
@@ -173,6 +178,7 @@ impl<'a> Sealer<'a> {
                 .all(|((_, claimed), (_, sealed))| (sealed.0..sealed.0 + CLAIM_MAX).contains(&claimed.0));
         follows.then(|| OpenedToken {
             state,
+            maybe_forgotten,
             is_dated: seal[0] == DATED,
             frontier: frontier.clone(),
             keys: self.keys,
@@ -238,7 +244,11 @@ impl Stream {
             self.is_dated = is_certain && renewed.is_some();
             let renewed = renewed.unwrap_or_default();
             self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
-            sealer.encrypt(&self.token_state(sealer.keys, out), self.is_dated, out);
+            let state = self.token_state(sealer.keys, out);
+            match Vec::from_iter(self.maybe_forgotten.iter().filter(|id| self.is_live(**id))) {
+                none if none.is_empty() => sealer.encrypt(&state, self.is_dated, out),
+                maybe_forgotten => sealer.encrypt(&(state, maybe_forgotten), self.is_dated, out),
+            }
             self.sealed_with = Some(sealer.keys.id);
             self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
         }
@@ -276,12 +286,13 @@ impl Stream {
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let is_authentic = token.is_some();
-        let taken = token.and_then(|OpenedToken { state, is_dated, frontier, keys }| {
-            (self.frontier, self.is_dated) = (frontier, is_dated);
+        let taken = token.and_then(|OpenedToken { state, maybe_forgotten, is_dated, frontier, keys }| {
+            (self.frontier, self.is_dated, self.maybe_forgotten) = (frontier, is_dated, maybe_forgotten);
             self.horizons = Horizons { zones: state.horizon, shared: state.horizon };
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
-            let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
-                && ids.is_empty() == state.queries.is_empty();
+            let is_accounted_for = |id| ids.contains(&id) || self.maybe_forgotten.contains(&id);
+            let is_for_these = state.queries.iter().all(|query| is_accounted_for(query.id))
+                && (ids.is_empty() || !state.queries.is_empty());
             let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
                 let bindings = sealed.resume(plan, keys, &anchors, grid, &mut self.horizons);
@@ -315,7 +326,7 @@ impl Stream {
             self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();
         }
         self.anchors = anchors;
-        if self.live.len() < ids.len() {
+        if self.live.len() < state.queries.len() {
             self.drop_unused_anchors();
         }
         (self.may_shrink, self.owes_frame) = (true, true);
