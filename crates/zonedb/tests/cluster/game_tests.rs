@@ -464,3 +464,40 @@ fn a_check_behind_a_wait_that_is_not_awaited_still_runs() {
         }
     }
 }
+
+/// Bug wires-2.
+#[test]
+fn what_a_test_leaves_running_lets_no_later_timer_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let game = "import { call, handler, t, table } from 'zonedb';
+        export const hero = table({ id: t.key(), tired: t.bool().default(false) });
+        export const end = handler({}, () => { throw new Error('too late'); });
+        export const rest = handler({}, (ctx) => ctx.update(hero, ctx.key, { tired: false }));
+        export const join = call(hero, {}, (ctx) => ctx.setTimer(hero, ctx.insert(hero, { id: ctx.key }), end, 2000));
+        export const step = call(hero, {}, (ctx) => {
+            if (ctx.get(hero, ctx.key).tired) ctx.reject('too fast');
+            ctx.update(hero, ctx.key, { tired: true });
+            ctx.setTimer(hero, ctx.key, rest, 50);
+        });";
+    std::fs::write(folder.path().join("index.ts"), game).unwrap();
+    for (left, passes) in [
+        ("for (;;) { await bot.call('step'); await world.advance(200); }", true),
+        ("await world.advance(90_000);", true),
+        (
+            "await world.advance(200_000); await bot.call('step'); await world.advance(200_000); assert(false);",
+            false,
+        ),
+    ] {
+        let test = format!(
+            "import {{ assert, test }} from 'zonedb/test';
+            test('bot', async (world) => {{
+                const bot = await world.connect(1);
+                await bot.call('join');
+                void (async () => {{ {left} }})();
+            }});"
+        );
+        std::fs::write(folder.path().join("index.test.ts"), test).unwrap();
+        let (has_passed, output) = run_tests(folder.path(), &[]);
+        assert!(has_passed == passes && !output.contains("too late"), "{left}: {output}");
+    }
+}
