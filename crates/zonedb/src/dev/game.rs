@@ -25,7 +25,6 @@ pub struct Source {
     sources: Result<Sources, String>,
     /// When the file of shared tables was modified, as of the last attempt to load it.
     shared_at: Option<SystemTime>,
-    was_share_refused: bool,
     /// When each of the game's files was modified, as of the last attempt to publish, if that failed.
     failed_at: Option<Vec<Option<SystemTime>>>,
 }
@@ -38,7 +37,7 @@ impl Source {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Err(error.into()),
             read => read.map_err(|error| error.to_string()),
         };
-        Ok(Self { path, sources, shared_at: None, was_share_refused: false, failed_at: None })
+        Ok(Self { path, sources, shared_at: None, failed_at: None })
     }
 
     pub fn is_driftmere(&self) -> bool {
@@ -98,7 +97,6 @@ impl Source {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
             Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),
         };
-        self.was_share_refused = result.is_err();
         match result {
             Ok(report) => println!("{report}"),
             Err(error) => eprintln!("\nThe shared tables were not loaded: {error:#}\nSave to try again."),
@@ -109,8 +107,8 @@ impl Source {
         let Some(path) = self.path.clone() else { return std::future::pending().await };
         let mut was_unreadable = false;
         loop {
-            tokio::time::sleep(READ_EVERY).await;
             self.share(operator).await;
+            tokio::time::sleep(READ_EVERY).await;
             let sources = Sources::read(&path).map_err(|error| error.to_string());
             // An editor may take a file away for a moment as it saves it.
             if !std::mem::replace(&mut was_unreadable, sources.is_err()) && sources.is_err() {
@@ -120,9 +118,11 @@ impl Source {
             if sources == self.sources && !is_saved_again {
                 continue;
             }
-            // A file of shared tables that was refused may fit the new game.
-            (self.sources, self.shared_at) = (sources, self.shared_at.filter(|_| !self.was_share_refused));
-            match self.attempt(operator).await {
+            self.sources = sources;
+            let published = self.attempt(operator).await;
+            // The file of shared tables is meant for the new game, even if it was saved first.
+            self.shared_at.take_if(|_| published.is_ok());
+            match published {
                 Ok(Some(version)) => println!("Published version {version} of {self}."),
                 Ok(None) => println!("{self} is as it was published."),
                 Err(error) => self.complain(&error),

@@ -318,6 +318,13 @@ async fn a_running_world_gets_a_shared_table_and_its_file_is_loaded_on_every_sav
     save("shared-tables.json", r#"{ "rule": [{ "id": 1, "step": 100 }, { "id": 2, "step": 0 }] }"#);
     dev.wait_for("2 rows written").await;
     assert_eq!(count().await, 107.0);
+
+    // Bug wires-5. The file that has just been loaded was meant for this game.
+    let migration = "import { migrate } from 'zonedb';
+        export const toCents = migrate(rule, (row) => ({ step: row.step * 100 }));";
+    save("index.ts", &(GAME.replace("+ 1;", "+ ctx.get(rule, 1)!.step;") + rule + migration));
+    dev.wait_for("Published version 3").await;
+    eventually("the file's step", async || (count().await - count().await == -100.0).then_some(())).await;
     dev.interrupt().await;
 }
 
