@@ -102,18 +102,16 @@ impl<'s, 'a> Function<'s, 'a> {
     /// Whether it rejects or throws, or calls a function that could.
     fn may_refuse(&self) -> bool {
         let ctx = self.params.items.first().and_then(|first| first.pattern.get_identifier_name());
-        let is_given_ctx = |call: &CallExpression| {
-            let mut arguments = call.arguments.iter().filter_map(|argument| argument.as_expression());
-            ctx.is_some_and(|ctx| arguments.any(|argument| argument.is_specific_id(&ctx)))
+        let only_reads = |call: &CallExpression| {
+            let callee = call.callee.span().source_text(self.semantic.source_text());
+            let method = ctx.and_then(|ctx| callee.strip_prefix(ctx.as_str()));
+            matches!(method, Some(".get" | ".claim" | ".log" | ".roles.includes"))
         };
         let mut inside = self.semantic.nodes().iter().filter(|it| self.body.contains_inclusive(it.span()));
         inside.any(|node| match node.kind() {
             AstKind::CallExpression(call) if let Some(helper) = self.helper(call) => helper.may_refuse(),
-            AstKind::CallExpression(call) => {
-                call.callee.is_identifier_reference()
-                    || call.callee_name() == Some("reject")
-                    || is_given_ctx(call)
-            }
+            AstKind::CallExpression(call) => !only_reads(call),
+            AstKind::NewExpression(_) => true,
             kind => kind.as_throw_statement().is_some(),
         })
     }

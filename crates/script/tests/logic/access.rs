@@ -98,9 +98,20 @@ fn an_admit_hook_that_returns_its_reason_is_not_published() {
         "(ctx) => ctx.key === 1 && ctx.log('the first')",
         "(ctx) => emailOf(ctx)",
         "(ctx) => checks.emailOf(ctx)",
+        "(ctx) => checks.emailOf({ ...ctx })",
+        "(ctx) => checks.assertInvited(ctx.key)",
         "(ctx) => note(ctx)",
         "emailOf",
     ] {
         assert_eq!(publish(hook), Ok(()), "{hook}");
     }
+}
+
+/// What is left of plugs-9.
+#[test]
+#[should_panic(expected = "plugs-9")]
+fn nor_is_one_that_is_not_declared_by_name_in_the_same_file() {
+    let hook =
+        "const checks = { verdict: () => 'banned' }; export const door = onAdmit(hero, checks.verdict);";
+    assert!(compile(&format!("{IMPORTS}{hook}"), None).is_err(), "plugs-9: the hook was published");
 }
