@@ -98,6 +98,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [wires-5](bugs/wires-5-dev-shares-before-it-publishes.md) | `zonedb dev` migrated shared rows that were already new | fixed |
+| [wires-4](bugs/wires-4-package-catches-the-sandboxs-error.md) | A package caught the sandbox's own error, and took its fallback | fixed |
 | [plugs-7](bugs/plugs-7-default-sees-a-copy-of-a-parameter.md) | A default and its function's body saw different copies of a parameter | fixed |
 | [plugs-6](bugs/plugs-6-dropped-result-looks-empty.md) | The C# client showed a dropped result as an empty one | fixed |
 | [crew-1](bugs/crew-1-restarted-gateway-hides-a-dead-one.md) | Restarting a live gateway hid a dead one from the check | fixed |
@@ -461,6 +463,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
+| [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` ran later timers, and failed tests that had passed | fixed |
+| [wires-1](bugs/wires-1-unsubscribe-crosses-a-drop.md) | An `Unsubscribe` that crossed a dropped result reset the client's other queries | partly fixed |
 | [plugs-16](bugs/plugs-16-refused-react-query-stays-failed.md) | A refused `useQuery` stayed failed after the player changed | fixed |
 | [plugs-15](bugs/plugs-15-dev-writes-the-bindings-of-a-refused-game.md) | `zonedb dev` wrote the bindings of a game that it then refused | fixed |
 | [knots-10](bugs/knots-10-functions-lose-their-names.md) | Some functions and classes lost their `name` | fixed |
@@ -478,7 +483,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
 | [plugs-10](bugs/plugs-10-test-cannot-publish-the-running-game.md) | `world.publish` of the running game failed the test | fixed |
 | [plugs-12](bugs/plugs-12-page-is-refused-after-an-upgrade.md) | An upgraded gateway refused a page that had worked | fixed |
-| [plugs-9](bugs/plugs-9-unused-without-is-ignored.md) | An unused `.without()` was ignored | fixed |
+| [plugs-9](bugs/plugs-9-unused-without-is-ignored.md) | An unused `.without()` was ignored | partly fixed |
 | [plugs-8](bugs/plugs-8-test-passes-without-its-check.md) | `zonedb test` passed a test whose check never ran | fixed |
 | [plugs-5](bugs/plugs-5-dev-ignores-a-refused-save.md) | `zonedb dev` ignored a refused save | fixed |
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |

@@ -239,6 +239,7 @@ let __zonedb_keep;
   const loading = [];
   globalThis.__zonedb_late = {
     refuseUnsought: natives.refuseUnsought,
+    throwForGood: natives.throwForGood,
     expect: (name, load) =>
       void (__zonedb_keep && deferred.push({ name, load, from: loading.at(-1), required: [] })),
     require(file, once) {

@@ -133,13 +133,19 @@ pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
 
 /// An error that no `catch` or `finally` of the game's sees. It is frozen, because a `DisposableStack` does see it.
 pub(crate) fn uncatchable(cx: &Cx, message: &str) -> JsResult {
-    let error = Exception::from_message(cx.clone(), message)?.into_value();
+    Ok(make_uncatchable(cx, Exception::from_message(cx.clone(), message)?.into_value()))
+}
+
+pub(crate) fn make_uncatchable(cx: &Cx, error: Js) -> Js {
+    if !error.is_error() {
+        return error;
+    }
     // SAFETY: the value is a live error of this context.
     unsafe {
         qjs::JS_SetUncatchableError(cx.as_raw().as_ptr(), error.as_raw());
         qjs::JS_FreezeObject(cx.as_raw().as_ptr(), error.as_raw());
     }
-    Ok(error)
+    error
 }
 
 fn row_steps(cells: &Cells) -> i64 {

@@ -175,6 +175,7 @@ impl Engine {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
         natives.set("mayMakeFunctions", self.program.may_make_functions)?;
         natives.set("refuseUnsought", Function::new(self.cx.clone(), refuse_unsought)?)?;
+        natives.set("throwForGood", Function::new(self.cx.clone(), throw_for_good)?)?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());
@@ -285,6 +286,10 @@ impl Loader for Files {
         let module = self.0.modules.get(name).ok_or_else(|| Error::new_loading(name))?;
         Module::declare(cx.clone(), name, module.code.as_str())
     }
+}
+
+fn throw_for_good(cx: Cx, error: Js) -> JsResult<()> {
+    Err(cx.throw(context::make_uncatchable(&cx, error)))
 }
 
 /// Ends the load or run for a name that the publish has not looked for. A package may still test for Node's own modules.

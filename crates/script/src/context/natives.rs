@@ -115,7 +115,7 @@ unsafe extern "C" fn enter(
         let Some(run) = run else {
             // SAFETY: QuickJS passes the running context.
             let cx = unsafe { Cx::from_raw(NonNull::new_unchecked(context)) };
-            return Err(Exception::throw_message(
+            return Err(Exception::throw_type(
                 &cx,
                 "time, chance, logs and rows exist only inside a call or a handler",
             ));

@@ -3,8 +3,8 @@
 use crate::strip;
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{Expression, ImportDeclarationSpecifier, Program, Statement};
-use oxc::parser::Parser;
+use oxc::ast::ast::{CallExpression, Expression, ImportDeclarationSpecifier, Program, Statement};
+use oxc::parser::{ParseOptions, Parser};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::{GetSpan, SourceType, Span};
 use oxc::syntax::module_record::{ExportImportName, ImportImportName};
@@ -47,16 +47,71 @@ pub(super) fn required_in_functions(text: &str) -> BTreeSet<String> {
 fn required_by(program: &Program) -> Vec<(String, bool)> {
     let semantic = SemanticBuilder::new().with_build_nodes(true).build(program).semantic;
     let required = |kind: AstKind| {
-        let call = kind.as_call_expression().filter(|call| call.callee.is_specific_id("require"))?;
-        match call.arguments.first()?.as_expression()? {
-            Expression::StringLiteral(import) => Some(import.value.to_string()),
-            Expression::TemplateLiteral(import) => Some(import.single_quasi()?.to_string()),
-            _ => None,
-        }
+        constant_in(kind.as_call_expression().filter(|call| call.callee.is_specific_id("require"))?)
     };
     let nodes = semantic.nodes();
     let is_nested = |id| nodes.ancestor_kinds(id).any(|it| it.is_function_like() || it.as_class().is_some());
     nodes.iter().filter_map(|node| Some((required(node.kind())?, is_nested(node.id())))).collect()
+}
+
+fn constant_in(call: &CallExpression) -> Option<String> {
+    match call.arguments.first()?.as_expression()? {
+        Expression::StringLiteral(import) => Some(import.value.to_string()),
+        Expression::TemplateLiteral(import) => Some(import.single_quasi()?.to_string()),
+        _ => None,
+    }
+}
+
+/// How a CommonJS file asks about its surroundings.
+#[derive(Default)]
+pub(super) struct Probes {
+    /// The constants that it gives to `require.resolve` or `module.require`.
+    pub names: BTreeSet<String>,
+    /// The variables whose `typeof` it takes, and the members that it uses as conditions.
+    pub tested: BTreeSet<String>,
+    /// One `try` requires both Node's `path` and a computed name, so the lack of the first would hide the second.
+    pub tries_to_build_a_name: bool,
+}
+
+pub(super) fn probes(text: &str) -> Probes {
+    let (allocator, mut probes) = (Allocator::default(), Probes::default());
+    let options = ParseOptions { preserve_parens: false, ..ParseOptions::default() };
+    let program = Parser::new(&allocator, text, SourceType::mjs()).with_options(options).parse().program;
+    let semantic = SemanticBuilder::new().with_build_nodes(true).build(&program).semantic;
+    let [mut with_path, mut with_computed] = [const { BTreeSet::new() }; 2];
+    for node in semantic.nodes().iter() {
+        match (node.kind(), semantic.nodes().parent_kind(node.id())) {
+            (AstKind::CallExpression(call), _) if call.callee.is_specific_id("require") => {
+                let tries = semantic.nodes().ancestor_kinds(node.id()).filter_map(|it| it.as_try_statement());
+                let nearest = tries.map(|it| it.block.span).find(|it| it.contains_inclusive(call.span));
+                match constant_in(call).as_deref() {
+                    Some("path" | "node:path") => with_path.extend(nearest),
+                    Some(_) => {}
+                    None => with_computed.extend(nearest),
+                }
+            }
+            (AstKind::CallExpression(call), _)
+                if call.callee.is_specific_member_access("require", "resolve")
+                    || call.callee.is_specific_member_access("module", "require") =>
+            {
+                probes.names.extend(constant_in(call));
+            }
+            (AstKind::IdentifierReference(variable), AstKind::UnaryExpression(it))
+                if it.operator.is_typeof() =>
+            {
+                probes.tested.insert(variable.name.to_string());
+            }
+            (
+                AstKind::StaticMemberExpression(member),
+                AstKind::UnaryExpression(_)
+                | AstKind::LogicalExpression(_)
+                | AstKind::ConditionalExpression(_)
+                | AstKind::IfStatement(_),
+            ) => _ = probes.tested.insert(format!(".{}", member.property.name)),
+            _ => {}
+        }
+    }
+    Probes { tries_to_build_a_name: !with_path.is_disjoint(&with_computed), ..probes }
 }
 
 /// Something that an ES module takes from another module.

@@ -418,8 +418,44 @@ fn a_package_takes_no_fallback_for_another_way_to_find_a_file() {
         "module.require('./gold')",
         "require(__dirname + '/gold')",
         "((name) => require(name))('other')",
+        // Bug wires-4.
+        "require(__filename.replace('index', 'gold'))",
+        "module.parent.require('p/gold')",
+        "require(require('path').join(__dirname, 'gold'))",
     ] {
         let index = format!("try {{ module.exports = {way}; }} catch {{ module.exports = 0; }}");
-        assert_says(run("import p from 'p';", "p", &[("node_modules/p/index.js", &index)]), &["written out"]);
+        let files =
+            [("node_modules/p/index.js", &*index), ("node_modules/p/gold.js", "module.exports = 100;")];
+        assert_says(run("import p from 'p';", "p", &files), &["written out"]);
+    }
+}
+
+/// Bug wires-3.
+#[test]
+fn a_package_may_ask_whether_another_is_installed_or_whether_it_runs_in_node() {
+    for index in [
+        "try { require.resolve('@scope/extras'); } catch { module.exports = 7; }",
+        "try { module.require('extras'); } catch { module.exports = 7; }",
+        "module.exports = module.require ? module.require('util') : 7;",
+        "module.exports = typeof(__dirname) !== 'undefined' ? require('path') : 7;",
+        "module.exports = typeof __filename !== 'undefined' ? require('path') : 7;",
+        "module.exports = require(require.resolve('./seven')); if (false) require('./seven');",
+    ] {
+        let files = [("node_modules/p/index.js", index), ("node_modules/p/seven.js", "module.exports = 7;")];
+        assert_eq!(run("import p from 'p';", "p", &files), Ok(Value::Int(7)), "{index}");
+    }
+}
+
+/// Bug wires-4.
+#[test]
+fn a_package_cannot_catch_what_only_the_sandbox_raises_in_a_file_that_it_requires() {
+    for (gold, error) in [
+        ("price = 100; module.exports = price;", "price"),
+        ("module.exports = Function('return 100')();", "made from text"),
+        ("module.exports = Date.now() > 0 ? 100 : 1;", "only inside a call"),
+    ] {
+        let index = "try { module.exports = require('./gold'); } catch { module.exports = 0; }";
+        let files = [("node_modules/p/index.js", index), ("node_modules/p/gold.js", gold)];
+        assert_says(run("import p from 'p';", "p", &files), &["node_modules/p/gold.js:1", error]);
     }
 }
