@@ -50,7 +50,8 @@ class Choice:
 
     def replicas(self):
         """A busy zone's writer, and then its followers."""
-        zone = self.random.choice(sorted(self.status["zones"], key=lambda zone: -zone["load"])[:8])
+        led = [zone for zone in self.status["zones"] if zone["writer"] in self.by_id]
+        zone = self.random.choice(sorted(led, key=lambda zone: -zone["load"])[:8])
         return [self.by_id[id] for id in (zone["writer"], *zone["followers"]) if id in self.by_id]
 
     def writer(self):
