@@ -59,7 +59,8 @@ It now keeps the original's mark until that process has stopped, or it or its su
 ## A smaller search
 
 The search stores only a fingerprint of 8 bytes for each state, so we cut the number of states instead. `pruning.rs` leaves out those in which no candidate can still win, or the only one can lack no entry.
-Place 37 fell from 94.6 to 40.1 million states, and the model still finds every flaw that its tests plant. The count for place 40 is with that rule, and the earlier counts in this file are without it.
+Place 37 fell from 94.6 to 40.1 million states, and the model still finds every flaw that its tests plant. An independent tester (a model) found that the first rule overlooked a floor that a repeated inquiry lowers, which takes a restart and so touches neither place. It is corrected.
+The count for place 40 is with that rule, and the earlier counts in this file are without it.
 
 ## What is left
 

@@ -24,7 +24,7 @@ impl Group {
         }
     }
 
-    /// With no fault left, no log, floor or term goes back. So a voter that refuses this candidate now always will.
+    /// With no fault left, no log, term or hearing goes back, and no inquiry begins. So a voter that refuses this candidate now always will.
     fn may_win(&self, state: &State, request: &VoteRequest) -> bool {
         let candidate = &state.replicas[Who::from(request.candidate)];
         if (candidate.role, candidate.term) != (Role::Candidate, request.term) {
@@ -35,11 +35,14 @@ impl Group {
         }
         let may_vote = |who: &Who| {
             let voter = &state.replicas[*who];
-            let heard =
-                voter.hearing.as_ref().filter(|_| voter.floor.is_none() && !self.bounds.has(Flaw::NoFloor));
+            let is_floor_low = voter.floor.is_some_and(|floor| floor <= request.end);
+            // An inquiry that is under way replaces the floor, even by a lower one.
+            let may_get_low_floor = voter.hearing.as_ref().is_some_and(|hearing| {
+                hearing.sum().end <= request.end.into() || self.bounds.has(Flaw::NoFloor)
+            });
             (voter.term, voter.has_voted) < (request.term, true)
-                && request.end >= voter.end.max(voter.floor.unwrap_or_default())
-                && heard.is_none_or(|hearing| hearing.sum().end <= request.end.into())
+                && request.end >= voter.end
+                && (is_floor_low || may_get_low_floor)
         };
         let voters = self.processes(state).filter(|who| has(request.ballots, *who) || may_vote(who));
         let voters = self.replicas_of(state, voters.map(|who| 1 << who).sum());
