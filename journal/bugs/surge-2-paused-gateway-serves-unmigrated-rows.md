@@ -17,7 +17,7 @@ By reading, the same holds for a gateway that cannot reach the directory, and fo
 A gateway holds its game on a lease. A publish returns 0.5 s after every node that answers has the game, and a gateway is sure of its game for 0.5 s after sending a checkup whose answer vouches for its map.
 The answer counts if its node knows of a leader, and the gateway has the map that the node's next pong names. It takes two machines, since a node may have been paused with the gateway, unless the others have left nine pings unanswered.
 
-A subscription that is made outside the lease gets no snapshot until the lease covers that moment, and is planned again if a game comes meanwhile. A call or subscription that the game does not take waits likewise.
+A subscription that is made outside the lease gets no snapshot until the lease covers that moment, and any subscription is planned again if a game comes before its first snapshot. The checker goes by that same game. It used to take the one at the `Subscribe`, which was this bug (seed 51000127 of `--focus migrations`). A call or subscription that the game does not take waits likewise.
 The messages are those of release 0.3, so the rule also holds before `finalize`.
 
 Two other rules lost. A lease from the directory would stop subscriptions to healthy zones while that is stopped (L3). A cut that is taken after the request would cost each snapshot a commit, and cannot vouch for a name.

@@ -112,8 +112,10 @@ pub struct Asked {
     pub when: Moment,
     /// The positions at which calls had been answered by then.
     pub answered: Frontier,
-    /// The game that the client had been told of when it subscribed. The subscription requires that game's migrations.
+    /// The last game that the client was told of before the subscription's first snapshot. It requires that game's migrations.
     pub game_version: u64,
+    /// It has had no snapshot at all.
+    pub is_new: bool,
 }
 
 /// What a token stands for.
@@ -304,7 +306,13 @@ impl<'h> Stream<'h> {
     fn ask(&mut self, when: Moment, subscription: Subscription) {
         self.asked.insert(
             subscription.id,
-            Asked { subscription, when, answered: self.answered.clone(), game_version: self.game_version },
+            Asked {
+                subscription,
+                when,
+                answered: self.answered.clone(),
+                game_version: self.game_version,
+                is_new: true,
+            },
         );
     }
 
@@ -389,6 +397,7 @@ impl<'h> Stream<'h> {
             }
             ServerMessage::Game { schema, version } => {
                 self.game_version = version;
+                self.asked.values_mut().filter(|it| it.is_new).for_each(|it| it.game_version = version);
                 (self.was_redefined, self.schema) = (self.redefined().collect(), Some(schema));
             }
             _ => {}
@@ -408,7 +417,8 @@ impl<'h> Stream<'h> {
             self.watches.remove(&watch.subscription.id);
             self.ask(self.connected_at, watch.subscription.clone());
             self.asked.entry(watch.subscription.id).and_modify(|it| {
-                (it.answered, it.game_version) = (self.answered_at_hello.clone(), watch.game_version)
+                (it.answered, it.game_version, it.is_new) =
+                    (self.answered_at_hello.clone(), watch.game_version, false)
             });
         }
         let given_up = |id| Some((*self.unsubscribed_at.get(id)?, self.watches.get(id)?.0.clone()));
@@ -443,7 +453,10 @@ impl<'h> Stream<'h> {
             let (subscription, game_version) = (watch.subscription.clone(), watch.game_version);
             let mut answered = self.answered_at_hello.clone();
             watch.answered.iter().for_each(|(shard, position)| answered.raise(shard, position));
-            self.asked.insert(subscription.id, Asked { subscription, when: now, answered, game_version });
+            self.asked.insert(
+                subscription.id,
+                Asked { subscription, when: now, answered, game_version, is_new: false },
+            );
         }
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);

@@ -274,7 +274,7 @@ impl Connection {
     ) -> Result<bool, Farewell> {
         self.stream.starting.is_unpaid = cx.now < self.pace.snapshots_paid_at;
         if self.stream.is_starting() && !self.stream.starting.is_unpaid {
-            self.stream.starting.doubtful.retain(|_, made| *made > cx.cluster.has_games_until);
+            self.stream.starting.has_games_until = cx.cluster.has_games_until;
             self.search(cx, services);
         }
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {

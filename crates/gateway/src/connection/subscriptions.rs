@@ -38,20 +38,13 @@ impl Connection {
         match refusal.map_or_else(|| self.admit_subscription(cx, services, &subscription), Err) {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);
-                self.doubt_plan(cx, id);
+                self.stream.starting.made_at.insert(id, cx.now);
                 self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
                 self.wants_turn = true;
             }
             Err(error) => self.fail(cx, id, error),
         }
         Ok(())
-    }
-
-    /// A subscription that has just been made gets no snapshot while the gateway may lack a game from before now (M2).
-    fn doubt_plan(&mut self, cx: &Context, id: SubscriptionId) {
-        if cx.now > cx.cluster.has_games_until {
-            self.stream.starting.doubtful.insert(id, cx.now);
-        }
     }
 
     fn admit_subscription(
@@ -168,7 +161,7 @@ impl Connection {
             failed.extend(allowed.and(planned).err().map(|error| (id, error)));
         }
         let forbidden: Vec<_> = failed.iter().map(|(id, _)| *id).collect();
-        let mut stream = std::mem::take(&mut self.stream);
+        let (mut stream, is_made_up) = (std::mem::take(&mut self.stream), opened.is_none());
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
         let resumed = stream.resume(opened, &cx.map().world.grid, &ids, queries, |subscription, plan| {
             !forbidden.contains(&subscription.id)
@@ -181,9 +174,9 @@ impl Connection {
         self.stream = stream;
         self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
         self.stream.remove_all(&forbidden);
-        Vec::from_iter(self.stream.starting().map(|it| it.id))
-            .into_iter()
-            .for_each(|id| self.doubt_plan(cx, id));
+        if is_made_up && cx.now > cx.cluster.has_games_until {
+            self.stream.starting.made_at = self.stream.starting().map(|it| (it.id, cx.now)).collect();
+        }
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));
         cx.metrics.resumes += u64::from(resumed == Resumed::Yes);
@@ -199,9 +192,7 @@ impl Connection {
         cx.effects.tell(self.id, ServerMessage::Game { version, schema: schema.clone() });
         let is_changed = |query: &&Query| {
             let plan = self.plan(cx, &query.subscription, std::iter::empty());
-            self.stream.starting.doubtful.contains_key(&query.subscription.id)
-                && !self.stream.is_live(query.subscription.id)
-                || !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
+            !plan.is_ok_and(|plan| plan.meaning.fingerprint == query.plan.meaning.fingerprint)
         };
         let changed =
             Vec::from_iter(self.stream.subscriptions().filter(is_changed).map(|it| it.subscription.clone()));
@@ -215,10 +206,10 @@ impl Connection {
             outdated.remove(&subscription.id);
             rare!("gateway: a query is redefined");
             if let Some(plan) = plan {
-                let (id, doubted) =
-                    (subscription.id, self.stream.starting.doubtful.get(&subscription.id).copied());
+                let (id, made_at) =
+                    (subscription.id, self.stream.starting.made_at.get(&subscription.id).copied());
                 self.stream.redefine(subscription, plan);
-                self.stream.starting.doubtful.extend(doubted.map(|made| (id, made)));
+                self.stream.starting.made_at.extend(made_at.map(|made| (id, made)));
             } else {
                 // The next frame ends a result that has failed, without listing it. The others go on.
                 if self.stream.is_live(subscription.id) {
@@ -226,6 +217,23 @@ impl Connection {
                 }
                 self.stream.remove(subscription.id);
             }
+            self.wants_turn = true;
+        }
+        self.require_new_migrations(cx);
+    }
+
+    /// The subscriptions that have yet to have a snapshot may have been made since the publish (M2).
+    fn require_new_migrations(&mut self, cx: &Context) {
+        let renewed = Vec::from_iter(self.stream.subscriptions().filter_map(|query| {
+            let made_at = *self.stream.starting.made_at.get(&query.subscription.id)?;
+            let plan = self.plan(cx, &query.subscription, std::iter::empty()).ok()?;
+            (plan.requirements != query.plan.requirements)
+                .then(|| (query.subscription.clone(), plan, made_at))
+        }));
+        for (subscription, plan, made_at) in renewed {
+            let id = subscription.id;
+            self.stream.redefine(subscription, plan);
+            self.stream.starting.made_at.insert(id, made_at);
             self.wants_turn = true;
         }
     }

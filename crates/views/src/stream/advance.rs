@@ -392,6 +392,7 @@ impl Stream {
                 let index = self.starting.queries.iter().position(|query| query.subscription.id == part.id);
                 let mut query =
                     self.starting.queries.remove(index.expect("a draft has no ended subscription"));
+                self.starting.made_at.remove(&part.id);
                 workbench.share_projections(&mut query.plan);
                 self.live.insert(place, Query { answered: None, ..query });
             }

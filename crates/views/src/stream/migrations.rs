@@ -29,8 +29,11 @@ pub(super) fn check_snapshots(
 ) -> Result<Vec<SubscriptionId>, Wait> {
     let (snapshots, mut waiting) = (parts.iter().filter(|it| it.is_snapshot), Vec::new());
     for part in snapshots.clone() {
-        let doubted =
-            end.frontier.shards().next().filter(|_| stream.starting.doubtful.contains_key(&part.id));
+        let doubted = end
+            .frontier
+            .shards()
+            .next()
+            .filter(|_| stream.starting.made_at.get(&part.id) > Some(&stream.starting.has_games_until));
         let behind = || unmigrated_shard(stream.query(part.id), parts, &[], end, grid);
         let Some(shard) = doubted.or_else(behind) else { continue };
         rare!("gateway: a snapshot waits for a migration");

@@ -373,7 +373,7 @@ impl Stream {
             .or_else(|| take(&mut self.starting.queries))
             .or_else(|| take(&mut self.behind_reset))?;
         self.awaited = None;
-        self.starting.doubtful.remove(&id);
+        self.starting.made_at.remove(&id);
         self.spans_migration.take_if(|other| *other == id);
         match self.underway.as_mut().and_then(|underway| underway.draft.as_mut()) {
             Some(draft) if draft.resolution.is_some() => draft.remove(id),

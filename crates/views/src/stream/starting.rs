@@ -33,8 +33,10 @@ pub struct Starting {
     pub is_unpaid: bool,
     /// The rows whose searches wait for a shard that does not answer.
     pub stuck: BTreeMap<RowId, ShardId>,
-    /// Those that were made when the gateway may have lacked a game, and so a migration, each with that time.
-    pub doubtful: BTreeMap<SubscriptionId, Moment>,
+    /// When each was made that has yet to have its first snapshot. Until then it follows the gateway's game.
+    pub made_at: BTreeMap<SubscriptionId, Moment>,
+    /// One that was made after this may need a game, and so a migration, that the gateway lacks.
+    pub has_games_until: Moment,
     /// A snapshot has met a row that lacks a migration since the last frame.
     pub(super) has_met_migration: bool,
 }
