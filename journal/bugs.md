@@ -347,7 +347,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | fixed |
+| [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | partly fixed |
 | [shift-1](bugs/shift-1-follower-breaks-an-old-gateways-link.md) | A follower sent a gateway of release 0.3 a reply that it could not decode | fixed |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
 | [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |

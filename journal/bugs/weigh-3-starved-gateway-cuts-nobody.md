@@ -1,6 +1,6 @@
 # weigh-3: A gateway with a fiftieth of a core cuts no stream
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -16,9 +16,16 @@ A gateway cannot tell one long turn from a pause, so one gap is still forgiven. 
 
 ## Test
 
-`a_gateway_whose_turns_take_seconds_cuts_its_late_streams` in `crates/gateway/tests/gateway/crowds/overload.rs`.
+`a_gateway_whose_turns_take_seconds_cuts_its_late_streams` and `only_the_first_of_two_long_turns_in_a_row_is_excused` in `crates/gateway/tests/gateway/crowds/overload.rs`.
+`testing/known-bugs/weigh/3_late_stream_is_not_cut.py` shows what is left, and is expected to fail.
 
 ## Cost
 
 After a real pause, a live stream may lose 5 s before it is cut, where it could lose 30 s.
-A starved process's own edge may also move a client to another gateway, and still be too slow to pass on its frames. That client has 30 s to lose, like any that has resumed.
+
+## What is left
+
+The script still failed in 2 of 3 runs of a release build with the first form of the fix, on a machine with a load average over 80. One failure was a second long turn that was forgiven with the first, which is now fixed.
+In the other, the starved process's own edge had moved its clients to the healthy gateway, and was then too slow to pass on their frames.
+An edge gives no credit while a client's long frame waits to be transcoded, just as for a full socket. So the healthy gateway takes the wait for the client's own, and cuts nothing.
+A fix needs an edge that tells those two waits apart, or one that sends its clients away when it is itself starved. Neither was tried.

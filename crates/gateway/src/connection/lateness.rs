@@ -110,6 +110,9 @@ impl Connection {
         *was_paused &= waits_for_gateway;
         if !waits_for_gateway {
             *excused = excused.saturating_add(since_check);
+        } else if *was_paused && *excused == Duration::MAX {
+            // The pause is excused, but not the wait since the check that noticed it.
+            *excused = behind.saturating_sub(since_check);
         }
         *excused = behind.min(*excused);
         if behind < cx.config.late_after / CAUGHT_UP_ONE_IN {

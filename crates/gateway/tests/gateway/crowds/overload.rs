@@ -180,6 +180,20 @@ fn a_gateway_whose_turns_take_seconds_cuts_its_late_streams() {
     }
 }
 
+/// weigh-3. The check after a pause forgave all that was lost by then, even if it came after another long turn.
+#[test]
+fn only_the_first_of_two_long_turns_in_a_row_is_excused() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.add_gateway();
+    (0..WATCHERS).for_each(|id| crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(id))));
+    crowd.commit_step(0);
+    for is_cut in [false, true] {
+        crowd.rig.now = crowd.rig.now + Duration::from_secs(7);
+        crowd.play(Duration::from_millis(100), 0);
+        assert_eq!(!crowd.handed_over.is_empty(), is_cut);
+    }
+}
+
 /// edges-21.
 #[test]
 fn no_ordinary_call_is_refused_while_frames_are_under_a_second_late() {
