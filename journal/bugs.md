@@ -627,6 +627,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-4](bugs/laps-4-crowd-spreads-to-a-healthy-zone.md) | A crowd spreads to the healthy zone next door, which then refuses, fails and holds its bystanders' work | fixed |
 | [x-snapshot-waits-for-the-sweep](bugs/x-snapshot-waits-for-the-sweep.md) | A new subscription waited a round of the sweep for each of its steps | fixed |
 | [x-brief-full-socket](bugs/x-brief-full-socket-counts-as-late.md) | A socket that was full between two checks counted against the gateway | fixed |
+| [x-dead-edge](bugs/x-dead-edge-makes-streams-late.md) | A wait for a dead edge counted as an overload | fixed |
 | [tally-4](bugs/tally-4-expired-token-expires-a-good-one.md) | One client's expired token got another's good token reset | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | partly fixed |
 | [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | partly fixed |

@@ -61,6 +61,8 @@ pub enum Input {
     Spread(EdgeId, Vec<GatewayId>),
     /// Whether all the other gateways to which this edge could move a client are full, so that shedding would not help.
     OthersFull(EdgeId, bool),
+    /// Whether this edge has gone unheard for a few checks. It may be dead, although it has not been given up yet.
+    Silent(EdgeId, bool),
     /// The URL and the release of this edge's process.
     Release(EdgeId, String, zonedb_format::versions::Release),
     /// This edge's channel has ended, and so have all its clients.
@@ -113,6 +115,8 @@ struct Link {
     is_edge_laden: bool,
     /// So much is waiting for it that it counts as congested, whatever its window says.
     is_overladen: bool,
+    /// Whether the gateway was last told that the edge is silent.
+    is_silent: bool,
 }
 
 struct Client {
@@ -323,6 +327,7 @@ impl EdgeLinks {
             is_laden: false,
             is_edge_laden: false,
             is_overladen: false,
+            is_silent: false,
         };
         if let Some(history) = self.history {
             link.channel.sender.send_control(&Down::History(history));
@@ -635,9 +640,12 @@ impl EdgeLinks {
     }
 
     fn check(&mut self) {
-        for Link { channel, load, .. } in self.links.values_mut() {
+        for (edge, Link { channel, load, is_silent, .. }) in &mut self.links {
             *load = load.take().and_then(|(load, checks)| Some((load, checks.checked_sub(1)?)));
             channel.check();
+            if std::mem::replace(is_silent, channel.is_silent()) != *is_silent {
+                self.inputs.push_back(Input::Silent(*edge, *is_silent));
+            }
             let routes = channel.sender.backed_up();
             if !routes.is_empty() && !channel.is_silent() {
                 channel.sender.send_control(&Down::BackedUp(routes));

@@ -40,6 +40,8 @@ pub struct Edges {
 struct Room {
     /// Its window is full.
     is_congested: bool,
+    /// It has gone unheard for a while.
+    is_silent: bool,
     /// The clients whose turns came while it was, in that order.
     waiting: VecDeque<ClientId>,
     /// If it can take no more long frames: the clients who wait to send one.
@@ -58,6 +60,14 @@ impl Edges {
     /// Every gateway counts as usable until the edge has said otherwise.
     pub fn can_use(&self, edge: EdgeId, gateway: GatewayId) -> bool {
         self.usable.get(&edge).is_none_or(|usable| usable.binary_search(&gateway).is_ok())
+    }
+
+    pub fn set_silent(&mut self, edge: EdgeId, is_silent: bool) {
+        self.rooms.entry(edge).or_default().is_silent = is_silent;
+    }
+
+    pub fn is_silent(&self, edge: EdgeId) -> bool {
+        self.rooms.get(&edge).is_some_and(|room| room.is_silent)
     }
 
     pub fn note_full(&mut self, now: Moment) {

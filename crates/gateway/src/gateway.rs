@@ -501,6 +501,7 @@ impl Gateway {
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
             Input::OthersFull(edge, are_full) => self.cx.edges.set_others_full(edge, are_full),
+            Input::Silent(edge, is_silent) => self.cx.edges.set_silent(edge, is_silent),
             Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
             Input::Release(edge, url, release) => _ = self.cx.edges.releases.insert(edge, (url, release)),
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),

@@ -60,10 +60,18 @@ impl Connection {
 
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
     pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        if !self.standing.is_heavy && self.standing.is_overdue(cx.now, &cx.config) {
+        let is_late = self.is_late(cx, &services.feeds);
+        if !is_late && !self.standing.is_overdue(cx.now, &cx.config) {
+            return Ok(());
+        }
+        // A wait for an edge that may be dead is no sign of an overload. If that edge comes back, the wait still counts.
+        if cx.edges.is_silent(self.edge) {
+            return Ok(());
+        }
+        if !self.standing.is_heavy {
             cx.edges.note_full(cx.now);
         }
-        if !self.is_late(cx, &services.feeds) {
+        if !is_late {
             return Ok(());
         }
         if self.has_costly_backlog(cx, &services.feeds) {

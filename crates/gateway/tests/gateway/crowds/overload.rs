@@ -139,6 +139,20 @@ fn a_stream_has_time_to_catch_up_after_its_socket_was_briefly_full() {
     assert_eq!(crowd.handed_over.len(), 2, "it is still cut in the end");
 }
 
+/// A gateway that was paused for a while kept a dead edge's clients for over five seconds, and cut them.
+#[test]
+fn no_stream_is_cut_while_its_edge_is_silent() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.add_gateway();
+    crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(1)));
+    crowd.hear_from_edge(Input::Silent(EDGE, true));
+    crowd.watch(7, 10, 1);
+    assert!(crowd.handed_over.is_empty() && !crowd.rig.gateway.is_full());
+    crowd.hear_from_edge(Input::Silent(EDGE, false));
+    crowd.watch(1, 10, 1);
+    assert_eq!(crowd.handed_over, [(ConnectionId(1), Err(gateway_overloaded()))]);
+}
+
 #[test]
 fn a_client_that_gains_ground_is_not_reset_however_long_it_takes() {
     let mut crowd = Crowd::of_watchers();
