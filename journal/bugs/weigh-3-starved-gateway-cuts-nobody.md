@@ -25,7 +25,7 @@ After a real pause, a live stream may lose 5 s before it is cut, where it could 
 
 ## What is left
 
-The script still failed in 2 of 3 runs of a release build with the first form of the fix, on a machine with a load average over 80. One failure was a second long turn that was forgiven with the first, which is now fixed.
+The script still failed in 6 of 7 runs of a release build with the first form of the fix, on a machine with a load average over 80. Two failures were traced. One was a second long turn that was forgiven with the first. That is now fixed, but the script has not run since.
 In the other, the starved process's own edge had moved its clients to the healthy gateway, and was then too slow to pass on their frames.
 An edge gives no credit while a client's long frame waits to be transcoded, just as for a full socket. So the healthy gateway takes the wait for the client's own, and cuts nothing.
 A fix needs an edge that tells those two waits apart, or one that sends its clients away when it is itself starved. Neither was tried.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A developer (a model) found that simulator seed 464 failed at `c3aa5f14`, because a gateway cut a stream in a calm run.
+A developer (a model) found that simulator seed 464 failed at `6ac8aa8d`, because a gateway cut a stream in a calm run.
 
 ## Cause
 
@@ -16,7 +16,7 @@ A gateway cuts no stream while that stream's edge is silent, and does not count 
 
 ## Test
 
-`no_stream_is_cut_while_its_edge_is_silent` in `crates/gateway/tests/gateway/crowds/overload.rs`.
+`no_stream_is_cut_while_its_edge_is_silent` in `crates/gateway/tests/gateway/crowds/overload.rs`. Seed 464 passes at `6ac8aa8d` with just this rule added.
 
 ## Cost
 
