@@ -215,8 +215,10 @@ impl Sim {
                 client.transcript.push(self.now, &checker::Event::Reported { number, answer });
                 wrong.into_iter().for_each(|why| self.fail(why));
             }
+            // A gateway that may lack a later game does not claim that the arguments are bad.
             client::Event::SubscriptionFailed { id, ref error }
-                if error.code == ErrorCode::BadArguments && client.bot.may_lose_a_parameter.contains(&id) =>
+                if matches!(error.code, ErrorCode::BadArguments | ErrorCode::Unavailable)
+                    && client.bot.may_lose_a_parameter.contains(&id) =>
             {
                 client.bot.subscriptions.retain(|other| *other != id)
             }
