@@ -208,8 +208,20 @@ pub struct Presence {
     /// An opening is declined from this time on, by the [`NodeClock`] of the node that it is sent to. Its gateway may by
     /// then have closed the lease, and would not do so again.
     pub expires: Option<NodeClock>,
-    /// For a closing: the gateway has no other connection of this player.
+    /// For a closing: the gateway has no other connection of this player. For an opening, see `is_beside_verdict`.
     pub is_last: bool,
+}
+
+impl Presence {
+    /// Makes it a renewal for a connection whose verdict is still to come in answer to other news.
+    pub fn beside_verdict(self) -> Self {
+        Self { needs_admission: false, is_last: true, ..self }
+    }
+
+    /// Such news only keeps the lease open, and leaves `onConnect` to the verdict. Release 0.3 takes it for any renewal.
+    pub fn is_beside_verdict(&self) -> bool {
+        self.online && self.is_last
+    }
 }
 
 /// A node's wall clock at its start, plus the time that its steady clock has counted since. It never jumps.

@@ -206,6 +206,9 @@ impl Connection {
                 self.wants_turn |= self.stream.end_doubt(shard, position);
             }
             (Ask::Head(shard), _) => self.stream.forget_doubt(shard),
+            (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) if news.is_beside_verdict() => {
+                return self.on_renewed(cx, news.row, finished.began, outcome);
+            }
             (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) => {
                 // A publish can change the hooks while earlier news is under way.
                 let is_latest = |arrival: &mut Box<request::Presence>| {
@@ -213,7 +216,7 @@ impl Connection {
                         && arrival.game_version <= news.game_version
                 };
                 if news.online && self.arrival.take_if(is_latest).is_some() {
-                    self.confirmed_at = self.announced_at;
+                    self.confirmed_at = self.confirmed_at.max(self.announced_at);
                     return self.on_verdict(cx, outcome);
                 }
             }

@@ -11,6 +11,7 @@ use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use std::time::Duration;
 use zonedb_format::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
+use zonedb_format::request::{Ask, Outcome};
 use zonedb_model::{Moment, RowId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
 use zonedb_views::Mirrors;
@@ -150,6 +151,31 @@ impl Connection {
         }
         if self.arrival.is_none() && cx.now - self.announced_at >= RENEW_EVERY {
             self.announce_again(cx, services);
+        } else if let Some(row) = self.row_to_be_judged()
+            && !self.is_renewing
+            && cx.now - self.confirmed_at >= RENEW_EVERY
+        {
+            // A crowd's verdicts take turns, for longer than a confirmation lasts.
+            self.is_renewing = true;
+            let renewal = Ask::Presence(self.presence(cx, row.table(), true).beside_verdict());
+            services.router.start_with_claims(cx, self.client, row, renewal, self.all_claims());
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to a renewal that `began` beside a verdict. It admits nobody. On `Err` the connection is to be closed.
+    pub(super) fn on_renewed(
+        &mut self,
+        cx: &mut Context,
+        row: RowId,
+        began: Moment,
+        outcome: Outcome,
+    ) -> Result<(), Farewell> {
+        self.is_renewing = false;
+        match outcome {
+            _ if cx.schema.presence != Some(row.table()) => {}
+            Outcome::Committed(_) => self.confirmed_at = self.confirmed_at.max(began),
+            kick => return self.on_verdict(cx, kick),
         }
         Ok(())
     }

@@ -84,6 +84,8 @@ pub struct Connection {
     announced_at: Moment,
     /// When the last such news that the shard has answered was first sent.
     confirmed_at: Moment,
+    /// A renewal is under way beside the news that asks for a verdict.
+    is_renewing: bool,
     /// The tables in which it has asked for a lease. Publishing can move a game's hooks, or remove them.
     leased: SmallVec<[TableId; 1]>,
     /// When it last added one. An earlier connection's lease in that table may have been closed at any time until then.
@@ -136,6 +138,7 @@ impl Connection {
             arrival: None,
             announced_at: Moment(0),
             confirmed_at: Moment(0),
+            is_renewing: false,
             leased: SmallVec::new(),
             leased_at: cx.now,
             stream,

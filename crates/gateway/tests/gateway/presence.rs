@@ -464,6 +464,42 @@ fn a_call_waits_for_the_verdict_of_a_published_hook_unless_only_the_players_own_
     }
 }
 
+/// Bug lease-4. The gateway depends on each player's own zone, which confirms the connection or has kicked the player.
+#[test]
+fn a_connection_is_renewed_while_its_verdict_is_slow_and_its_calls_still_wait() {
+    let outcome = Outcome::Rejected("banned".into());
+    let ban = Ok(Answer::Done { shard: ShardId(0), position: Position(2), outcome });
+    for (renewal, ends) in [
+        (Ok(done()), [None, Some(ErrorCode::Forbidden)]),
+        (ban.clone(), [Some(ErrorCode::Forbidden), None]),
+        (Err(Decline::Early), [Some(ErrorCode::Unavailable), None]),
+    ] {
+        let mut rig = with_admitted_player();
+        rig.acks_as_directory = None;
+        assert_eq!(goodbye(&rig.pass(Duration::from_secs(12), |_| Ok(done()))), None);
+        let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
+        rig.publish(Schema { calls: vec![own], ..guarded(0) });
+        let call =
+            Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+        rig.gateway.on_client(rig.now, ConnectionId(1), ClientMessage::Call(call));
+        let mut renewals = 0;
+        let ended = [(20, Err(Decline::Early)), (1, ban.clone())].map(|(seconds, verdict)| {
+            goodbye(&rig.pass(Duration::from_secs(seconds), |ask| match ask {
+                Ask::Call(_) => panic!("a call has gone ahead of the verdict"),
+                Ask::Presence(news) if news.needs_admission => verdict.clone(),
+                Ask::Presence(news) if news.online => {
+                    assert!(news.is_beside_verdict() && news.admitted == Some(Stamp(1000)), "{news:?}");
+                    renewals += usize::from(renewal.is_ok());
+                    renewal.clone()
+                }
+                _ => Ok(done()),
+            }))
+        });
+        assert_eq!(ended, ends, "{renewal:?}");
+        assert!(renewals <= 21, "{renewals} renewals");
+    }
+}
+
 /// Bug surge-1.
 #[test]
 fn a_call_to_another_row_outwaits_a_slow_verdict_unless_that_rows_zone_is_stopped() {

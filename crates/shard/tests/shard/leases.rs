@@ -201,6 +201,19 @@ fn a_game_that_had_only_on_admit_runs_its_first_on_connect_for_a_player_who_is_c
     assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+-".into())));
 }
 
+/// Bug lease-4. The verdict may be a ban.
+#[test]
+fn a_renewal_beside_a_verdict_leaves_on_connect_to_that_verdict() {
+    let (mut world, key) = guarded("");
+    assert!(is_admitted(&mut world, arrival(key, 1, 1)));
+    world.replace_game(&[GUARDED, HOOKS].concat());
+    let again = Presence { game_version: 2, ..arrival(key, 1, 1) };
+    outcome_of(&mut world, again.clone().beside_verdict()).unwrap();
+    assert_ne!(world.call(key, "hooks", &[]), Ok(Value::Text("+".into())), "it ran before the verdict");
+    assert!(is_admitted(&mut world, again));
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+".into())));
+}
+
 #[test]
 fn sessions_that_find_a_row_full_are_admitted_and_keep_it_online_until_the_last_has_left() {
     let (mut world, key) = guarded(HOOKS);

@@ -161,6 +161,25 @@ fn a_light_callers_burst_runs_at_once_in_a_flooded_zone_until_it_is_light_no_mor
     }
 }
 
+/// Bug lease-4.
+#[test]
+fn a_renewal_does_not_wait_behind_the_verdicts_that_a_publish_asks_for() {
+    let mut backlog = Backlog::default();
+    let verdict = |player| zonedb_format::request::Presence {
+        row: RowId::new(Default::default(), Key(player)),
+        online: true,
+        needs_admission: true,
+        admitted: Some(Default::default()),
+        ..Default::default()
+    };
+    for news in (100..400).map(verdict).chain([verdict(399).beside_verdict()]) {
+        let request = Request { ticket: 0, shard: ShardId(0), awaiting: None, ask: Ask::Presence(news) };
+        assert!(push(&mut backlog, request));
+    }
+    let ran = Vec::from_iter((0..5).flat_map(|_| run_slice(&mut backlog, |_| 2 * SLICE)));
+    assert!(ran.contains(&399), "{ran:?}");
+}
+
 /// Bug surge-1. Each verdict takes two slices' time.
 #[test]
 fn the_verdicts_that_a_publish_asks_for_get_no_call_refused() {
