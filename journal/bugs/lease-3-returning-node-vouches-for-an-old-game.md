@@ -19,6 +19,9 @@ This rests on time: it fails if the node hears a leader for 3 s and still lacks 
 
 `a_node_that_was_stranded_for_long_vouches_only_once_it_has_had_time_to_get_the_map` in `crates/gateway/src/map_age.rs`.
 
+The tester's script has since found no unmigrated value in three runs of twelve rounds.
+Twice before, it had given up on its wait of 60 s for a whole cluster. Those runs were not recorded, but traced runs show a cause that does not involve this fix. The script cuts the same links in every round, and a detour is kept beside a link that comes and goes, for a time that doubles up to 64 s (`crates/health/src/backoff.rs`). `status --check` reports a cut link meanwhile. The waits grew from 2 s to as much as 49 s, and all ended.
+
 ## Cost
 
 After an outage in which a gateway's nodes knew of no leader for over a second, new subscriptions can wait for 3 s more. Those that resume do not.

@@ -1,7 +1,7 @@
 //! How well a gateway reaches the cluster. Edges are told, and prefer the gateways that reach it best.
 //!
-//! With each round of pings, one node is sent a checkup, in turn. The best of the last few answers counts, so that one
-//! failing node is not held against the gateway.
+//! With each round of pings, one node is sent a checkup, in turn, and at times a second. The best of the last few answers
+//! counts, so that one failing node is not held against the gateway.
 
 use std::collections::VecDeque;
 use std::time::Duration;

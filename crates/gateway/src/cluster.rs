@@ -246,6 +246,19 @@ impl Cluster {
         ranked.into_iter().map(|(_, node)| node).collect()
     }
 
+    /// A node of another machine to be checked beside `node`, if the round before went to the same machine. It takes two
+    /// machines to vouch for the map, and one may have most of the turns.
+    fn second_witness(&self, answering: &[NodeId], node: NodeId) -> Option<NodeId> {
+        let map = self.map()?;
+        let is_elsewhere = |other: &NodeId| machine_of(map, *other) != machine_of(map, node);
+        if is_elsewhere(&answering[(self.rounds - 1) % answering.len()]) {
+            return None;
+        }
+        let others = answering.iter().filter(|it| is_elsewhere(it) && !self.links[it].is_stranded);
+        let others = Vec::from_iter(others.copied());
+        others.get(self.rounds % others.len().max(1)).copied()
+    }
+
     /// How well it reaches the cluster. It is stranded only if no node that answers it knows of a leader (L4).
     pub fn overall_reach(&self) -> Reach {
         match self.checkups.reach() {
@@ -301,8 +314,10 @@ impl Cluster {
         self.links.retain(|_, link| now - link.needed < FORGET_AFTER);
         self.links.values_mut().for_each(|link| link.silence.lengthen());
         let answering = self.answering();
-        if let Some(node) = answering.get(self.rounds % answering.len().max(1)) {
-            effects.send(*node, Message::Checkup { gateway: self.id, sent: now.0 });
+        if let Some(&node) = answering.get(self.rounds % answering.len().max(1)) {
+            for node in self.second_witness(&answering, node).into_iter().chain([node]) {
+                effects.send(node, Message::Checkup { gateway: self.id, sent: now.0 });
+            }
         }
         // Only a pong that follows the checkup's answer dates the map.
         self.links.keys().for_each(|node| effects.send(*node, Message::Ping(self.time.at(now))));
@@ -451,6 +466,30 @@ mod tests {
                 first.map_or(round.is_none(), |it| it.contains(&round.unwrap())),
                 "{others:?}: {round:?}"
             );
+        }
+    }
+
+    /// Bug x-uneven-machines. Nodes 0 to 19 share a machine.
+    #[test]
+    fn the_lease_on_the_game_never_lapses_although_most_nodes_are_on_one_machine() {
+        let mut cx = crate::testing::context();
+        let member = |id: u16| {
+            zonedb_format::map::Member::new("", id.max(19).to_string(), zonedb_format::map::Holds::Both)
+        };
+        cx.cluster.map.as_mut().unwrap().nodes = (0..22).map(|id| (NodeId(id.into()), member(id))).collect();
+        for round in 0..60 {
+            cx.now = cx.now + PING_EVERY;
+            assert!(round < 5 || cx.cluster.has_games_until > cx.now, "it has lapsed in round {round}");
+            (0..22).for_each(|node| _ = cx.cluster.reach(cx.now, NodeId(node), &mut cx.effects));
+            cx.cluster.poll(cx.now, &mut cx.effects);
+            for effect in std::mem::take(&mut cx.effects.0) {
+                let Effect::Send(Peer::Node(node), message) = effect else { continue };
+                match message {
+                    Message::Checkup { .. } => cx.cluster.on_checked_up(cx.now, node, cx.now, false),
+                    Message::Ping(_) => cx.cluster.on_pong(cx.now, node, 1, None, &mut cx.effects),
+                    _ => {}
+                }
+            }
         }
     }
 
