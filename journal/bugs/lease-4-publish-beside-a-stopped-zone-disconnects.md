@@ -22,6 +22,8 @@ A node of release 0.3 ignores the mark. During an upgrade it can therefore run a
 - `a_renewal_beside_a_verdict_leaves_on_connect_to_that_verdict` in `crates/shard/tests/shard/leases.rs`.
 - `a_renewal_does_not_wait_behind_the_verdicts_that_a_publish_asks_for` in `crates/node/src/load/backlog/tests.rs`.
 
+The tester's script lost 150 players before the fix, and none in two runs after it. It had to be changed to accept the error that a publish gives beside a stopped zone since [lease-1](lease-1-cut-off-nodes-vouch-for-an-old-game.md).
+
 ## Cost
 
 While a gateway depends on renewals, a connection that waits for a verdict takes one transaction a second, as every other does.

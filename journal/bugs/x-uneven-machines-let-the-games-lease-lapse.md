@@ -17,7 +17,7 @@ To take the machines in turn instead would have left the large machine's nodes u
 
 ## Test
 
-`the_lease_on_the_game_never_lapses_although_most_nodes_are_on_one_machine` in `crates/gateway/src/cluster.rs`.
+`the_lease_on_the_game_never_lapses_although_most_nodes_are_on_one_machine` in `crates/gateway/src/cluster.rs`. In one more run of the tester's script, all 24 calls got their proper refusal.
 
 ## Cost
 
