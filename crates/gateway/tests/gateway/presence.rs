@@ -479,8 +479,13 @@ fn a_connection_is_renewed_while_its_verdict_is_slow_and_its_calls_still_wait() 
         assert_eq!(goodbye(&rig.pass(Duration::from_secs(12), |_| Ok(done()))), None);
         let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
         rig.publish(Schema { calls: vec![own], ..guarded(0) });
-        let call =
-            Call { number: 1, name: "own".into(), args: Cells::default(), settled_below: 1, born: Timestamp(0) };
+        let call = Call {
+            number: 1,
+            name: "own".into(),
+            args: Cells::default(),
+            settled_below: 1,
+            born: Timestamp(0),
+        };
         rig.gateway.on_client(rig.now, ConnectionId(1), ClientMessage::Call(call));
         let mut renewals = 0;
         let ended = [(20, Err(Decline::Early)), (1, ban.clone())].map(|(seconds, verdict)| {

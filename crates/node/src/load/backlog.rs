@@ -89,7 +89,9 @@ enum Lane {
 impl Lane {
     fn of(request: &Request) -> Self {
         match &request.ask {
-            Ask::Presence(news) if news.admitted.is_some() && !news.is_beside_verdict() => Self::Readmissions(request.shard),
+            Ask::Presence(news) if news.admitted.is_some() && !news.is_beside_verdict() => {
+                Self::Readmissions(request.shard)
+            }
             _ => Self::Zone(request.shard),
         }
     }

@@ -97,8 +97,9 @@ fn open_lease(mut tx: Transaction, context: &mut Context, news: &Presence, done:
     connection = old.map_or(connection, |old| old.connection.max(connection));
     let lease = Lease { session, connection, gateway, status: Status::Open };
     let is_new = old != Some(lease);
-    let connects =
-        context.greets(row) && !news.is_beside_verdict() && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
+    let connects = context.greets(row)
+        && !news.is_beside_verdict()
+        && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
     let hook = match connects.then(|| plan_connect_hook(&mut tx, context, row)).transpose() {
         Ok(hook) => hook,
         Err(decline) => return tx.reply(Err(decline)),
