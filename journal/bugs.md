@@ -478,7 +478,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [lease-3](bugs/lease-3-returning-node-vouches-for-an-old-game.md) | A node that came back from a partition vouched for the game from before a publish | fixed |
 | [proof-1](bugs/proof-1-failed-shared-migration-holds-all-calls.md) | A failed migration of a shared table got every call of every connected player refused | fixed |
 | [proof-2](bugs/proof-2-runaway-migration-holds-all-calls.md) | A migration that ran out of memory on one row got every call of every connected player refused | fixed |
-| [lease-4](bugs/lease-4-publish-beside-a-stopped-zone-disconnects.md) | Beside a stopped zone, a publish disconnects players of a healthy one | open |
+| [lease-4](bugs/lease-4-publish-beside-a-stopped-zone-disconnects.md) | Beside a stopped zone, a publish disconnects players of a healthy one | fixed |
 | [x-uneven-machines](bugs/x-uneven-machines-let-the-games-lease-lapse.md) | New subscriptions waited in a healthy cluster that has most nodes on one machine | fixed |
 | [x-verdict-waits](bugs/x-verdict-waits.md) | After a publish, a zone that cannot run `onAdmit` holds up its players' calls to other zones | open |
 | [x-argument-twice](bugs/x-argument-twice-last-one-wins.md) | An argument that was named twice kept its last value | fixed |
