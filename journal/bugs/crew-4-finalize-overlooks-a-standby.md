@@ -12,7 +12,7 @@ The directory knew an agent's release only from the latest report of any agent, 
 
 ## Fix
 
-Every agent keeps connections to the nodes, whose handshake names its release. `finalize` first asks each node whether a connected command is too old. It asks by an order to finalize the present version, which a node of release 0.3 can read too.
+Every agent keeps connections to the nodes, whose handshake names its release. `finalize` first asks each node whether a connected command is too old. It asks by an order to finalize the present version, which a node of release 0.3 can read too. The answer has the address that the command has connected from, since the node's id alone sent operators to the wrong machine.
 
 For the same cause, `status` missed the death of one of two locations' agents. A node now remembers up to 16 locations, and its report names each whose agent ran beside another and has gone silent.
 

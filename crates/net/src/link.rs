@@ -9,6 +9,7 @@ use crate::handshake::Proved;
 use crate::round_trip::RoundTrip;
 use std::future::poll_fn;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
@@ -44,6 +45,8 @@ pub(crate) struct Link {
     pub listed: bool,
     /// The address, if this end made the connection.
     pub dialled: Option<String>,
+    /// Where the connection came from, if the other end made it.
+    pub accepted: Option<SocketAddr>,
     inbox: Inbox,
     round_trip: RoundTrip,
     waker: Waker,
@@ -71,6 +74,7 @@ impl Link {
             outbox: Outbox::default(),
             listed: false,
             dialled: None,
+            accepted: None,
             inbox: Inbox::default(),
             round_trip: RoundTrip::default(),
             waker,

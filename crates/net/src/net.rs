@@ -516,6 +516,7 @@ impl Net {
         match result.and_then(|greeted| self.check_cluster(greeted)) {
             Ok(greeted) => {
                 let id = self.add_link(greeted.peer);
+                self.links.entry(id).and_modify(|link| link.accepted = Some(address));
                 // What waits for our own dial need wait no longer.
                 let old = self.routes.insert(greeted.peer, id).and_then(|old| self.links.get_mut(&old));
                 let waiting =

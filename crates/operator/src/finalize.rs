@@ -30,7 +30,7 @@ impl Operator {
             self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), ANSWER_WITHIN).await;
         Ok(answers.into_iter().find_map(|(node, answer)| match answer? {
             Response::Failed(why) => Some(format!(
-                "on the backup agent, a standby or another command that is connected to node {node}, {why}"
+                "on the backup agent, a standby or another command that is connected to node {node} {why}"
             )),
             _ => None,
         }))

@@ -8,6 +8,7 @@ use super::{Net, list};
 use crate::handshake::Identity;
 use crate::link::Link;
 use crate::wakeups::LinkId;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -29,11 +30,14 @@ impl Net {
         &self.unsupported
     }
 
-    /// Why some connected command would be shut out, if the cluster went to the newest version of this peer's release.
-    pub fn command_older_than(&self, peer: Peer) -> Option<Unsupported> {
+    /// The address of a connected command that would be shut out, and why, if the cluster went to the newest version of this
+    /// peer's release.
+    pub fn command_older_than(&self, peer: Peer) -> Option<(SocketAddr, Unsupported)> {
         let version = self.links.get(self.routes.get(&peer)?)?.versions?.release.newest;
         let commands = self.links.values().filter(|link| matches!(link.peer, Peer::Operator(_)));
-        commands.filter_map(|link| link.versions?.release.check(version).err()).find(|why| why.is_too_old())
+        commands
+            .filter_map(|link| link.accepted.zip(link.versions?.release.check(version).err()))
+            .find(|(_, why)| why.is_too_old())
     }
 
     /// From now on no peer is heard, or sent anything, whose release lacks this version.

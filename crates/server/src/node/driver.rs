@@ -20,7 +20,7 @@ use tokio::time::{Instant, Sleep};
 use zonedb_format::backup::BackupOrder;
 use zonedb_format::map::{Map, MapUpdate};
 use zonedb_format::operator::{DirectoryOrder, Order, Response};
-use zonedb_format::versions::{ClusterVersion, Unsupported};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, NodeId, Timestamp};
 use zonedb_net::{Event, Net};
@@ -304,7 +304,7 @@ impl Driver {
                     from,
                     Message::Order { ticket, order: Order::Directory(DirectoryOrder::Finalize(version)) },
                 ) if let Some(why) = self.outdated_command(from, version) => {
-                    let response = Response::Failed(why.to_string());
+                    let response = Response::Failed(why);
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
                 Event::Message(from, Message::Map(MapUpdate::Whole(map)))
@@ -325,9 +325,11 @@ impl Driver {
         load::turn(self)
     }
 
-    fn outdated_command(&self, asker: Peer, version: ClusterVersion) -> Option<Unsupported> {
+    fn outdated_command(&self, asker: Peer, version: ClusterVersion) -> Option<String> {
         let net = self.net.lock();
-        net.command_older_than(asker).filter(|_| net.cluster_version() == Some(version))
+        let (address, why) =
+            net.command_older_than(asker).filter(|_| net.cluster_version() == Some(version))?;
+        Some(format!("from {address}, {why}"))
     }
 
     fn already_founded(&self) -> Response {

@@ -184,6 +184,7 @@ async fn an_old_agent_that_reports_nothing_holds_a_finalizing_up() {
     agent.wait_for_log("the cluster's nodes are at").await;
     let error = stderr_of_failure(command(&cluster, NEXT, &["finalize"]).await);
     assert!(error.contains("a standby") && error.contains("is too old"), "{error}");
+    assert!(error.contains(" from 127.0.0.1:"), "{error}");
     agent.kill();
     let finalized = async || command(&cluster, NEXT, &["finalize"]).await.status.success().then_some(());
     eventually("the finalizing", finalized).await;
