@@ -22,4 +22,4 @@ Comparing columns' ids was rejected. A staging world that is made afresh from th
 
 ## Cost
 
-A world that has used a name again needs `--ignore-migrations` for the exports of one that has not. A name that was given up by a publish of release 0.3 is not known.
+A world that has used a name again needs `--ignore-migrations` for the exports of one that has not. The names that release 0.3 gave up are the subject of [x-unrecorded-names](x-unrecorded-names-of-release-0-3.md).

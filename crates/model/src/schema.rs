@@ -6,6 +6,7 @@ mod evolution;
 mod extension;
 mod for_clients;
 mod former_names;
+mod unrecorded_names;
 
 pub use compound::{Enum, Struct, Variant, smallest};
 pub use evolution::{Evolution, Migration, MigrationProgress, MinRevision, Revision};

@@ -84,14 +84,18 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
             Some(_) if evolution.is_dropped => {}
             Some(old) if gone.contains(&table.id) => {
                 check_dropped_table(old, drops)?;
+                let unrecorded = evolution.unrecorded_traces(old);
                 evolution = evolution.dropped(old, table);
+                evolution.note_traces(table, unrecorded);
             }
             Some(old) => {
                 let new_ids = declared.new_columns.get(&table.id).copied().unwrap_or_default();
                 let change = Change { old, new_ids, used: used_ids(old, previous) };
+                let unrecorded = evolution.unrecorded_traces(old);
                 change.record_names_and_defaults(table, &mut evolution);
                 evolution.record_names(old, table, new_ids);
                 change.record_revision(table, &added, drops, &mut evolution)?;
+                evolution.note_traces(table, unrecorded);
                 table.columns.iter().for_each(|column| widen_in_migrations(column, &mut evolution.revisions));
             }
         }

@@ -176,6 +176,17 @@ impl Schema {
         fields.find(|field| field.id == column).and_then(|field| field.default.clone()).unwrap_or_default()
     }
 
+    /// The id that a column had before any migration retyped it.
+    pub fn first_id(&self, table: TableId, column: ColumnId) -> ColumnId {
+        let revisions = self.evolution(table).into_iter().flat_map(|it| &it.revisions);
+        revisions.flat_map(|it| &it.migration).rev().fold(column, |id, migration| {
+            let retyped = migration.after.iter().find(|it| it.id == id && migration.retyped.contains(id));
+            retyped
+                .and_then(|new| migration.before.iter().find(|old| old.name == new.name))
+                .map_or(id, |old| old.id)
+        })
+    }
+
     /// What an export of the table lists for [`Schema::check_exported`]: its migrations, and the tags of its names.
     pub fn exported_past(&self, table: TableId) -> Vec<String> {
         let tags = self.tags(table).into_iter().map(|(_, tag)| tag);
@@ -213,6 +224,13 @@ impl Schema {
         }
         if let Some(name) = here.iter().copied().filter(counts).find(|name| !had.contains(name)) {
             return Err(format!("it was exported without the migration `{name}`, which this world has had"));
+        }
+        let unrecorded = self.tag_of_unrecorded(table).filter(|_| origin == Origin::Relative);
+        if let Some(tag) = unrecorded.iter().filter(counts).find(|tag| !had.contains(tag)) {
+            return Err(format!(
+                "it was exported without the migration `{tag}`, which stands for the renames and drops that release 0.3 \
+                 published. If the export is older than one of those, a name in it may have got another meaning"
+            ));
         }
         let tags = self.tags(table);
         for (member, tag) in &tags {

@@ -54,10 +54,22 @@ impl Evolution {
         self.skipped.iter().filter_map(|entry| Record::parse(entry))
     }
 
+    /// The records for the present `table`. Release 0.3 may have used a name again, and left its record as it was.
+    fn present_records(&self, table: &Table) -> Vec<Record> {
+        let present = holders(table);
+        let update = |record: Record| match present.iter().find(|it| record.is_for(&it.name, &it.holder)) {
+            Some(it) if it.holder != record.holder => {
+                Record { holder: it.holder.clone(), meanings: record.meanings + 1, ..record }
+            }
+            _ => record,
+        };
+        self.records().map(update).collect()
+    }
+
     /// Records the names that a publish gives up or uses again. `added` are the columns of `new` that continue none of `old`.
     /// A retyped column keeps its name's meaning, since exports name the migration that comes with it.
     pub fn record_names(&mut self, old: &Table, new: &Table, added: ColumnSet) {
-        let (before, after, mut records) = (holders(old), holders(new), Vec::from_iter(self.records()));
+        let (before, after, mut records) = (holders(old), holders(new), self.present_records(old));
         let has = |all: &[Record], one: &Record| all.iter().any(|it| it.is_for(&one.name, &one.holder));
         for given_up in holders(old).into_iter().filter(|it| !has(&after, it)) {
             if !has(&records, &given_up) {
@@ -106,7 +118,11 @@ impl Schema {
             let holder = present.iter().find(|it| it.holder == record.holder && it.name != record.name)?;
             (record.holder != TABLE && record.meanings == 1).then(|| (record.name, holder.name.clone()))
         };
-        self.evolution(table.id).into_iter().flat_map(Evolution::records).filter_map(renamed).collect()
+        self.evolution(table.id)
+            .into_iter()
+            .flat_map(|it| it.present_records(table))
+            .filter_map(renamed)
+            .collect()
     }
 
     /// The table that has given up this name, unless another has had it too.
@@ -121,16 +137,21 @@ impl Schema {
         self.tables.iter().any(|table| !self.tags(table.id).is_empty())
     }
 
-    /// The tags of a table's names, each with the member of a row that it is for. The table's own is for none.
+    /// The tags of a table's names, each with the member of a row that it is for. The table's own is for none, and
+    /// that of its unrecorded names is for one that no row has.
     pub(super) fn tags(&self, id: TableId) -> Vec<(Option<String>, String)> {
         let Some(table) = self.table(id) else { return Vec::new() };
         let mut of_others = self.evolutions().filter(|it| it.table != id).flat_map(Evolution::records);
         let own = of_others.any(|it| it.is_for(&table.name, TABLE)).then(|| (None, format!("{TABLE}#{id}")));
-        let records =
-            self.evolution(id).into_iter().flat_map(Evolution::records).filter(|it| it.meanings > 1);
+        let records = self
+            .evolution(id)
+            .into_iter()
+            .flat_map(|it| it.present_records(table))
+            .filter(|it| it.meanings > 1);
         records
             .map(|it| (Some(it.member().into()), format!("{}#{}", it.name, it.meanings)))
             .chain(own)
+            .chain(self.tag_of_unrecorded(id).map(|tag| (Some(tag.clone()), tag)))
             .collect()
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::{HEAD, World, assert_says};
 use zonedb_model::Value;
-use zonedb_model::schema::Game;
+use zonedb_model::family::Origin;
+use zonedb_model::schema::{Extension, Game, Schema};
 use zonedb_script::{Consent, Sources};
 
 fn publish(text: &str, previous: Option<&Game>, drops: &[&str]) -> Result<Game, String> {
@@ -211,5 +212,75 @@ fn a_migration_keeps_a_type_whose_values_would_look_different_after_a_later_publ
             revisions.flat_map(|it| &it.migration).find(|it| it.name == "two").unwrap().before.clone()
         });
         assert_eq!(before == after, is_kept, "{new}");
+    }
+}
+
+/// The schemas after each of these games, which come with what they drop and with whether the command of release 0.3
+/// publishes them. That command passes on the records of names, except for a table that it drops, and adds none.
+fn schemas(history: &[(&str, &[&str], bool)]) -> Vec<Schema> {
+    let mut games = Vec::<Game>::new();
+    for (text, drops, is_by_release_0_3) in history {
+        let mut game = publish(&text.replace('N', "t.u32().default(0)"), games.last(), drops).unwrap();
+        for extension in game.schema.extensions.iter_mut().filter(|_| *is_by_release_0_3) {
+            let Extension::Evolution(evolution) = extension else { continue };
+            let earlier = games.last().and_then(|it| it.schema.evolution(evolution.table));
+            let kept = earlier.filter(|it| it.is_dropped == evolution.is_dropped);
+            evolution.skipped = kept.map(|it| it.skipped.clone()).unwrap_or_default();
+        }
+        games.push(game);
+    }
+    games.into_iter().map(|game| game.schema).collect()
+}
+
+/// Checks a row with `gold` that the table `pet` has exported.
+fn check_export(from: &Schema, to: &Schema, ignored: &[String]) -> Result<(), String> {
+    let [source, destination] = [from, to].map(|schema| schema.table_named("pet").unwrap().id);
+    to.check_exported(
+        destination,
+        |name| name == "gold",
+        &from.exported_past(source),
+        ignored,
+        Origin::Relative,
+    )
+}
+
+/// Bug x-unrecorded-names.
+#[test]
+fn an_export_is_refused_if_release_0_3_has_given_up_one_of_its_names_or_used_it_again() {
+    let first = pet("gold: N");
+    let other = first.replace("pet", "beast");
+    for (second, drops, third) in [
+        (pet("copper: N.was('gold')"), &[][..], pet("copper: N, gold: N")),
+        (pet(""), &["pet.gold"], first.clone()),
+        (other.clone(), &["pet"], format!("{other}{first}")),
+        (other.replace(';', ".was('pet');"), &[], format!("{other}{first}")),
+    ] {
+        for (gives_up, uses_again) in [(true, true), (true, false), (false, true)] {
+            let history = [
+                (&*first, &[][..], true),
+                (&second, drops, gives_up),
+                (&third, &[], uses_again),
+                (&third, &[], false),
+            ];
+            let schemas = schemas(&history);
+            for last in &schemas[2..] {
+                let why = check_export(&schemas[0], last, &[]).expect_err(&format!("{history:?}"));
+                let tag = why.split('`').nth(1).unwrap().to_owned();
+                assert_eq!(check_export(&schemas[0], last, &[tag]), Ok(()));
+                assert_eq!(check_export(&schemas[2], last, &[]), Ok(()));
+            }
+        }
+    }
+}
+
+/// Bug x-unrecorded-names.
+#[test]
+fn an_export_is_refused_if_release_0_3_has_renamed_its_column_a_second_time() {
+    let games = ["coins: N", "gold: N.was('coins')", "copper: N.was('gold')", "copper: N, gold: N"].map(pet);
+    for is_first_by_release_0_3 in [true, false] {
+        let mut history = games.each_ref().map(|text| (text.as_str(), &[][..], true));
+        history[1].2 = is_first_by_release_0_3;
+        let schemas = schemas(&history);
+        assert!(check_export(&schemas[1], &schemas[3], &[]).unwrap_err().contains("release-0.3#"));
     }
 }
