@@ -25,9 +25,9 @@ impl JobFile {
         Hashing(self.clone(), input)
     }
 
-    /// Notes the columns whose empty cells were read as strings, once all is read. With others, it counts as another file.
-    pub fn note_empty_texts(&self, columns: impl Iterator<Item = usize>) {
-        columns.for_each(|column| self.hash().update(&(column as u64).to_le_bytes()));
+    /// Notes what the game has decided about its cells, once all is read. With other decisions, it counts as another file.
+    pub fn note_reading(&self, decisions: &[u8]) {
+        self.hash().update(decisions);
     }
 
     /// The hash of the dialect and all that has been read.

@@ -122,7 +122,7 @@ pub async fn run(mut args: Args) -> Result<()> {
                 let rows = std::iter::from_fn(move || {
                     let row = sheet.next();
                     if row.is_none() {
-                        job_file.note_empty_texts(sheet.with_empty_texts.iter().copied());
+                        job_file.note_reading(&sheet.reading());
                     }
                     row
                 });

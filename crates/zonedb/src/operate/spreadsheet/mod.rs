@@ -202,7 +202,7 @@ pub struct Sheet<'a> {
     /// The line of the first row, and how many cells it has.
     first_row: Option<(u64, usize)>,
     /// The columns in which an empty cell has been read as an empty string. Another game may read it as null or a default.
-    pub with_empty_texts: BTreeSet<usize>,
+    with_empty_texts: BTreeSet<usize>,
     /// The one that the user has named, unless that is UTF-8.
     encoding: Option<&'static Encoding>,
     schema: &'a Schema,
@@ -227,6 +227,18 @@ impl Iterator for Sheet<'_> {
 }
 
 impl Sheet<'_> {
+    /// What the game has decided about the cells read so far: the column of each heading, and which empty cells are strings.
+    /// Worlds store a hash of these bytes, so their form must stay.
+    pub fn reading(&self) -> Vec<u8> {
+        let targets = self.headings.iter().filter_map(|heading| match heading {
+            Heading::Target(target) => target.path.split_first(),
+            _ => None,
+        });
+        let first_id = |name| Some(self.schema.first_id(self.table.id, self.table.column_named(name)?.id));
+        let columns = Vec::from_iter(targets.map(|(name, parts)| (first_id(name), parts)));
+        zonedb_model::codec::encode(&(columns, &self.with_empty_texts))
+    }
+
     /// How many cells it takes to reach the last heading.
     fn width(&self) -> usize {
         self.headings.iter().rposition(|it| !matches!(it, Heading::Blank)).map_or(0, |last| last + 1)

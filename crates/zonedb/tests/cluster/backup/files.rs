@@ -542,3 +542,23 @@ async fn a_sheet_whose_empty_cells_have_got_another_meaning_counts_as_other_rows
     stdout(publish(&cluster, &game(".optional()"), &[]).await);
     assert!(stderr_of_failure(cluster.cli(&["load", "inn.csv"]).await).contains("with other rows"));
 }
+
+/// Bug x-headings.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sheet_whose_heading_has_passed_to_another_column_counts_as_other_rows() {
+    let cluster = Cluster::start(bare()).await;
+    let game = |columns: &str| {
+        format!("export const inn = table({{ id: t.key(), {columns} }});").replace('N', "t.u32().default(0)")
+    };
+    stdout(publish(&cluster, &game("maxHp: N"), &[]).await);
+    stdout(give(&cluster, &["load", "inn.csv"], "id,max_hp\n1,5\n").await);
+    let retyped = game("maxHp: t.string().default('')")
+        + "export const spell = migrate(inn, (old) => ({ maxHp: `${old.maxHp}` }));";
+    stdout(publish(&cluster, &retyped, &[]).await);
+    assert!(stdout(cluster.cli(&["load", "inn.csv"]).await).contains("Loaded 0 rows"));
+    stdout(
+        publish(&cluster, &retyped.replace("id: t.key(),", "id: t.key(), max_hp: t.u32().default(0),"), &[])
+            .await,
+    );
+    assert!(stderr_of_failure(cluster.cli(&["load", "inn.csv"]).await).contains("with other rows"));
+}
