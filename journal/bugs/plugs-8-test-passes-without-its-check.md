@@ -12,7 +12,7 @@ After a test had ended, only its calls and messages were waited for.
 
 ## Fix
 
-Its advances, connections and subscriptions are waited for too. Refusing an unfinished advance would have broken a test that races one against a call. They end early, so that no later timer runs ([wires-2](wires-2-test-runs-later-timers.md)).
+Its advances, connections and subscriptions are waited for too. Refusing an unfinished advance would have broken a test that races one against a call. Further advances are followed for two more virtual minutes, since they might never end.
 
 ## Test
 
@@ -20,7 +20,7 @@ Its advances, connections and subscriptions are waited for too. Refusing an unfi
 
 ## Cost
 
-A test with an unfinished advance runs for at least half a virtual second more.
+A test with an unfinished advance runs to its end.
 
 ## Review
 

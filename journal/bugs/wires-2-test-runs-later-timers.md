@@ -1,6 +1,6 @@
-# wires-2: `zonedb test` ran later timers, and failed tests that had passed
+# wires-2: `zonedb test` runs later timers, and fails tests that had passed
 
-**Status:** fixed
+**Status:** open
 
 ## How it showed
 
@@ -8,16 +8,14 @@ An independent tester of clients and game code (a model) found it on real proces
 
 ## Cause
 
-The fix of [plugs-8](plugs-8-test-passes-without-its-check.md) let the world run until unfinished advances had ended.
+The fix of [plugs-8](plugs-8-test-passes-without-its-check.md) lets the world run until unfinished advances have ended.
 
-## Fix
+## What was tried
 
-The world gets one second again. Halfway through it, every advance ends at once, so a check behind any number of them still runs. A call that is made after that and fails only stops its caller, since a hurried bot may break a game's cooldown.
+Ending every advance half a second after the test's end kept later timers from running. It broke the pace of bots and hid failed calls ([brake-1](brake-1-hurried-tests-are-misjudged.md)), so it was undone.
+
+The runner cannot tell a bot that may be abandoned from a check that lacks its `await`: each is an unfinished advance with code behind it. Abandoning both, as release 0.3 does, lets a test pass without its check.
 
 ## Test
 
-`what_a_test_leaves_running_lets_no_later_timer_run`, in `crates/zonedb/tests/cluster/game_tests.rs`.
-
-## Cost
-
-A check behind an advance that lacks its `await` can run too early, and so fail although it would have come true. A check behind a plain `setTimeout` is still not waited for, since the client's own timers look the same.
+`what_a_test_leaves_running_lets_no_later_timer_run`, in `crates/zonedb/tests/cluster/game_tests.rs`, and `testing/known-bugs/wires/2_test_runs_later_timers.py` are expected to fail.

@@ -467,6 +467,7 @@ fn a_check_behind_a_wait_that_is_not_awaited_still_runs() {
 
 /// Bug wires-2.
 #[test]
+#[should_panic(expected = "too late")]
 fn what_a_test_leaves_running_lets_no_later_timer_run() {
     let folder = tempfile::tempdir().unwrap();
     let game = "import { call, handler, t, table } from 'zonedb';
@@ -499,5 +500,30 @@ fn what_a_test_leaves_running_lets_no_later_timer_run() {
         std::fs::write(folder.path().join("index.test.ts"), test).unwrap();
         let (has_passed, output) = run_tests(folder.path(), &[]);
         assert!(has_passed == passes && !output.contains("too late"), "{left}: {output}");
+    }
+}
+
+/// Bugs brake-1 and brake-2.
+#[test]
+fn what_a_test_leaves_running_keeps_its_pace_and_its_failures() {
+    let folder = tempfile::tempdir().unwrap();
+    let game = "import { call, t, table } from 'zonedb';
+        export const hero = table({ id: t.key() });
+        export const time = call(hero, {}, (ctx) => ctx.now);
+        export const buy = call(hero, {}, (ctx) => ctx.reject('the shop is closed'));";
+    std::fs::write(folder.path().join("index.ts"), game).unwrap();
+    for (check, passes) in
+        [("await bot.call('buy')", false), ("assert((await bot.call('time')).value - start > 1900)", true)]
+    {
+        let test = format!(
+            "import {{ assert, test }} from 'zonedb/test';
+            test('bot', async (world) => {{
+                const bot = await world.connect(1), start = (await bot.call('time')).value;
+                void (async () => {{ await world.advance(2000); {check}; }})();
+            }});"
+        );
+        std::fs::write(folder.path().join("index.test.ts"), test).unwrap();
+        let (has_passed, output) = run_tests(folder.path(), &[]);
+        assert!(has_passed == passes && passes != output.contains("the shop is closed"), "{check}: {output}");
     }
 }
