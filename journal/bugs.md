@@ -272,6 +272,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-4](bugs/stores-4-staging-players-number-moves-the-counter.md) | A staging player's number made the live world generate the staging world's keys | fixed |
 | [waits-3](bugs/waits-3-old-nodes-load-a-late-file-too-early.md) | On nodes of release 0.3, a lazily required file runs before the game has configured its package | fixed |
 | [seals-1](bugs/seals-1-file-read-otherwise-counts-as-loaded.md) | A file that was read with other flags counted as the same job | fixed |
+| [x-unrecorded-names](bugs/x-unrecorded-names-of-release-0-3.md) | An export was misread if release 0.3 had given up one of its names, or used it again | fixed |
+| [moved-1, x-headings](bugs/moved-1-heading-passes-to-another-column.md) | A resumed CSV load put a heading's values in another column | fixed |
+| [brake-3](bugs/brake-3-package-still-takes-its-fallback.md) | A package can still take its fallback for the sandbox's error | partly fixed |
 | [x-empty-cells](bugs/x-empty-cells-change-meaning-within-a-load.md) | An interrupted CSV load read its empty cells in two ways | fixed |
 | [crew-3](bugs/crew-3-moved-world-repeats-a-tick.md) | A moved world ran a daily tick twice | fixed |
 | [seals-3](bugs/seals-3-live-world-misreads-a-staging-export.md) | The live world reads its staging world's export in a name's old meaning | fixed |
@@ -464,7 +467,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
-| [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` ran later timers, and failed tests that had passed | fixed |
+| [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` runs later timers, and fails tests that had passed | open |
+| [brake-1, brake-2](bugs/brake-1-hurried-tests-are-misjudged.md) | `zonedb test` misjudged what a finished test had left running | fixed |
 | [wires-1](bugs/wires-1-unsubscribe-crosses-a-drop.md) | An `Unsubscribe` that crossed a dropped result reset the client's other queries | partly fixed |
 | [plugs-16](bugs/plugs-16-refused-react-query-stays-failed.md) | A refused `useQuery` stayed failed after the player changed | fixed |
 | [plugs-15](bugs/plugs-15-dev-writes-the-bindings-of-a-refused-game.md) | `zonedb dev` wrote the bindings of a game that it then refused | fixed |

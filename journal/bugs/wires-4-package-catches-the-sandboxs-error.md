@@ -12,7 +12,7 @@ Since files run inside their `require`, a package could catch errors that Node w
 
 ## Fix
 
-A `TypeError` or `ReferenceError` that ends a required file cannot be caught, and the sandbox raises only those there. A file's own errors of other kinds still can be. `__filename` and `module.parent.require` exist, and lead to the refusal of a computed name. So does the lack of `path` in a `try` that also has a computed `require`.
+A `TypeError` or `ReferenceError` that ends a required file cannot be caught, nor can a `RangeError` ([brake-3](brake-3-package-still-takes-its-fallback.md)). A file's own errors of other kinds still can be. `__filename` and `module.parent.require` exist, and lead to the refusal of a computed name. So does the lack of `path` in a `try` that also has a computed `require`.
 
 ## Test
 

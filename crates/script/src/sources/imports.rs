@@ -67,7 +67,7 @@ fn constant_in(call: &CallExpression) -> Option<String> {
 pub(super) struct Probes {
     /// The constants that it gives to `require.resolve` or `module.require`.
     pub names: BTreeSet<String>,
-    /// The variables whose `typeof` it takes, and the members that it uses as conditions.
+    /// The variables whose `typeof` it takes, and the members of `module` or its parent that it uses as conditions.
     pub tested: BTreeSet<String>,
     /// One `try` requires both Node's `path` and a computed name, so the lack of the first would hide the second.
     pub tries_to_build_a_name: bool,
@@ -107,7 +107,11 @@ pub(super) fn probes(text: &str) -> Probes {
                 | AstKind::LogicalExpression(_)
                 | AstKind::ConditionalExpression(_)
                 | AstKind::IfStatement(_),
-            ) => _ = probes.tested.insert(format!(".{}", member.property.name)),
+            ) if member.object.is_specific_id("module")
+                || member.object.is_specific_member_access("module", "parent") =>
+            {
+                probes.tested.insert(format!(".{}", member.property.name));
+            }
             _ => {}
         }
     }

@@ -439,6 +439,8 @@ fn a_package_may_ask_whether_another_is_installed_or_whether_it_runs_in_node() {
         "module.exports = module.require ? module.require('util') : 7;",
         "module.exports = typeof(__dirname) !== 'undefined' ? require('path') : 7;",
         "module.exports = typeof __filename !== 'undefined' ? require('path') : 7;",
+        // Bug brake-3.
+        "if ({}.require) require('./seven'); try { module.exports = module.require('./seven'); } catch {}",
         "module.exports = require(require.resolve('./seven')); if (false) require('./seven');",
     ] {
         let files = [("node_modules/p/index.js", index), ("node_modules/p/seven.js", "module.exports = 7;")];
@@ -453,9 +455,21 @@ fn a_package_cannot_catch_what_only_the_sandbox_raises_in_a_file_that_it_require
         ("price = 100; module.exports = price;", "price"),
         ("module.exports = Function('return 100')();", "made from text"),
         ("module.exports = Date.now() > 0 ? 100 : 1;", "only inside a call"),
+        // Bug brake-3.
+        ("module.exports = (100).toLocaleString('en-US');", "takes no locale"),
     ] {
         let index = "try { module.exports = require('./gold'); } catch { module.exports = 0; }";
         let files = [("node_modules/p/index.js", index), ("node_modules/p/gold.js", gold)];
         assert_says(run("import p from 'p';", "p", &files), &["node_modules/p/gold.js:1", error]);
     }
+}
+
+/// Bug brake-3.
+#[test]
+#[should_panic(expected = "it has taken its fallback")]
+fn a_package_cannot_catch_the_sandboxs_error_inside_one_of_its_own() {
+    let index = "try { module.exports = require('./gold'); } catch { module.exports = 0; }";
+    let gold = "try { module.exports = Function('return 100')(); } catch (cause) { throw new Error('no price', { cause }); }";
+    let files = [("node_modules/p/index.js", index), ("node_modules/p/gold.js", gold)];
+    assert!(run("import p from 'p';", "p", &files) != Ok(Value::Int(0)), "it has taken its fallback");
 }
