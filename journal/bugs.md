@@ -640,6 +640,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [shift-5](bugs/shift-5-empty-cells-take-a-new-default.md) | The rest of an interrupted CSV load takes a new default for its empty cells | a slip in the changelog |
 | [shift-3](bugs/shift-3-status-forgets-a-dead-agent.md) | The status forgets a dead agent when nodes restart, and called a healthy standby dead | partly fixed |
 | [shift-2](bugs/shift-2-upgrade-fails-a-published-migration.md) | The upgrade made a migration of release 0.3 fail | fixed |
+| [moved-2](bugs/moved-2-stop-waiting-hears-another-cluster.md) | `stop-waiting` took another cluster's node for the lost one | fixed |
 | [shift-4](bugs/shift-4-stop-waiting-names-an-avoided-node.md) | `stop-waiting` named a running node that the command had not dialled | fixed |
 | [x-copy-map](bugs/x-copy-map-names-the-originals-gateways.md) | A copy's first map for a command listed the original's gateways | fixed |
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |

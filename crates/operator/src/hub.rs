@@ -12,7 +12,7 @@ use zonedb_format::map::Map;
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Answer, Ask, Decline, Request};
 use zonedb_format::{Message, Peer};
-use zonedb_model::{FastMap, NodeId, ShardId};
+use zonedb_model::{FastMap, HistoryId, NodeId, ShardId};
 use zonedb_net::{Config, Event, ForeignAddresses, Net, Refusal};
 
 /// Askers wait when this many messages are unsent.
@@ -51,12 +51,17 @@ struct Known {
 }
 
 impl Hub {
-    pub fn start(config: Config) -> Self {
+    /// Without a `cluster`, it takes that of the first map that it gets.
+    pub fn start(config: Config, cluster: Option<HistoryId>) -> Self {
         let seeds: Arc<[String]> = config.seeds.as_slice().into();
+        let mut net = Net::new(config);
+        if let Some(cluster) = cluster {
+            net.set_history(cluster);
+        }
         let (outgoing, inbox) = mpsc::channel(OUTGOING_MAX);
         let (news, known) = watch::channel(Known::default());
         let task = Task {
-            net: Net::new(config),
+            net,
             seeds: seeds.clone(),
             foreign: ForeignAddresses::default(),
             news,

@@ -55,6 +55,6 @@ impl Operator {
     }
 
     pub fn with_config(config: Config) -> Self {
-        Self { hub: Hub::start(config.clone()), config }
+        Self { hub: Hub::start(config.clone(), None), config }
     }
 }

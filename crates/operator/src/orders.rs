@@ -286,12 +286,12 @@ impl Operator {
         Ok(())
     }
 
-    /// Asks at these nodes' listed addresses, even if other nodes have named those as foreign. Such a node may be another
-    /// world's, so it is asked apart from the others, and is given no order.
+    /// Asks at these nodes' listed addresses, even if other nodes have named those as foreign. Such a node may be a
+    /// copy's, so it is asked apart from the others, and is given no order.
     async fn those_that_answer(&self, map: &Map, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
         let ask = |node: NodeId| {
-            let hub =
-                Hub::start(Config { seeds: vec![map.nodes[&node].address.clone()], ..self.config.clone() });
+            let config = Config { seeds: vec![map.nodes[&node].address.clone()], ..self.config.clone() };
+            let hub = Hub::start(config, Some(map.world.history));
             async move {
                 let response = hub.order(Peer::Seed(0), Order::Status, ANSWER_WITHIN).await;
                 matches!(response, Some(Response::Report(report)) if report.id == node).then_some(node)

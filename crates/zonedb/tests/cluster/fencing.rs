@@ -549,3 +549,19 @@ async fn stop_waiting_refuses_a_running_node_that_other_commands_do_not_dial() {
     let output = cluster.cli(&["stop-waiting", &node_id(2).to_string(), "--join", &seeds.join(",")]).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not lost"), "{output:?}");
 }
+
+/// Bug moved-2.
+#[tokio::test]
+async fn stop_waiting_names_a_node_whose_id_and_address_another_cluster_has_taken() {
+    let (mut cluster, _client) = one_zone().await;
+    let (seeds, taken) = (addresses(&cluster.nodes[..2]).join(","), cluster.nodes[2].address.to_string());
+    cluster.nodes[..2].iter_mut().for_each(Process::kill);
+    cluster.nodes[2].wipe();
+    cluster.nodes[2].set("--join", &taken);
+    cluster.nodes[2].start();
+    let output = cluster.cli(&["found", "--zones", "1x1", "--replicas", "1", "--join", &taken]).await;
+    assert!(output.status.success(), "{output:?}");
+    cluster.nodes[..2].iter_mut().for_each(Process::start);
+    let output = cluster.cli(&["stop-waiting", &node_id(2).to_string(), "--join", &seeds]).await;
+    assert!(output.status.success(), "{output:?}");
+}
