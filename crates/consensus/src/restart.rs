@@ -28,6 +28,7 @@
 //! No disk vouches for itself. A replica that is not doubted may have gone back unnoticed, and a doubted voter's answer cannot
 //! show that. So it waits while it and the doubted voters make a majority. An operator ends that wait by adopting its disk,
 //! or by *writing off* theirs, which is the word that no other disk has gone back.
+//! An asker keeps an undoubted answer. So a starting replica answers as doubted while a voter could still speak against its disk.
 //!
 //! Nor does a disk vouch for the *waiver* of an absent voter that is stored on it, since that voter may have come back after
 //! the disk's time. It would have had to tell every running voter, so the waiver counts once one that has started has answered.
@@ -255,11 +256,11 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        // The asker would keep an undoubted answer, though a peer may be about to show that this disk has gone back.
-        if self.standing.is_trusted() || self.knows_its_disk(host) {
-            let recovery_response = Box::new(self.recovery_response(host));
-            self.tell(host, from, ReplicaMessage::RecoveryResponse { nonce, recovery_response });
+        let mut recovery_response = Box::new(self.recovery_response(host));
+        if self.may_yet_be_doubted(host) {
+            recovery_response.disk = DiskState::DoubtedUnlessSound;
         }
+        self.tell(host, from, ReplicaMessage::RecoveryResponse { nonce, recovery_response });
         if self.raft.leader_id == from.replica.0 {
             self.stand_down(host);
             host.emit(Output::Rouse);
@@ -342,15 +343,28 @@ impl Consensus {
         }
     }
 
-    /// A peer in another group may be the only one to know that this disk has gone back.
-    fn knows_its_disk(&self, host: &impl Host) -> bool {
-        self.provenance.doubt.is_some() || host.is_disk_checked()
+    /// Whether it is starting, and a node that may know that its disk has gone back has yet to speak. A voter does so in
+    /// answering its inquiry. A stored waiver counts unchecked here, since only a voter that has started can check it.
+    fn may_yet_be_doubted(&self, host: &impl Host) -> bool {
+        let Standing { floor: None, inquiry: Some(Inquiry { hearing, .. }), has_kept_its_disk, .. } =
+            &self.standing
+        else {
+            return false;
+        };
+        let is_excused =
+            |it: GroupMember| hearing.has_heard(it) || host.is_waived(it.node) || host.is_retired(it.replica);
+        let me = GroupMember { replica: self.id, node: host.me() };
+        let have_voters_spoken =
+            *has_kept_its_disk || hearing.has_heard(me) && hearing.voters().all(is_excused);
+        !(have_voters_spoken && host.is_disk_checked())
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
         let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
         let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
-        let (may_be_new, is_checked) = (may_be_new(host, self.group), self.knows_its_disk(host));
+        let may_be_new = may_be_new(host, self.group);
+        // A peer in another group may be the only one to know that this disk has gone back.
+        let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);

@@ -4,8 +4,10 @@ use crate::doubts::{start_adopted, start_in_place};
 use crate::fencing::{core, one_zone};
 use crate::old_disks::{commit_more, stop_waiting};
 use crate::rig::{Rig, Shape, ms};
+use std::time::Duration;
 use zonedb_format::map::Group;
 use zonedb_format::operator::Role;
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_node::Recovered;
 use zonedb_node::trust::Trust;
 
@@ -121,6 +123,17 @@ fn naming_the_last_replica_that_has_a_call_beside_an_unnoticed_rollback_loses_no
 /// Bug x-early-answer. Only the lagging node can show that the first disk has gone back, and it answers a little late.
 #[test]
 fn a_disk_that_has_yet_to_be_checked_does_not_vouch_for_one_that_has_gone_back_unnoticed() {
+    go_back_beside_a_disk_whose_witness_is_away_for(ms(200));
+}
+
+/// Bug x-early-answer. The check of a disk does not await a node that is down.
+#[test]
+fn nor_does_it_while_the_voter_that_knows_better_is_down() {
+    // The replicas repeat their inquiries once a second, so the outcome may depend on when in that second it returns.
+    (2000..3000).step_by(200).for_each(|it| go_back_beside_a_disk_whose_witness_is_away_for(ms(it)));
+}
+
+fn go_back_beside_a_disk_whose_witness_is_away_for(absence: Duration) {
     let mut rig = one_zone();
     let [noticed, unnoticed, behind] = rig.cast();
     let copies = [noticed, unnoticed].map(|node| rig.hosts[node].disk.clone());
@@ -131,8 +144,34 @@ fn a_disk_that_has_yet_to_be_checked_does_not_vouch_for_one_that_has_gone_back_u
     rig.run(ms(100));
     start_in_place(&mut rig, noticed, copies[0].clone());
     go_back_unnoticed(&mut rig, unnoticed, copies[1].clone());
-    rig.run(ms(200));
+    rig.run(absence);
     bring_back(&mut rig, behind);
+    rig.run(ms(5000));
+    assert_eq!(rig.role(unnoticed), Some(Role::Starting));
+}
+
+/// Bug replication-1046. Only the answer to its own inquiry tells the folder that its replacement has caught up in the zone.
+#[test]
+fn a_falsely_adopted_folder_does_not_vouch_for_a_disk_that_has_gone_back_unnoticed() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let cast @ [unnoticed, adopted, behind] = rig.cast();
+    let other = (0..5).find(|node| !cast.contains(node)).unwrap();
+    let [copy, former] = [unnoticed, adopted].map(|node| rig.hosts[node].disk.clone());
+    [adopted, other].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
+    rig.until("it has caught up in the zone", ms(10_000), |rig| rig.role(adopted) == Some(Role::Follower));
+    rig.run(ms(4000));
+    rig.hosts[behind].crash();
+    rig.run(ms(2000));
+    [unnoticed, adopted].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    rig.lose(move |from, to, message| {
+        (from, to) == (adopted, behind) && matches!(message, ReplicaMessage::Inquiry { .. })
+    });
+    go_back_unnoticed(&mut rig, unnoticed, copy);
+    start_adopted(&mut rig, adopted, former);
+    rig.restart(behind);
+    rig.run(ms(1000));
+    rig.lose_nothing();
     rig.run(ms(5000));
     assert_eq!(rig.role(unnoticed), Some(Role::Starting));
 }

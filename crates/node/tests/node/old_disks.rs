@@ -100,10 +100,17 @@ fn a_replica_below_its_floor_does_not_vouch_for_an_empty_one() {
     // It has stored no later version of the restored disk.
     let folder = Recovered { trust, ..rig.hosts[lost].disk.clone() };
     start_in_place(&mut rig, restored, copy);
-    start_in_place(&mut rig, lost, folder.clone());
+    start_in_place(&mut rig, lost, folder);
+    rig.restart(behind);
+    // They take their floors, and nobody catches up.
+    rig.lose(|_, _, it| {
+        !matches!(it, ReplicaMessage::Inquiry { .. } | ReplicaMessage::RecoveryResponse { .. })
+    });
     rig.run(ms(2000));
     rig.hosts[lost].crash();
-    rig.restart(behind);
+    let folder = rig.hosts[lost].disk.clone();
+    rig.run(ms(100));
+    rig.lose_nothing();
     rig.run(ms(2000));
     assert_eq!(rig.role(restored), Some(Role::CatchingUp));
     // The operator vouches for the disk that is only behind.
