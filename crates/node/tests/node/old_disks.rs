@@ -333,7 +333,7 @@ fn nor_can_it_before_an_upgrade_is_finalized() {
     adopt_an_old_copy_after_a_replacement(ClusterVersion::FIRST, true);
 }
 
-/// The same with peers that could remember. They cannot tell whether the adopted folder's release would understand them.
+/// The same with peers that have kept running, and so could remember.
 #[test]
 #[should_panic(expected = "the zone has gone on")]
 fn nor_can_it_before_an_upgrade_is_finalized_if_no_peer_has_restarted() {
