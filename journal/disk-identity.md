@@ -22,6 +22,7 @@ All of these were reasoned, unless they say otherwise.
 | The directory is founded only from its first map | A restored world's first map has version 2, so the test is "version 2 or less". A directory that is behind its node's map stops and says so |
 
 A replica that is not doubted also waits until each node that shares any group with its node has answered or has been found down, which takes 500 ms. The only evidence of a rollback may be in another group.
+Until then, and until every voter has answered it or has been named, it [answers as doubted](bugs/x-early-answer-unchecked-disk-vouches.md).
 
 ## What the model found
 

@@ -13,6 +13,9 @@ In a cluster of over three nodes, a replacement's versions used to erase that ev
 A replacement may have caught up in some shards while it waits in others, which need the former folder. From cluster version 2 it tells its peers of the first kind once a second, and they store that.
 An adopted folder that has missed that process is then doubted in just those shards. `a_former_folder_is_adopted_only_for_the_shards_in_which_its_replacement_has_not_caught_up` shows it. A peer stores about 15 bytes for each such shard, until the node is whole.
 
+A falsely adopted folder hears both kinds of evidence with the answers to its own inquiry. It used to answer as undoubted before those, and so vouched for a disk that had gone back unnoticed.
+It now answers as doubted until every voter has answered it ([x-early-answer](x-early-answer-unchecked-disk-vouches.md)). Without that, the old disk became the writer in `a_falsely_adopted_folder_does_not_vouch_for_a_disk_that_has_gone_back_unnoticed`, in `crates/node/tests/node/names.rs`.
+
 ## What is left
 
 A false adoption beside a second bad disk still loses calls if no node that answers has heard of a later state. These histories leave the same disks and messages:
@@ -29,9 +32,16 @@ Until an upgrade is finalized, a peer stores only the greatest version of each d
 - The same, but what is adopted is an older copy of that folder.
 
 `nor_can_it_before_an_upgrade_is_finalized` is expected to fail. Release 0.3 has the same loss, and `finalize` ends it.
-A peer that already runs this release could keep the evidence in memory until it restarts. That would narrow the case without closing it, and has not been built.
 
-By reading, a falsely adopted folder can answer an inquiry just before it hears the evidence against it, and so vouch for a disk that has gone back unnoticed ([x-early-answer](x-early-answer-unchecked-disk-vouches.md)). No fix has been tried.
+A peer that already runs this release could keep the evidence in memory until it restarts. `nor_can_it_before_an_upgrade_is_finalized_if_no_peer_has_restarted` shows that case, and is expected to fail.
+The message that carries the evidence takes cluster version 2, and a peer cannot tell which release the adopted folder runs. So [our attempt](replication-1046-remember-whole-versions.patch) puts the remembered version in the header, in place of the greatest, when the other disk is older than it.
+With that patch the test passes, and so does the node's suite. **It is not merged.** We had no time to run it on real processes, beside release 0.3 or in the simulator, and by reading it has a flaw and two limits:
+
+- The header has room for one version. A stand-in that goes back to the moment between its catching up and its first stored version would hear only the older one, and would no longer be doubted.
+- A peer that restarts forgets, and an upgrade restarts every peer.
+- It remembers only versions that this release has marked as a whole disk's.
+
+By reading, one moment remains after `finalize` too. If only a node outside a shard has the last whole version, an adopted folder hears it with the answer to an inquiry in another shard, and may have started in the first by then. That has no test.
 
 Two lost disks of three need a restore even if the third has everything. In one history, C is cut off from A and B, whose disks are then lost. In the other, A and B commit a call in between. C's disk and memory are the same in both.
 `two_lost_disks_are_filled_from_a_third_that_has_everything`, in `crates/node/tests/node/limits.rs`, is expected to fail.

@@ -62,6 +62,15 @@ The search stores only a fingerprint of 8 bytes for each state, so we cut the nu
 Place 37 fell from 94.6 to 40.1 million states, and the model still finds every flaw that its tests plant. An independent tester (a model) found that the first rule overlooked a floor that a repeated inquiry lowers, which takes a restart and so touches neither place. It is corrected.
 The count for place 40 is with that rule, and the earlier counts in this file are without it.
 
+A developer (a model) who had not written the correction read it and found it sound. Once the faults are spent, only a hearing that is under way can lower a floor, and what it has heard only grows.
+Place 40 and every wide bound with a restart then ran to their end with the corrected rule, and hold:
+
+| Place | 1 | 6 | 13 | 15 | 34 | 35 | 39 | 40 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Millions of states | 12.2 | 15.8 | 0.3 | 1.2 | 4.6 | 0.9 | 25.9 | 122.8 |
+
+Place 40 took 28 minutes of processor time and 2.6 GB. The other places have no restart, so the correction does not change their search, and we did not run them again.
+
 ## What is left
 
 Place 38 has never run to its end. Its first try ran out of memory. We stopped the second, with the smaller search, after 14 minutes of processor time and with no failure, since the machine was too busy for it to end that day.
