@@ -353,3 +353,35 @@ fn a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row(
     world.migrate(1, &[("text", text("new"))]);
     world.expect(&[], &["new"]);
 }
+
+/// The gateway is sure of its game, but the publish overtakes the subscription's snapshot.
+#[test]
+fn a_subscription_requires_the_migration_of_a_game_that_comes_before_its_first_snapshot() {
+    let mut world = World::with_letters(&[(HERE, 500, "old")]);
+    world.pass(1);
+    world.subscribe("texts", []);
+    world.publish_migration(FIRST);
+    world.expect(&[HERE], &[]);
+    world.migrate(1, &[("text", text("new"))]);
+    world.expect(&[], &["new"]);
+}
+
+/// Bug x-altered-token. The token is authentic, but its client has put another query into it.
+#[test]
+fn a_token_for_other_queries_gets_no_unmigrated_row_from_a_gateway_that_has_missed_a_publish() {
+    let mut world = World::with_letters(&[(HERE, 500, "old")]);
+    world.subscribe("places", []);
+    world.pass(1);
+    let mut token = world.token();
+    token.subscriptions[0].query = "texts".into();
+    world.rig.vouches = false;
+    world.pass(1);
+    world.rig.token = Some(token);
+    world.rig.connect_session(1, 2, Some(1));
+    world.expect(&[HERE], &[]);
+    world.publish_migration(FIRST);
+    world.rig.vouches = true;
+    world.expect(&[HERE], &[]);
+    world.migrate(1, &[("text", text("new"))]);
+    world.expect(&[], &["new"]);
+}
