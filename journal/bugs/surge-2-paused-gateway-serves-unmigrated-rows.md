@@ -30,7 +30,7 @@ An edge has no lease. To ask the gateway first, it would have to keep the text a
 
 ## Test
 
-`a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.
+`a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` and `a_subscription_requires_the_migration_of_a_game_that_comes_before_its_first_snapshot` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.
 `a_gateway_that_was_paused_during_a_publish_knows_its_new_call` in the cluster's `http_calls` covers HTTP. `testing/known-bugs/surge/2_json_socket_refuses_a_new_name.py` is expected to fail.
 
 ## Cost

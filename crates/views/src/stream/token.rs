@@ -161,6 +161,13 @@ pub struct OpenedToken<'a> {
     keys: &'a TokenKeys,
 }
 
+impl OpenedToken<'_> {
+    /// Whether it was sealed for this subscription, with this query and these arguments.
+    pub fn is_for(&self, subscription: &Subscription) -> bool {
+        self.state.queries.iter().any(|it| it.id == subscription.id && it.checksum == checksum(subscription))
+    }
+}
+
 /// It needs no key, since a client that finds a collision only gets a snapshot.
 pub(super) fn checksum(subscription: &Subscription) -> [u8; 4] {
     (SipHasher13::new().hash(&codec::encode(subscription)) as u32).to_le_bytes()
