@@ -165,7 +165,8 @@ impl Connection {
         let is_doubted = |it: &&Subscription| {
             cx.now > cx.cluster.has_games_until && !opened.as_ref().is_some_and(|token| token.is_for(it))
         };
-        let doubted = BTreeSet::from_iter(queries.iter().map(|(it, _)| it).filter(is_doubted).map(|it| it.id));
+        let doubted =
+            BTreeSet::from_iter(queries.iter().map(|(it, _)| it).filter(is_doubted).map(|it| it.id));
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
         let resumed = stream.resume(opened, &cx.map().world.grid, &ids, queries, |subscription, plan| {
