@@ -113,7 +113,11 @@ impl Evolution {
 impl Schema {
     /// The names that a table's key and columns have given up, and that nothing has taken since, each with the present one.
     pub fn former_members(&self, table: &Table) -> Vec<(String, String)> {
-        let present = holders(table);
+        // Release 0.3 leaves a record as it was when it drops the column, so an id that has been dropped proves nothing.
+        let revisions = self.evolution(table.id).into_iter().flat_map(|it| &it.revisions);
+        let dropped = revisions.fold(ColumnSet::NONE, |all, it| all | it.resets.view().columns());
+        let mut present = holders(table);
+        present.retain(|it| dropped.iter().all(|id| id.to_string() != it.holder));
         let renamed = |record: Record| {
             let holder = present.iter().find(|it| it.holder == record.holder && it.name != record.name)?;
             (record.holder != TABLE && record.meanings == 1).then(|| (record.name, holder.name.clone()))

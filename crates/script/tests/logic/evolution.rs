@@ -284,3 +284,23 @@ fn an_export_is_refused_if_release_0_3_has_renamed_its_column_a_second_time() {
         assert!(check_export(&schemas[1], &schemas[3], &[]).unwrap_err().contains("release-0.3#"));
     }
 }
+
+/// Bug x-stale-former-name. `gold` becomes `copper`, and release 0.3 drops that column. The table has no other id left.
+#[test]
+fn a_former_name_does_not_lead_to_a_column_that_has_taken_its_dropped_columns_id() {
+    let filling = String::from_iter((1..63).map(|number| format!("c{number}: N, ")));
+    let [first, renamed, without, other] =
+        ["gold: N", "copper: N.was('gold')", "", "tin: N"].map(|last| pet(&format!("{filling}{last}")));
+    for is_added_by_release_0_3 in [true, false] {
+        let schemas = schemas(&[
+            (&first, &[], false),
+            (&renamed, &[], false),
+            (&without, &["pet.copper"], true),
+            (&other, &[], is_added_by_release_0_3),
+            (&other, &[], false),
+        ]);
+        let former = |schema: &Schema| schema.former_members(schema.table_named("pet").unwrap());
+        assert_eq!(former(&schemas[1]), [("gold".into(), "copper".into())]);
+        schemas[2..].iter().for_each(|schema| assert_eq!(former(schema), []));
+    }
+}
