@@ -1,9 +1,9 @@
 //! Single histories, which take the wide bounds many minutes to reach. See `journal/bugs/x-model-bounds.md`.
 
-use crate::AN_UNNOTICED_CLONE;
 use crate::bounds::Bounds;
 use crate::model::{Group, NOTHING_LOST, Step};
 use crate::state::State;
+use crate::{AN_UNNOTICED_CLONE, AN_UNNOTICED_DISK_IN_A_MOVE};
 use stateright::Model;
 
 const CALL: Step = Step::Call { who: 2 };
@@ -61,4 +61,24 @@ fn a_waiver_beside_an_unnoticed_rollback_looks_like_one_after_a_crash() {
     assert!([0, 2].into_iter().all(|who| crashed.replicas[who] == gone_back.replicas[who]));
     assert!(!has_lost_an_entry(&group, &follow(&group, crashed, &ELECTION)));
     assert!(has_lost_an_entry(&group, &follow(&group, gone_back, &ELECTION)));
+}
+
+/// Bug x-forgotten-vote. Replica 0 forgets its vote, and so does the winner. Replica 1 votes only after it has answered 0.
+#[test]
+#[should_panic(expected = "the old leader has committed what the new one lacks")]
+fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_leader() {
+    let group = Group::new(Bounds { changes: 3, calls: 1, ..AN_UNNOTICED_DISK_IN_A_MOVE });
+    let accept = |who, index| Step::Accept { who, term: 1, index };
+    let propose = |roster| Step::Propose { who: 2, roster };
+    let vote = |who| Step::Vote { who, term: 2, candidate: 3 };
+    let hear = |who, witness| Step::Hear { who, witness, map: None, forgets: false, waives: false };
+    let lose = |machine, is_noticed| Step::Lose { machine, kept: [3, 0], is_noticed };
+    let swap = [propose(1), accept(1, 2), accept(3, 2), propose(2), accept(3, 3), accept(1, 3), accept(0, 3)];
+    let first_loss = [Step::Campaign { who: 3, term: 2 }, vote(0), lose(0, false), hear(0, 2), hear(0, 1)];
+    let second_loss = [vote(1), Step::Win { who: 3 }, lose(3, true), hear(0, 3), propose(4)];
+    let state =
+        follow(&group, group.init_states().remove(0), &[&swap[..], &first_loss, &second_loss].concat());
+    let is_lost = allows(&group, &state, accept(0, 4))
+        && has_lost_an_entry(&group, &follow(&group, state, &[accept(0, 4)]));
+    assert!(!is_lost, "the old leader has committed what the new one lacks");
 }
