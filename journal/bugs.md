@@ -952,7 +952,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
 | [queries-3001](bugs/queries-3001-needless-reset-after-an-outage.md) | A needless snapshot after an outage longer than the retention | open |
-| [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | fixed |
+| [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | partly fixed |
 | [access-3000](bugs/access-3000-first-slices-exhaust-a-gateway.md) | The first slices of many snapshots use up a gateway's memory | fixed |
 | [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
 | [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |

@@ -1,6 +1,6 @@
 # backup-2990: `stop-waiting` can make a backup count as forked, although the named nodes have come back
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -37,3 +37,14 @@ A named node that goes away during the roll call delays the clock by up to a sec
 The directory remembers 256 starts, so more restarts within `--keep` forked the history. A reader now completes a timeline's lineage from those of its ancestors, and only 256 restarts without any agent do that.
 The test is `timelines_read_as_one_although_the_directory_has_forgotten_the_earlier_starts`. [backups-5](backups-5-corrected-clock-forks-the-backup.md) ended the fork for a clock that goes back after a restart.
 A clock that goes back across a restart leaves the same objects as a copy that ran beside an idle world, so readers still ask.
+
+## A restart while a shard waits for its disk
+
+Seed 61900150 of the simulator's `--focus backup` fails with this refusal. Two nodes commit in shard 1 while the third is cut off, and the agent stores that. Both disks then go back to older copies, so the shard waits for a former disk. All nodes restart before that disk is back.
+The roll call hears every node, and rightly finds that the shard's logs end about 0.4 s before the backup does. That the new timeline has no moment plays no part.
+
+The store is then the same as if the operator had gone on with the old disks, which must count as a fork (`one_shard_that_has_gone_back_beside_a_later_one_forks_the_backup`). Nothing is lost, and `--timeline` reads every moment.
+A real agent ends the fork if the shard comes back whole. The simulator has no such step, since that is in `crates/zonedb/src/backup/witness.rs`, and its judge allows no fork at any time. Neither has been changed, so the seed still fails.
+
+A fix could let readers pass over a timeline that has no moment. That has not been tried, since it would also delay the report of a copy's agent.
+`a_restart_is_no_fork_while_a_shard_waits_for_its_disk`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.

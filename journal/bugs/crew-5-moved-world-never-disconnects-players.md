@@ -20,9 +20,13 @@ A world in play ignores the mark. Its lines come from its own past, as when a ba
 
 A player who is online and has no row in the hooks' table has no line to mark. A line without a row would break every reader of exports, and a file beside them is lost when lines are picked out or piped. The export counts such players in a warning. A file of its own for them has not been tried.
 
+A line that is loaded after the real game has been published loses its mark in silence, as when an operator publishes before an interrupted load has been finished. Another tester (a model) found that by reading, and a test confirmed it.
+The new world is in play by then, and nothing records that it was filled by a move, so the command cannot tell it from a world that has run the hook. A fix needs such a record, and has not been tried.
+By reading, the mark is also lost in a world at cluster version 1, whose nodes lack the request.
+
 ## Test
 
-`backup::files::a_moved_world_sees_off_the_players_who_were_online_once_it_is_published` and `an_export_warns_of_players_who_are_owed_their_disconnect_hook`. `testing/known-bugs/crew/5_moved_world_never_disconnects_its_players.py` showed the bug for a player with a row. It now has one without, and is expected to fail.
+`backup::files::a_moved_world_sees_off_the_players_who_were_online_once_it_is_published` and `an_export_warns_of_players_who_are_owed_their_disconnect_hook`. `testing/known-bugs/crew/5_moved_world_never_disconnects_its_players.py` showed the bug for a player with a row. It now has one without, and is expected to fail. So is `backup::files::a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish`.
 
 ## Cost
 

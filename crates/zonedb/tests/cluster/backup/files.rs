@@ -198,6 +198,37 @@ async fn a_moved_world_sees_off_the_players_who_were_online_once_it_is_published
     assert_eq!(hooks(&live).await, ["+", "", "+"], "a world in play has seen its players off already");
 }
 
+/// This part of crew-5 is open. The game is published when only the first player has been loaded.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the player who was loaded late")]
+async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
+    let game = "import { onDisconnect } from 'zonedb';
+        export const player = table({ id: t.key(), at: t.position(), left: t.bool().default(false) });
+        export const went = onDisconnect(player, (ctx) => void ctx.update(player, ctx.key, { left: true }));";
+    let _turn = take_turn().await;
+    let (mut old, moved) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    stdout(publish(&old, game, &[]).await);
+    stdout(give(&old, &["load", "player.csv"], "id,at.x,at.y\n1,5,5\n2,5,5\n").await);
+    old.add_gateway().start();
+    old.wait_ready().await;
+    let _clients = (old.client(Key(1)).await, old.client(Key(2)).await);
+    let players = eventually("both players to be online", async || {
+        Some(exported(&old, "player.jsonl").await).filter(|lines| lines.matches("online").count() == 2)
+    })
+    .await;
+    let (early, late) = players.split_once('\n').unwrap();
+
+    stdout(publish(&moved, game, &["--for-load"]).await);
+    stdout(give(&moved, &["load", "early.jsonl"], early).await);
+    stdout(publish(&moved, game, &[]).await);
+    stdout(give(&moved, &["load", "late.jsonl"], late).await);
+    stdout(publish(&moved, &format!("{game} export const again = call(player, {{}}, () => {{}});"), &[]).await);
+    let seen_off = async || rows(&moved, "player").await.iter().filter(|it| it["left"] == true).count();
+    eventually("the first hook", async || (seen_off().await > 0).then_some(())).await;
+    let is_owed = exported(&moved, "player.jsonl").await.contains("online");
+    assert!(is_owed || seen_off().await == 2, "the player who was loaded late will never be seen off");
+}
+
 /// Bugs backups-11 and leads-25.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_default() {
