@@ -206,7 +206,8 @@ async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
         export const player = table({ id: t.key(), at: t.position(), left: t.bool().default(false) });
         export const went = onDisconnect(player, (ctx) => void ctx.update(player, ctx.key, { left: true }));";
     let _turn = take_turn().await;
-    let (mut old, moved) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    let (mut old, moved) =
+        (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
     stdout(publish(&old, game, &[]).await);
     stdout(give(&old, &["load", "player.csv"], "id,at.x,at.y\n1,5,5\n2,5,5\n").await);
     old.add_gateway().start();
@@ -222,7 +223,9 @@ async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
     stdout(give(&moved, &["load", "early.jsonl"], early).await);
     stdout(publish(&moved, game, &[]).await);
     stdout(give(&moved, &["load", "late.jsonl"], late).await);
-    stdout(publish(&moved, &format!("{game} export const again = call(player, {{}}, () => {{}});"), &[]).await);
+    stdout(
+        publish(&moved, &format!("{game} export const again = call(player, {{}}, () => {{}});"), &[]).await,
+    );
     let seen_off = async || rows(&moved, "player").await.iter().filter(|it| it["left"] == true).count();
     eventually("the first hook", async || (seen_off().await > 0).then_some(())).await;
     let is_owed = exported(&moved, "player.jsonl").await.contains("online");
