@@ -247,14 +247,17 @@ impl Gateways {
             |gateway: &Gateway| Bug::EdgePassesOnOldFrames.is_planted() && gateway.is_silent();
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
             // One that is only slow stays usable, for the clients that the others turn away at once.
-            gateway.is_ready &= is_alive || gateway.standing.must_be_left && !gateway.is_silent();
+            let is_only_slow = !is_alive && gateway.standing.must_be_left && !gateway.is_silent();
+            gateway.is_ready &= is_alive || is_only_slow;
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.told_laden = None;
             (gateway.is_full, gateway.told_others_full) = (false, false);
             gateway.unconfirmed.clear();
             gateway.standing.restart();
-            gateway.is_flapping =
-                std::mem::replace(&mut gateway.checks_until_steady, STEADY_AFTER_CHECKS) > 0;
+            if !is_only_slow {
+                gateway.is_flapping =
+                    std::mem::replace(&mut gateway.checks_until_steady, STEADY_AFTER_CHECKS) > 0;
+            }
         }
     }
 
@@ -374,6 +377,19 @@ mod tests {
         assert!(outlasts_refusals(&mut gateways));
         gateways.on_list(GatewayList { map_version: 1, gateways: Vec::new() }, &mut Vec::new());
         assert!(!outlasts_refusals(&mut gateways));
+    }
+
+    /// Bug x-slow-own-gateway.
+    #[test]
+    fn a_gateway_that_is_left_twice_for_being_slow_stays_usable() {
+        let (mut gateways, id) = (Gateways::new(EdgeId(1), None, Limits::default()), GatewayId(1));
+        gateways.add(id, String::new().into(), &mut Vec::new());
+        gateways.get(id).unwrap().is_ready = true;
+        for _ in 0..2 {
+            gateways.get(id).unwrap().standing.must_be_left = true;
+            gateways.restart(id, false);
+            assert_eq!(Vec::from_iter(gateways.usable()), [id]);
+        }
     }
 
     #[test]
