@@ -28,6 +28,9 @@ A machine that is paused with its clocks stopped keeps the rest of its lease.
 What is left is the refusal of a new name on a JSON socket. Its edge packs the arguments, and so judges the name, by the last game that the client has been told of. The refusal has no effect, and the `game` message follows when the gateway wakes up.
 An edge has no lease. To ask the gateway first, it would have to keep the text and all that follows it, and needs a message that release 0.3 lacks. A subscription as a probe would use up the player's rate. Neither has been built.
 
+A socket's call or subscription that lacks a role is refused at once, even if a later game has dropped that role. Holding those too broke the simulator's kicks: a subscription failed as `Unavailable`, and held calls that a hand-over took to another gateway were refused after 2.2 s (C8).
+By reading, calls behind an unknown name can still be refused that late. An honest subscription to a new query fails as `Unavailable` at a gateway that is a game behind and hears no word, which the record check reports as P3.
+
 ## Test
 
 `a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` and `a_subscription_requires_the_migration_of_a_game_that_comes_before_its_first_snapshot` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.

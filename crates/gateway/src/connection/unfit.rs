@@ -7,7 +7,7 @@ use crate::context::{Context, Services};
 use crate::map_age::on_unfit;
 use std::collections::VecDeque;
 use zonedb_model::Moment;
-use zonedb_protocol::{ClientMessage, Error};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode};
 
 #[derive(Default)]
 pub struct Unfit {
@@ -54,15 +54,15 @@ impl Connection {
         Ok(())
     }
 
+    /// A missing role is refused at once, by the game that the gateway has.
     #[inline]
     fn may_need_later_game(&self, cx: &Context, came: Moment, message: &ClientMessage) -> bool {
-        came > cx.cluster.has_games_until
-            && match message {
-                ClientMessage::Call(call) => {
-                    fit_call(cx, self.access.claims(), &call.name, &call.args).is_err()
-                }
-                ClientMessage::Subscribe(it) => self.plan(cx, it, std::iter::empty()).is_err(),
-                _ => false,
-            }
+        let error = match message {
+            _ if came <= cx.cluster.has_games_until => None,
+            ClientMessage::Call(call) => fit_call(cx, self.access.claims(), &call.name, &call.args).err(),
+            ClientMessage::Subscribe(it) => self.plan(cx, it, std::iter::empty()).err(),
+            _ => None,
+        };
+        error.is_some_and(|it| it.code != ErrorCode::Unauthorized)
     }
 }
