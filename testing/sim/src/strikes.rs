@@ -41,6 +41,9 @@ impl Sim {
             }
             What::Starve(host, by) => {
                 self.process(host).starved = (until, by);
+                if lasts >= zonedb_protocol::STREAM_LATE_AFTER {
+                    self.note_overload(host, until);
+                }
                 self.note_trouble(host, until + by);
             }
             What::Overload(host, times) => {
