@@ -94,6 +94,11 @@ impl Hearing {
         begins
     }
 
+    /// Whether a voter may have forgotten that it won with the listener's vote. Its other voters may have answered before that.
+    pub fn has_heard_a_doubted_voter(&self) -> bool {
+        self.voters().any(|it| self.is_doubted(it))
+    }
+
     /// A later process has taken over `node`, so it must be heard again. What the earlier one said still counts.
     pub fn forget(&mut self, node: NodeId) {
         self.heard.retain(|witness, _| witness.node != node);

@@ -387,7 +387,9 @@ impl Consensus {
             is_beside: &|group_member| host.is_beside(group_member.node),
         };
         if is_checked && inquiry.hearing.is_enough(&outlook) {
-            if outlook.is_doubted && inquiry.hearing.begin_second_round(me) {
+            if (outlook.is_doubted || inquiry.hearing.has_heard_a_doubted_voter())
+                && inquiry.hearing.begin_second_round(me)
+            {
                 inquiry.nonce = inquiry.nonce.wrapping_add(1);
                 return self.inquire(host);
             }

@@ -231,7 +231,7 @@ impl Group {
         let is_doubted = state.replicas[me].is_doubted;
         let (is_enough, is_vouched_for) = self.judge(&hearing, mine, mapped, is_doubted, waives);
         if is_enough
-            && is_doubted
+            && (is_doubted || hearing.has_heard_a_doubted_voter())
             && !bounds.has(Flaw::NoSecondRound)
             && hearing.begin_second_round(group_member(mine))
         {

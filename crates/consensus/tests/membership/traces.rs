@@ -65,7 +65,6 @@ fn a_waiver_beside_an_unnoticed_rollback_looks_like_one_after_a_crash() {
 
 /// Bug x-forgotten-vote. Replica 0 forgets its vote, and so does the winner. Replica 1 votes only after it has answered 0.
 #[test]
-#[should_panic(expected = "the old leader has committed what the new one lacks")]
 fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_leader() {
     let group = Group::new(Bounds { changes: 3, calls: 1, ..AN_UNNOTICED_DISK_IN_A_MOVE });
     let accept = |who, index| Step::Accept { who, term: 1, index };

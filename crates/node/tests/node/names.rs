@@ -33,7 +33,7 @@ fn bring_back(rig: &mut Rig, node: usize) {
     }
 }
 
-fn go_back_unnoticed(rig: &mut Rig, node: usize, mut copy: Recovered) {
+pub fn go_back_unnoticed(rig: &mut Rig, node: usize, mut copy: Recovered) {
     let mut trust = Trust::restore(&copy);
     trust.record.versions = Trust::restore(&rig.hosts[node].disk).record.versions;
     copy.apply(trust.transcribe());

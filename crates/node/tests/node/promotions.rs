@@ -1,7 +1,8 @@
 //! Faults that strike while a replacement takes another replica's place.
 
+use crate::names::go_back_unnoticed;
 use crate::rig::{Rig, Shape, ZONE, ms};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use zonedb_format::members::Members;
 use zonedb_format::operator::{DirectoryOrder, Order, Role, StallCause};
@@ -106,6 +107,91 @@ fn a_swap_waits_for_the_disks_of_two_that_may_have_ended_it() {
     rig.hosts[writer].disk.groups.insert(ZONE.into(), zone);
     rig.restart(writer);
     rig.write_off(&[NEW]);
+    rig.finish();
+}
+
+/// Runs until a message that `is_awaited` picks has been sent, and returns that. Only those that `passes` picks arrive.
+#[track_caller]
+fn until_sent(
+    rig: &mut Rig,
+    passes: impl Fn(usize, usize, &ReplicaMessage) -> bool + 'static,
+    is_awaited: impl Fn(usize, usize, &ReplicaMessage) -> bool + 'static,
+) -> ReplicaMessage {
+    let sent = Rc::new(RefCell::new(None));
+    let seen = sent.clone();
+    rig.lose(move |from, to, it| {
+        if is_awaited(from, to, it) {
+            seen.replace(Some(it.clone()));
+        }
+        !passes(from, to, it)
+    });
+    rig.until("it is sent", ms(20_000), |_| sent.borrow().is_some());
+    sent.take().unwrap()
+}
+
+/// Bug x-forgotten-vote. The leaver forgets its vote, and the winner its term. The other voter answers the leaver before it votes.
+#[test]
+fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_writer() {
+    use ReplicaMessage::{Append, Appended, Ballot, Inquiry, RecoveryResponse, VoteRequest};
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, other, leaver] = rig.cast();
+    rig.players.active = false;
+    rig.add_node();
+    drain(&mut rig, leaver);
+    until_sent(&mut rig, |_, _, _| true, |_, _, it| carries(it, promotes));
+
+    // All have the swap. The writer loses touch with the newcomer, and calls the swap off, which nobody hears.
+    rig.lose(|_, _, it| !matches!(it, Append { .. }));
+    rig.run(ms(20));
+    rig.hosts[NEW].mute = true;
+    rig.run(ms(1000));
+    until_sent(
+        &mut rig,
+        move |from, _, _| from != other,
+        move |from, _, it| from == leaver && matches!(it, Appended { .. }),
+    );
+    let calls_off = |members: &Members| !promotes(members) && members.is_steady();
+    until_sent(&mut rig, move |_, _, it| !carries(it, calls_off), move |_, _, it| carries(it, calls_off));
+
+    // The newcomer stands, and its request to the other voter is late.
+    let copy = rig.hosts[leaver].disk.clone();
+    (rig.hosts[NEW].mute, rig.hosts[writer].mute) = (false, true);
+    let is_trial = |from, it: &ReplicaMessage| match it {
+        VoteRequest { trial, .. } => *trial && from == NEW,
+        _ => matches!(it, Ballot { trial: true, .. }),
+    };
+    let request = until_sent(
+        &mut rig,
+        move |from, to, it| is_trial(from, it) || [(NEW, leaver), (leaver, NEW)].contains(&(from, to)),
+        move |from, to, it| (from, to) == (NEW, other) && matches!(it, VoteRequest { trial: false, .. }),
+    );
+    rig.hosts[writer].mute = false;
+    rig.run(ms(10));
+    go_back_unnoticed(&mut rig, leaver, copy);
+    let is_inquiry = |it: &ReplicaMessage| matches!(it, Inquiry { .. } | RecoveryResponse { .. });
+    until_sent(
+        &mut rig,
+        move |_, to, it| is_inquiry(it) && to != NEW,
+        move |from, _, it| from == other && matches!(it, RecoveryResponse { .. }),
+    );
+    rig.deliver_late(NEW, other, request);
+    until_sent(
+        &mut rig,
+        move |from, to, _| [(NEW, other), (other, NEW)].contains(&(from, to)),
+        move |from, to, it| (from, to) == (other, NEW) && matches!(it, Appended { .. }),
+    );
+
+    // It has won, and loses its disk. The old writer still hears nothing of that term.
+    rig.hosts[NEW].crash();
+    rig.hosts[NEW].disk.groups.remove(&ZONE.into());
+    rig.restart(NEW);
+    rig.lose(move |from, _, _| from == other);
+    rig.players.active = true;
+    rig.run(ms(3000));
+    // The other voter has the winner's entry, and is the first to stand.
+    rig.lose(move |from, _, it| from != other && matches!(it, VoteRequest { .. }));
+    rig.run(ms(3000));
+    rig.lose_nothing();
     rig.finish();
 }
 
