@@ -186,8 +186,14 @@ fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_writer() 
     rig.hosts[NEW].disk.groups.remove(&ZONE.into());
     rig.restart(NEW);
     rig.lose(move |from, _, _| from == other);
+    let before = rig.players.acknowledged.len();
     rig.players.active = true;
     rig.run(ms(3000));
+    assert_eq!(
+        rig.players.acknowledged.len(),
+        before,
+        "the old writer has committed calls that a later term lacks"
+    );
     // The other voter has the winner's entry, and is the first to stand.
     rig.lose(move |from, _, it| from != other && matches!(it, VoteRequest { .. }));
     rig.run(ms(3000));
