@@ -82,7 +82,7 @@ impl Hearing {
         self.heard.retain(|other, _| *other == witness);
     }
 
-    /// A doubted listener that has heard enough must hear it all once more. Returns whether that begins now.
+    /// A listener that is doubted, or has heard a doubted voter, and has heard enough must hear it all once more. Returns whether that begins now.
     ///
     /// Its former disk's acknowledgement counts until the leader has answered. It may help to commit an entry which reaches
     /// another voter after that one has answered, and which the leader loses in a crash before it answers.
