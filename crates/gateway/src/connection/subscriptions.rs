@@ -162,11 +162,8 @@ impl Connection {
         }
         let forbidden: Vec<_> = failed.iter().map(|(id, _)| *id).collect();
         // One that the token was not sealed for is new, so it may need a game that the gateway lacks (M2).
-        let is_doubted = |it: &&Subscription| {
-            cx.now > cx.cluster.has_games_until && !opened.as_ref().is_some_and(|token| token.is_for(it))
-        };
-        let doubted =
-            BTreeSet::from_iter(queries.iter().map(|(it, _)| it).filter(is_doubted).map(|it| it.id));
+        let is_new = |it: &&Subscription| !opened.as_ref().is_some_and(|token| token.is_for(it));
+        let new = BTreeSet::from_iter(queries.iter().map(|(it, _)| it).filter(is_new).map(|it| it.id));
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
         let resumed = stream.resume(opened, &cx.map().world.grid, &ids, queries, |subscription, plan| {
@@ -181,7 +178,7 @@ impl Connection {
         self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
         self.stream.remove_all(&forbidden);
         self.stream.starting.made_at =
-            self.stream.starting().filter(|it| doubted.contains(&it.id)).map(|it| (it.id, cx.now)).collect();
+            self.stream.starting().filter(|it| new.contains(&it.id)).map(|it| (it.id, cx.now)).collect();
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
         cx.effects.0.extend((resumed == Resumed::ForOtherQueries).then_some(Effect::VouchForToken(self.id)));
         cx.metrics.resumes += u64::from(resumed == Resumed::Yes);
