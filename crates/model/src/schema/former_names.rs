@@ -136,6 +136,11 @@ impl Schema {
         self.table(only.table).filter(|_| self.table_named(name).is_none())
     }
 
+    /// Whether any table or column has given up a name.
+    pub fn has_former_names(&self) -> bool {
+        self.evolutions().any(|it| it.records().next().is_some())
+    }
+
     /// Whether any table or column has a name that has had another meaning.
     pub fn has_tags(&self) -> bool {
         self.tables.iter().any(|table| !self.tags(table.id).is_empty())

@@ -109,7 +109,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
     // Only the rows with which a job began are taken under its name, so former names cannot be misread.
-    let has_begun = operator.has_begun(job.as_deref()).await.context(UNCHANGED)?;
+    let has_begun =
+        map.game.schema.has_former_names() && operator.has_begun(job.as_deref()).await.context(UNCHANGED)?;
     let (schema, destination) =
         (&map.game.schema, Destination { has_begun, ..destination(&operator, &map.game).await? });
     args.dialect.takes_former_names = has_begun;
