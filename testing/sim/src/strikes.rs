@@ -41,7 +41,7 @@ impl Sim {
             }
             What::Starve(host, by) => {
                 self.process(host).starved = (until, by);
-                if lasts >= zonedb_protocol::STREAM_LATE_AFTER {
+                if by >= crate::dice::millis(150) && until - self.now >= zonedb_protocol::STREAM_LATE_AFTER {
                     self.note_overload(host, until);
                 }
                 self.note_trouble(host, until + by);
