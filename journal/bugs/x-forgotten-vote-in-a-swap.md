@@ -28,7 +28,7 @@ A starting replica that has heard a doubted voter hears every voter once more, a
 
 With it, 1,000 seeds of `--churn` passed, and 999 of `--focus disks`. **Seed 777 of `--focus disks` failed,** because two shards never became ready. It passed without the fix, with other timing.
 By its trace, all nodes restart beside an adopted folder that is doubted in those shards, which is the manual's wait. The simulator's operator may not end it, since another disk has gone back unnoticed and has yet to catch up.
-The replicas that wait never began a second round. We changed neither the simulator nor the seed.
+The replicas that wait never began a second round. But 3,500 seeds without the fix showed no such failure, so only that trace clears it. We changed neither the simulator nor the seed.
 
 ## Cost
 

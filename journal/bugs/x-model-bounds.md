@@ -75,7 +75,7 @@ Place 40 took 28 minutes of processor time and 2.6 GB. The other places have no 
 
 Place 38 has never run to its end. With the smaller search it found a real loss after 222 million states and 28 minutes of processor time ([x-forgotten-vote](x-forgotten-vote-in-a-swap.md)).
 The fix changes the rule and the model, for a replica that hears a doubted voter. **Every count in this file is from before that fix.** It only adds a round of answers, and the ordinary tests' bounds hold with it.
-We stopped the next run of place 38 unfinished, with no failure. No wide bound has run to its end since the fix, so those with `doubts`, places 27 to 41, are worth running on an idle machine.
+We stopped the next run of place 38 unfinished, after 51 minutes of processor time and with no failure. No wide bound has run to its end since the fix, so those with `doubts`, places 27 to 41, are worth running on an idle machine.
 
 ## Test
 
