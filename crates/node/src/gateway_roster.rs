@@ -6,8 +6,8 @@
 //! nodes are restarted in turn too.
 //!
 //! A dead process stays on the map for a while. A process is known to have run at some moment if this node heard it
-//! then and again later, or if the directory still listed it well afterwards. Only the directory's writer is sure to hear
-//! every gateway.
+//! then, and again later if that ended a silence, or if the directory still listed it well afterwards. Only the
+//! directory's writer is sure to hear every gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -36,13 +36,14 @@ struct Process {
     unlisted_since: Option<Moment>,
     /// When it is known to have run.
     life: Range<Moment>,
-    /// A message may have outlived its sender, so the time of its arrival counts only once a later one has come.
     heard_at: Option<Moment>,
+    /// When its last silence ended. The messages that come then may have outlived it, so only a later one confirms them.
+    silent_until: Option<Moment>,
 }
 
 impl Process {
     fn new(now: Moment) -> Self {
-        Self { url: None, unlisted_since: Some(now), life: now..now, heard_at: None }
+        Self { url: None, unlisted_since: Some(now), life: now..now, heard_at: None, silent_until: None }
     }
 
     fn is_remembered(&self, now: Moment) -> bool {
@@ -53,10 +54,16 @@ impl Process {
 impl GatewayRoster {
     pub fn hear_gateway(&mut self, now: Moment, from: GatewayId) {
         let process = self.processes.entry(from.process()).or_insert_with(|| Process::new(now));
-        let earlier = *process.heard_at.get_or_insert(now);
-        if now - earlier >= BACKLOG_READ_WITHIN {
-            process.life.end = process.life.end.max(earlier + Duration::from_micros(1));
-            process.heard_at = Some(now);
+        let mut confirm = |at: Moment| process.life.end = process.life.end.max(at + Duration::from_micros(1));
+        process
+            .silent_until
+            .take_if(|it| now - *it >= BACKLOG_READ_WITHIN)
+            .into_iter()
+            .for_each(&mut confirm);
+        if process.heard_at.replace(now).is_some_and(|it| now - it >= BACKLOG_READ_WITHIN) {
+            process.silent_until = Some(now);
+        } else if process.silent_until.is_none() {
+            confirm(now);
         }
     }
 
@@ -184,6 +191,15 @@ mod tests {
         for pause in [9..10, 9..11] {
             assert_eq!(missing_after_pause(pause, 40, &[("a", 0..10), ("b", 10..99)]), "");
         }
+    }
+
+    #[test]
+    fn a_gateway_that_has_run_beside_another_for_a_moment_is_missed() {
+        let (mut roster, [a, b]) = (GatewayRoster::default(), [1, 2].map(|it| GatewayId(it << 32)));
+        roster.follow(Moment(0), 1, [(a, "a"), (b, "b")].into_iter());
+        [a, b].into_iter().for_each(|id| roster.hear_gateway(Moment(100_000), id));
+        roster.follow(Moment(200_000), 2, [(b, "b")].into_iter());
+        assert_eq!(roster.missing(Moment(200_000)).concat(), "a");
     }
 
     #[test]
