@@ -479,6 +479,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | partly fixed |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
 | [lease-1](bugs/lease-1-cut-off-nodes-vouch-for-an-old-game.md) | Nodes that were cut off with a gateway vouched for the game from before a publish | fixed |
+| [lease-2](bugs/lease-2-sound-hook-is-refused.md) | A publish refused a sound `onAdmit` that leaves its refusal to a method | fixed |
 | [lease-3](bugs/lease-3-returning-node-vouches-for-an-old-game.md) | A node that came back from a partition vouched for the game from before a publish | fixed |
 | [proof-1](bugs/proof-1-failed-shared-migration-holds-all-calls.md) | A failed migration of a shared table got every call of every connected player refused | fixed |
 | [proof-2](bugs/proof-2-runaway-migration-holds-all-calls.md) | A migration that ran out of memory on one row got every call of every connected player refused | fixed |

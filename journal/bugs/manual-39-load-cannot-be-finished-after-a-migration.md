@@ -28,4 +28,4 @@ A file whose values fit only through a migration, that has a dropped column or a
 
 ## Cost
 
-Each named job takes two more commits and small records, in one zone. Large or owned rows take one more for every four parts, which is about 2,000 for a gigabyte. Cutting again takes twice the room in `TMPDIR`.
+Each named job takes two more commits and small records, in one zone. If the game has former names, two empty commits also ask whether the job has begun, even for a load that is then refused. Large or owned rows take one more for every four parts, which is about 2,000 for a gigabyte. Cutting again takes twice the room in `TMPDIR`.

@@ -14,6 +14,7 @@ Only the subscriptions of a token that could not be opened counted as new, and s
 ## Fix
 
 Each subscription that its token was not sealed for counts as new. That includes all those of a token that cannot be opened.
+At first that held only outside the lease. Seeds 71000067 and 71000313 of `--focus migrations` then broke R1, since a publish came before the snapshot. They pass without that condition.
 
 The seal knows a subscription by a checksum of 32 bits, which has no key. A client that searches for a collision still skips the wait, and is then treated like one that subscribed before the publish.
 
@@ -23,4 +24,4 @@ The seal knows a subscription by a checksum of 32 bits, which has no key. A clie
 
 ## Cost
 
-A gateway that is outside its lease computes one more checksum for each subscription that it resumes.
+A gateway computes one more checksum for each subscription that it resumes.

@@ -12,12 +12,13 @@ The node read the messages of both processes at one instant, and concluded that 
 
 ## Fix
 
-The time of a message counts only once another has come from the same process half a second later. That replaces the rule for silences.
+A message that ends a silence of half a second counts only once another has come from the same process half a second later.
+A first version asked that of every message. It overlooked a gateway that had run for under a second, so `the_check_fails_before_the_last_gateway_is_gone` failed now and then.
 
 ## Test
 
-`a_node_that_is_paused_briefly_does_not_count_a_restarted_gateway_twice`, in `crates/node/src/gateway_roster.rs`.
+`a_node_that_is_paused_briefly_does_not_count_a_restarted_gateway_twice`, in `crates/node/src/gateway_roster.rs`. `a_gateway_that_has_run_beside_another_for_a_moment_is_missed` is beside it.
 
 ## Cost
 
-Two gateways that run beside each other for less than about a second may count as one.
+A node that hears a gateway only now and then learns half a second or more late that it has run.
