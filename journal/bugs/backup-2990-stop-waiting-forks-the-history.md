@@ -46,5 +46,7 @@ The roll call hears every node, and rightly finds that the shard's logs end abou
 The store is then the same as if the operator had gone on with the old disks, which must count as a fork (`one_shard_that_has_gone_back_beside_a_later_one_forks_the_backup`). Nothing is lost, and `--timeline` reads every moment.
 A real agent ends the fork if the shard comes back whole. The simulator has no such step, since that is in `crates/zonedb/src/backup/witness.rs`, and its judge allows no fork at any time. Neither has been changed, so the seed still fails.
 
+Seed 71000184 of `--focus migrations` fails in the same way on `2b2f7e5c`. Shard 1 commits on two nodes while the third is cut off. One of the two disks goes back and the other is wiped, and all nodes restart before the former disk returns. The shard's logs then end about 1.4 s before the backup does.
+
 A fix could let readers pass over a timeline that has no moment. That has not been tried, since it would also delay the report of a copy's agent.
 `a_restart_is_no_fork_while_a_shard_waits_for_its_disk`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.

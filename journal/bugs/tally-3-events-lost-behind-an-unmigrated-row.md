@@ -16,6 +16,7 @@ The walk looks ahead to the row's migrated value. If the column is the same ther
 If it differs, or the aim has moved on before the rewrite, the gateway cannot know what was owed. The result is then replaced by a snapshot, and the client is told.
 
 What is left: that replacement is of an unchanged query, against S6. A result's own rows also match nothing until they are migrated, so one that comes and goes before that is never shown.
+Nor does such a row take a place in a nearest K, so within a frame the client can get a change of the next row in its stead. That row is within the radius and passes the filters, and the result at the frame's end is exact. Seed 72000300 of the simulator's `--focus migrations` has this on `2b2f7e5c`.
 
 No gateway can do better, because two histories give it the same log. A view passes a row that lacks its migration, and a call then deletes that row. In one history the migrated row would pass the query's filter, and the client is owed its value. In the other it would not, and the client must not see it (M2).
 The migrated value is in neither log. Likewise, a rewrite that changes an aim may be the migration's work or that of a call which it came with.

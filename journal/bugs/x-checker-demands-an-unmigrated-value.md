@@ -16,9 +16,15 @@ The subscription was made after the migration's publish, so M2 forbids sending i
 The definition and the checker now have the rule: within a frame, a row matches nothing while it lacks a migration that its subscription requires. There is still only one right change, and the update from the old values is now the wrong one.
 Results at a frontier are judged as before, so a gateway that left such a row out instead of waiting still breaks R1.
 
+## An unmigrated row among the nearest
+
+Seed 72000300 of `--focus migrations` broke R1 on `2b2f7e5c` with a change that "was not owed". Within one frame, a view of the nearest five passed row 0/5, which lacked a migration, at 68 m. Row 0/3 then came in at 70 m, and the gateway sent that as an insert.
+The checker's search of an area skipped the rule above for a select without filters, so it gave row 0/5 one of the five places. It now applies the rule there too, as the definition says, and the seed passes on that commit with no other change. An independent tester (a model) read the change and found it as strict.
+That the client never hears of row 0/5 is the open part of [tally-3](tally-3-events-lost-behind-an-unmigrated-row.md).
+
 ## Test
 
-`games_that_migrate_at_each_publish_pass` among the simulator's seeds, for as long as one of them has this timing.
+`games_that_migrate_at_each_publish_pass` among the simulator's seeds, for as long as one of them has this timing. No test shows the case of the nearest rows, because later commits have shifted the timing of seed 72000300, which now passes either way.
 
 ## Cost
 

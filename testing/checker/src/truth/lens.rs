@@ -416,10 +416,9 @@ impl Lens {
             Area::Disc { centre, last: (squared, _), .. } => Rect::around(centre, squared.isqrt() as i32),
         };
         for shown in &self.tables {
+            let admits_all = shown.tests.is_empty() && shown.min_revision.is_none();
             cut.within(shown.table, bounds, |held, point| {
-                if query_binding.covers(held.version.id, point)
-                    && (shown.tests.is_empty() || self.admits(held.version))
-                {
+                if query_binding.covers(held.version.id, point) && (admits_all || self.admits(held.version)) {
                     each(held, point);
                 }
             });
