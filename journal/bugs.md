@@ -466,6 +466,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | open |
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
 | [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` runs later timers, and fails tests that had passed | open |
 | [brake-1, brake-2](bugs/brake-1-hurried-tests-are-misjudged.md) | `zonedb test` misjudged what a finished test had left running | fixed |
