@@ -6,7 +6,7 @@
 
 An independent tester of the last fixes (a model) found it on real processes. A gateway was paused while a publish opened a call and a query to a second role. After `zonedb publish` had returned, a connected client with that role sent both, and the gateway refused both as `unauthorized` when it woke up.
 
-It showed in both of two runs. It did not show without the pause, nor on `e4643268`.
+It showed in all of four runs. It did not show without the pause, nor on `e4643268`.
 
 M2 says that at such a gateway a call which its game does not take waits for the nodes' word, or is refused as `Unavailable`. A1 says that a gateway applies the rules of the newest game that it has heard of, so the two disagree. The refusal has no effect, but its code does not suggest trying again.
 
