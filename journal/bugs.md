@@ -120,7 +120,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-1](bugs/promises-1-resume-hears-the-wrong-place.md) | A client that resumes hears the place that its player left, and misses the place where it is | fixed |
 | [promises-2, queries-8, access-20](bugs/promises-2-readmitted-member-reads-between.md) | A member who is expelled and admitted again reads what was said in between | fixed |
 | [queries-2](bugs/queries-2-event-for-a-deleted-owner.md) | An event for a player whose row has just been deleted is never heard | fixed |
-| [queries-4](bugs/queries-4-reset-empties-shared-results.md) | A client that is cut while the shared shard is down loses the rows of its shared tables | partly fixed |
+| [queries-4](bugs/queries-4-reset-empties-shared-results.md) | A client that is cut while the shared shard is down loses the rows of its shared tables | fixed |
 | [queries-16](bugs/queries-16-snapshot-lacks-own-move.md) | A snapshot lacks a row that its client's call has sent to another zone | fixed |
 | [calls-8](bugs/calls-8-snapshot-lacks-exchange.md) | A snapshot after an exchange's answer lacks what its request wrote | fixed |
 | [edges-5](bugs/edges-5-move-sets-a-stream-back.md) | A move between gateways with different signing secrets could set a stream back in time | fixed |

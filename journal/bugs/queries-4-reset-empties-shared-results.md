@@ -1,6 +1,6 @@
 # queries-4: A client that is cut while the shared shard is down loses the rows of its shared tables
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -29,13 +29,12 @@ L3 states that wait in its own row. It is milder than a wrong result.
 An independent review agreed with the change to `a_stopped_shared_shard_stalls_no_other_query_and_no_zone`, whose old form required the empty result that is this bug.
 It no longer shows that a client which is cut keeps its other queries going during the stop, because they now wait. Resets that are too large still leave results empty ([queries-262](queries-262-large-reset-leaves-results-empty.md)).
 
-## What is left
+## A second case
 
-Seed 82000204 of the simulator's `--focus stale-copies` breaks S6 on `ef05a4d2`. A client resumes beyond the retention, while its gateway can read only an old copy of the shared shard, at position 16.
+Seed 82000204 of the simulator's `--focus stale-copies` broke S6 on `ef05a4d2`. A client resumes beyond the retention, while its gateway can read only an old copy of the shared shard, at position 16.
 It gets a reset without a snapshot for either of its two subscriptions, and they stay without a result for 1.7 s, until the gateway has a later copy. It has not been shown on real processes.
 
 `try_frame`, in `crates/views/src/stream/advance.rs`, asks once whether the reset must wait for the shared shard, and position 16 is enough then. `thin_sources` next forgets a late zone that had answered the client, and takes over that zone's need for position 18.
 `Draft::begin` now finds that neither query can start, and leaves both out of the frame.
 
-[A patch](queries-4-check-again.patch) asks again after `thin_sources`, and the seed passes with that check. It came too late for the full tests, so it has not been applied, and no other seed has run with it.
-As it stands, it would also hide most of the planted bug `ResetWithoutWaitingForSharedShard`, so the two checks should become one. No test but the seed shows the case.
+The question is now asked again after `thin_sources`. `a_reset_waits_for_the_shared_tables_that_a_settled_zone_needs`, in `testing/sim/tests/seeds.rs`, runs that seed, which shows the case only as long as its timing stays. No independent tester has attacked this change.

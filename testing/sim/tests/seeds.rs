@@ -636,6 +636,12 @@ fn it_finds_a_move_that_waits_for_the_players_shard() {
     is_found_with(Some(Focus::LongKicks), Bug::IgnoreEarlierAdmission, &["though it could use"]);
 }
 
+/// Bug queries-4.
+#[test]
+fn a_reset_waits_for_the_shared_tables_that_a_settled_zone_needs() {
+    all_pass_with(Some(Focus::StaleCopies), &[82_000_204]);
+}
+
 #[test]
 fn kicks_are_on_time() {
     all_pass_with(Some(Focus::TimedKicks), &Vec::from_iter(1..=30));

@@ -74,16 +74,17 @@ impl Stream {
         outcome
     }
 
+    /// Whether its next frame must wait while the shared shard is behind.
+    fn needs_shared(&self, mirrors: &dyn Mirrors) -> bool {
+        Bug::WaitForSharedShard.is_planted()
+            || self.reset_waits_for_shared(mirrors) && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
+    }
+
     #[inline]
     fn try_frame(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         let mirrors = request.mirrors;
         let mut waits = self.shared_wait(mirrors).map_or(Vec::new(), |wait| vec![wait]);
-        let needs_shared = || {
-            Bug::WaitForSharedShard.is_planted()
-                || self.reset_waits_for_shared(mirrors)
-                    && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
-        };
-        if !waits.is_empty() && needs_shared() {
+        if !waits.is_empty() && self.needs_shared(mirrors) {
             return Outcome::Wait(waits);
         }
         let mut underway = match self.underway.take() {
@@ -212,6 +213,10 @@ impl Stream {
                     if terms.with_snapshots {
                         self.starting.note_heads(&self.frontier, &terms.joining, mirrors);
                         self.thin_sources(mirrors, request.limits.anchors)?;
+                        // A source that has just been settled may need a later version of the shared tables.
+                        if let Some(wait) = self.shared_wait(mirrors).filter(|_| self.needs_shared(mirrors)) {
+                            return Err(Stop::Wait(vec![wait]));
+                        }
                     }
                     match Draft::begin(self, start, terms, request, workbench, draft) {
                         Err(Stop::HoldBack(id, zone)) => {
