@@ -5,6 +5,7 @@
 ## How it showed
 
 Seed 82100113 of the simulator's `--focus shared-outage` breaks ST1 on `ef05a4d2`: "a change took 4.512279s to come, and the client was not told of its stall in time".
+Seed 91000006 of that focus gives the same report there, and has not been traced.
 
 ## Cause
 
