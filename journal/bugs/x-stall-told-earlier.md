@@ -20,4 +20,4 @@ Let the checker also count the shards that the stream's frontier had during the 
 
 ## Test
 
-Only the seed shows it.
+`a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told`, in `testing/sim/tests/seeds.rs`, runs both seeds and is expected to fail.

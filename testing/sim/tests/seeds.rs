@@ -636,6 +636,13 @@ fn it_finds_a_move_that_waits_for_the_players_shard() {
     is_found_with(Some(Focus::LongKicks), Bug::IgnoreEarlierAdmission, &["though it could use"]);
 }
 
+/// Bug x-stall-told-earlier.
+#[test]
+#[should_panic(expected = "not told of its stall in time")]
+fn a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told() {
+    all_pass_with(Some(Focus::SharedOutage), &[82_100_113, 91_000_006]);
+}
+
 /// Bug queries-4.
 #[test]
 fn a_reset_waits_for_the_shared_tables_that_a_settled_zone_needs() {
