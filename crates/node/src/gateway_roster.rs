@@ -12,11 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
-use zonedb_model::{GatewayId, LEASE, Moment};
+use zonedb_model::{GatewayId, LEASE, Moment, NodeId};
 
 /// A gateway that has been off the map for this long was taken away on purpose.
 const MISSED_FOR: Duration = Duration::from_secs(300);
-/// A directory that works takes a dead gateway off the map within this time, even if its writer changes meanwhile.
+/// A directory takes a dead gateway off the map within this time, if one node stays its writer.
 const CLEARED_WITHIN: Duration = LEASE.saturating_mul(3);
 /// The messages that have piled up during a pause are read within this time.
 const BACKLOG_READ_WITHIN: Duration = Duration::from_millis(500);
@@ -26,8 +26,9 @@ pub struct GatewayRoster {
     processes: BTreeMap<GatewayId, Process>,
     /// The version of the map that `processes` follows.
     version: u64,
-    /// The latest time through which the directory has kept confirming the node's map.
-    confirmed: Option<Range<Moment>>,
+    /// The latest time through which one writer of the directory has kept confirming the node's map. Each new writer gives
+    /// every gateway a new lease.
+    confirmed: Option<(NodeId, Range<Moment>)>,
 }
 
 struct Process {
@@ -68,12 +69,13 @@ impl GatewayRoster {
     }
 
     /// The directory's writer has named the map's present version.
-    pub fn hear_directory(&mut self, now: Moment, version: u64) {
+    pub fn hear_directory(&mut self, now: Moment, writer: NodeId, version: u64) {
         if version > self.version {
             return;
         }
-        let since = self.confirmed.take().filter(|it| now - it.end < LEASE).map_or(now, |it| it.start);
-        self.confirmed = Some(since..now);
+        let unbroken = self.confirmed.take().filter(|(by, it)| *by == writer && now - it.end < LEASE);
+        let since = unbroken.map_or(now, |(_, it)| it.start);
+        self.confirmed = Some((writer, since..now));
         let Some(cleared) = (now - since).checked_sub(CLEARED_WITHIN) else { return };
         for process in self.processes.values_mut().filter(|it| it.unlisted_since.is_none()) {
             process.life.end = process.life.end.max(since + cleared);
@@ -139,7 +141,7 @@ mod tests {
                 let listed =
                     numbered().filter(|(_, (_, life))| (life.start..life.end + 10).contains(&second));
                 roster.follow(now, tenth, listed.map(|(id, (url, _))| (id, *url)));
-                roster.hear_directory(now, tenth);
+                roster.hear_directory(now, NodeId(1), tenth);
                 pings.drain(..).for_each(|id| roster.hear_gateway(now, id));
             }
         }
@@ -193,6 +195,20 @@ mod tests {
         }
     }
 
+    /// Bug x-changing-writers.
+    #[test]
+    fn a_dead_gateway_that_changing_writers_keep_on_the_map_is_not_missed() {
+        let (mut roster, [dead, new]) = (GatewayRoster::default(), [1, 2].map(|it| GatewayId(it << 32)));
+        roster.follow(Moment(0), 1, [(dead, "a"), (new, "a")].into_iter());
+        for second in 0..40 {
+            let now = Moment(u64::from(second) * 1_000_000);
+            roster.hear_directory(now, NodeId(1 + second / 9), 1);
+            roster.hear_gateway(now, new);
+        }
+        roster.follow(Moment(40_000_000), 2, [(new, "a")].into_iter());
+        assert_eq!(roster.missing(Moment(40_000_000)).concat(), "");
+    }
+
     #[test]
     fn a_gateway_that_has_run_beside_another_for_a_moment_is_missed() {
         let (mut roster, [a, b]) = (GatewayRoster::default(), [1, 2].map(|it| GatewayId(it << 32)));
@@ -215,7 +231,7 @@ mod tests {
             let listed = all.filter(|it| it.2.contains(&second)).map(|it| (GatewayId(it.0 << 32), it.1));
             let now = Moment(second * 1_000_000);
             roster.follow(now, second, listed);
-            roster.hear_directory(now, second);
+            roster.hear_directory(now, NodeId(1), second);
             assert_eq!(roster.missing(now).concat(), if second < 50 { "" } else { "dead" });
         }
     }

@@ -131,11 +131,11 @@ impl Cluster {
             self.report_at = node.now + report_every(node.map());
         }
         // An answer that comes too late to be awaited counts too, or a far node would doubt the map for ever.
-        self.hear_directory(node, map_version, is_stalled);
+        self.hear_directory(node, from, map_version, is_stalled);
         self.ask_for_map(node, from, map_version);
     }
 
-    fn hear_directory(&mut self, node: &mut NodeContext, map_version: u64, is_stalled: bool) {
+    fn hear_directory(&mut self, node: &mut NodeContext, writer: NodeId, map_version: u64, is_stalled: bool) {
         if self.is_directory_silent(node) || self.version_to_reach.is_none() {
             self.version_to_reach = Some(map_version);
         }
@@ -143,7 +143,7 @@ impl Cluster {
         if is_stalled {
             doubt_map(node);
         } else {
-            self.gateway_roster.hear_directory(node.now, map_version);
+            self.gateway_roster.hear_directory(node.now, writer, map_version);
         }
     }
 
@@ -305,7 +305,7 @@ impl Node {
             self.claimant().ask_who_has_returned(me);
             self.cluster.report_at = now + report_every(self.context.map());
             let is_stalled = self.replicas.is_directory_stalled(&self.context);
-            return self.cluster.hear_directory(&mut self.context, map_version, is_stalled);
+            return self.cluster.hear_directory(&mut self.context, me, map_version, is_stalled);
         }
         let writer = self.replicas.directory_writer(&self.context).expect("the directory is on the map");
         self.cluster.awaited = Some(writer);
