@@ -4,14 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-if ! command -v promtool >/dev/null || ! command -v python3 >/dev/null; then
-    command -v apt-get >/dev/null || { echo "The tests need promtool and Python. Install them, and run again." >&2; exit 1; }
-    sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-    $sudo apt-get update -qq
-    # Newer releases of Debian have a package for promtool alone, without the server.
-    package=$(apt-cache show promtool 2>/dev/null | grep -q . && echo promtool || echo prometheus)
-    $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$package" python3 >/dev/null
-fi
+../scripts/install-test-tools monitoring
 
 promtool check config prometheus.yml
 promtool test rules alerts.test.yml

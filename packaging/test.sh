@@ -10,13 +10,7 @@ if ! command -v dpkg >/dev/null; then
   echo "The test of the Debian package needs Debian or Ubuntu." >&2
   exit 1
 fi
-for tool in strip dpkg-shlibdeps fakeroot systemd-analyze npm; do
-  command -v $tool >/dev/null && continue
-  sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-  $sudo apt-get update -qq
-  $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends \
-    binutils dpkg-dev fakeroot systemd $(command -v npm >/dev/null || echo npm) >/dev/null
-done
+"$here/../scripts/install-test-tools" packaging
 
 work=$(mktemp -d)
 root=$work/root dev=

@@ -6,13 +6,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 zonedb=$(realpath "${1:-$here/../../target/debug/zonedb}")
 cd "$here"
 
-# The tests use libraries that only the whole of mono-devel brings, and xbuild is the sign of that package.
-if ! command -v mcs >/dev/null || ! command -v xbuild >/dev/null || ! command -v openssl >/dev/null; then
-  command -v apt-get >/dev/null || { echo "These tests need Mono and OpenSSL. Install those, and run the tests again." >&2; exit 1; }
-  sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-  $sudo apt-get update -qq
-  $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends mono-devel openssl >/dev/null
-fi
+../../scripts/install-test-tools csharp
 
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT

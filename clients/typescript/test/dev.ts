@@ -2,6 +2,7 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -117,17 +118,17 @@ export class Dev {
   }
 }
 
-/** Below those that the system hands out, so that nothing takes it while its gateway is dead. */
+/**
+ * Returns the first of ten ports for `zonedb dev`. They are above those of the Rust tests, and below those that the system
+ * hands out. Each test file holds the UDP port of the same number, so that no other takes them while a server is dead.
+ */
 async function freePort(): Promise<number> {
-  // `zonedb dev` takes the next ports too, so these are above those that the Rust tests reserve.
-  const port = 20_000 + Math.floor(Math.random() * 10_000);
+  const port = 20_000 + 10 * Math.floor(Math.random() * 1000);
+  const held = createSocket("udp4").bind(port, "127.0.0.1").unref();
   const server = createServer().listen(port, "127.0.0.1");
-  const free = await once(server, "listening").then(
-    () => true,
-    () => false,
-  );
+  const results = await Promise.allSettled([once(held, "listening"), once(server, "listening")]);
   await new Promise((closed) => server.close(closed));
-  return free ? port : freePort();
+  return results.every(({ status }) => status === "fulfilled") ? port : freePort();
 }
 
 export async function screenshot(page: Page, name: string): Promise<void> {

@@ -40,11 +40,10 @@ pub const EDGE_SECRET: &str = "the secret of a test's edges";
 pub const JWT_SECRET: &str = "the key of a test's JWTs, long enough";
 /// What `load_players` gives each.
 pub const GOLD: i64 = 1000;
-const CORES_A_CLUSTER: usize = 4;
 
-static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_A_CLUSTER))
-});
+/// A cluster uses under half a core on average. Three run on every four cores, which leaves room for their bursts.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().unwrap().get() * 3 / 4).max(1)));
 static DRIFTMERE: LazyLock<Game> = LazyLock::new(|| driftmere_with(""));
 
 /// Driftmere with more source, and without its limits on chat, because tests make large and lasting rows by talking.
