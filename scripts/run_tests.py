@@ -9,6 +9,7 @@ Each step's output is in target/test-logs, and is printed if the step fails.
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -34,6 +35,7 @@ QUICK_SEEDS = 32
 # Work that only computes gets the time that servers leave. The release build comes first, because tests wait for it.
 BEHIND_SERVERS = ["nice", "-n", "10"]
 WHEN_IDLE = ["chrt", "--idle", "0"]
+MEMORY_FOLDER, MEMORY_FOLDER_BYTES = Path("/dev/shm"), 8 << 30
 # A step that starts servers mostly waits for them, but needs cores at once when they wake up.
 CORES_A_STEP_WITH_SERVERS = 6
 # The Rust tests take ports from 10,000 to 19,999, the TypeScript tests those above, and the C# tests those from 9,000.
@@ -49,6 +51,12 @@ class Step:
     variables: dict[str, str] = field(default_factory=dict)
 
 
+def files_in_memory() -> dict[str, str]:
+    """A process that is starved in the middle of a write holds up the file system's journal, and so every node's sync."""
+    has_room = MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free > MEMORY_FOLDER_BYTES
+    return {"TMPDIR": str(MEMORY_FOLDER)} if has_room else {}
+
+
 @dataclass
 class Artifact:
     """An executable that cargo has built."""
@@ -58,10 +66,11 @@ class Artifact:
     path: str
     is_test: bool
 
-    def suite(self, *arguments: str) -> Step:
-        starts_servers = self.folder.name in REAL_TIME_CRATES
-        command = [*([] if starts_servers else WHEN_IDLE), self.path, "--quiet", *arguments]
-        return Step(f"{self.folder.name}: {self.target}", [*command], starts_servers, self.folder)
+    def suite(self) -> Step:
+        name = f"{self.folder.name}: {self.target}"
+        if self.folder.name in REAL_TIME_CRATES:
+            return Step(name, [self.path, "--quiet"], True, self.folder)
+        return Step(name, [*WHEN_IDLE, self.path, "--quiet"], False, self.folder, files_in_memory())
 
 
 class Runner:
@@ -76,6 +85,7 @@ class Runner:
         LOGS.mkdir(parents=True, exist_ok=True)
 
     def start(self, step: Step, *needs: Future[bool]) -> Future[bool]:
+        assert step.name not in self.results, f"two steps are called {step.name}"
         self.results[step.name] = self.threads.submit(self.run_after, step, needs)
         return self.results[step.name]
 
@@ -111,6 +121,10 @@ class Runner:
         return int(bool(failed))
 
 
+def name_of(target: dict[str, Any]) -> str:
+    return "unit tests" if target["kind"] == ["lib"] else target["name"]
+
+
 def build(*targets: str) -> list[Artifact]:
     """Builds the tests, and with them the binaries. Returns nothing if that fails, which cargo has reported."""
     command = [*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics", *targets]
@@ -118,7 +132,7 @@ def build(*targets: str) -> list[Artifact]:
     if built.returncode != 0:
         return []
     return [
-        Artifact(Path(it["manifest_path"]).parent, it["target"]["name"], it["executable"], it["profile"]["test"])
+        Artifact(Path(it["manifest_path"]).parent, name_of(it["target"]), it["executable"], it["profile"]["test"])
         for it in map(json.loads, built.stdout.splitlines())
         if it.get("executable")
     ]
@@ -141,6 +155,8 @@ def test_everything() -> int:
     if not suites:
         runner.finish()
         return 1
+    # Otherwise the system writes the build out later, while nodes are waiting for their syncs.
+    os.sync()
     # The longest steps come first, since steps with servers may have to take turns.
     for artifact in sorted(suites, key=lambda it: it.target != "cluster"):
         start(artifact.suite(), *([tools["cluster"]] if artifact.target == "cluster" else []))

@@ -41,9 +41,9 @@ pub const JWT_SECRET: &str = "the key of a test's JWTs, long enough";
 /// What `load_players` gives each.
 pub const GOLD: i64 = 1000;
 
-/// A cluster uses under half a core on average. Three run on every four cores, which leaves room for their bursts.
+/// A cluster uses under half a core on average, but all share one disk, and a node gives up its writers if that is slow.
 static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().unwrap().get() * 3 / 4).max(1)));
+    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().unwrap().get() * 3).div_ceil(8)));
 static DRIFTMERE: LazyLock<Game> = LazyLock::new(|| driftmere_with(""));
 
 /// Driftmere with more source, and without its limits on chat, because tests make large and lasting rows by talking.

@@ -1,0 +1,26 @@
+# Overlapping the tests
+
+`./test` took about 27 minutes on 32 cores, although it needs only about 270 core-minutes, which is 8.5 minutes of that machine. Its steps waited in a row, and half of them mostly sleep.
+
+## What was done
+
+| Change | Its own gain |
+|---|---|
+| No debug information in the profile `dev`, and no scripting in the log engine | The first build of the tests fell from 69 core-minutes to 48 |
+| No second debug build, and only `zonedb` in release | 44 units and two binaries fewer. Not timed apart |
+| Steps start as soon as what they need has passed (`scripts/run_tests.py`) | The first run took 728 s from an empty folder, beside other builds |
+| TypeScript files run four at a time | That step takes 162 s |
+| Twelve clusters at once, not eight | See below |
+
+Suites that only compute run in the scheduler's idle class, so a server that wakes up takes their core at once. Every test and seed is kept.
+
+## What failed
+
+**Twenty-four clusters at once.** The review proposed that, since a cluster uses 0.4 cores. Alone, all 570 tests then passed in 143 s, but the disk was 99% busy, with up to 76,000 writes a second.
+Beside the other steps, six tests failed. For 80 s nodes reported `disk=Slow` and gave up their writers, so scenes that wait for one writer's next step never got there.
+The disk is the limit, and not the processor. The suite is not the longest step either, so twelve at once cost nothing.
+
+**The storage suite on the same disk, in the idle class.** This is the suspected second cause, and it was not shown apart. A process that is starved inside the file system holds a handle of its journal, and every sync waits for that.
+Suites in the idle class now keep their files in `/dev/shm`, and the build is synced before any server starts.
+
+**Clusters in `/dev/shm`** would end all such trouble. That was rejected: their syncs would take no time, which closes the windows that their faults aim at.
