@@ -188,7 +188,7 @@ def test_quickly() -> int:
 
 def flags_for(package: dict[str, Any]) -> list[str]:
     """Returns the flags that make cargo build a package's tests. `--lib` also builds the other crates' unit tests."""
-    flags = []
+    flags: list[str] = []
     for target in package["targets"]:
         if target["test"]:
             kind = target["kind"][0]
