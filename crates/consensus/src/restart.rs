@@ -49,7 +49,6 @@ use zonedb_format::operator::StallCause;
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
 use zonedb_format::replication::{DiskState, DiskVersion, RecoveryResponse, ReplicaMessage};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -150,14 +149,12 @@ impl Inquiry {
 }
 
 impl Consensus {
-    fn recovery_response(&self, host: &impl View) -> RecoveryResponse {
+    fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
         let disk = match self.provenance.doubt {
             Some(_) => DiskState::DoubtedUnlessSound,
-            None if self.standing.is_trusted() && host.map().cluster_version >= ClusterVersion::SECOND => {
-                DiskState::Started
-            }
+            None if self.standing.is_trusted() => DiskState::Started,
             None => DiskState::Undoubted,
         };
         RecoveryResponse {
@@ -256,7 +253,7 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        let mut recovery_response = Box::new(self.recovery_response(host));
+        let mut recovery_response = Box::new(self.recovery_response());
         if self.may_yet_be_doubted(host) {
             recovery_response.disk = DiskState::DoubtedUnlessSound;
         }
@@ -360,7 +357,7 @@ impl Consensus {
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
-        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
+        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
         let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
         let may_be_new = may_be_new(host, self.group);
         // A peer in another group may be the only one to know that this disk has gone back.

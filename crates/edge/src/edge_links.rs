@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_format::map::{GatewayEntry, Map};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Key, Moment, Timestamp, pop_and_rewind, rare};
@@ -80,8 +79,6 @@ pub struct EdgeLinks {
     may_delay: bool,
     /// The edges have been told that the gateway is full.
     is_full: bool,
-    /// Every edge can read the records of `ClusterVersion::SECOND`.
-    is_second_version: bool,
     reach: Reach,
     processor_percent: u8,
     /// When that was measured, and the thread's processor time until then.
@@ -182,7 +179,6 @@ impl EdgeLinks {
             is_ready: false,
             may_delay: false,
             is_full: false,
-            is_second_version: false,
             reach: Reach::default(),
             processor_percent: 0,
             processor_time: Default::default(),
@@ -220,11 +216,6 @@ impl EdgeLinks {
             if std::mem::replace(&mut self.list, list).gateways != self.list.gateways {
                 self.broadcast(&Down::Gateways(self.list.clone()));
             }
-            if map.cluster_version >= ClusterVersion::SECOND
-                && !std::mem::replace(&mut self.is_second_version, true)
-            {
-                self.broadcast(&Down::HeedsLaden);
-            }
             if map.game_version != self.game.0 {
                 self.game = (map.game_version, Arc::new(map.game.schema.clone()));
                 self.links.values_mut().for_each(|link| link.send_schema(self.game.0, &self.game.1));
@@ -242,9 +233,9 @@ impl EdgeLinks {
         }
     }
 
-    /// Tells the edges whether the gateway is too busy for clients that others shed, if every edge can read that.
+    /// Tells the edges whether the gateway is too busy for clients that others shed.
     pub fn set_full(&mut self, is_full: bool) {
-        if self.is_second_version && std::mem::replace(&mut self.is_full, is_full) != is_full {
+        if std::mem::replace(&mut self.is_full, is_full) != is_full {
             self.broadcast(&Down::Full(is_full));
         }
     }
@@ -272,7 +263,7 @@ impl EdgeLinks {
 
     /// Takes the nodes' time, by which edges date the JSON calls that come without a birth. Call it several times a second.
     pub fn set_time(&mut self, now: Moment, time: Option<Timestamp>) {
-        self.time = time.filter(|_| self.is_second_version);
+        self.time = time;
         if let Some(time) = self.time.filter(|_| now >= self.next_time) {
             self.next_time = now + TELL_TIME_EVERY;
             self.broadcast(&Down::Time(time));
@@ -333,10 +324,7 @@ impl EdgeLinks {
             link.channel.sender.send_control(&Down::History(history));
         }
         self.time.into_iter().for_each(|time| link.channel.sender.send_control(&Down::Time(time)));
-        if self.is_second_version {
-            link.channel.sender.send_control(&Down::HeedsLaden);
-            link.channel.sender.send_control(&Down::Full(self.is_full));
-        }
+        link.channel.sender.send_control(&Down::Full(self.is_full));
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));

@@ -52,8 +52,8 @@ pub struct Gateway {
     pub history: Option<HistoryId>,
     pub game_version: u64,
     pub schema: Arc<Schema>,
-    /// Whether it was last told that the edge is laden, or `None` if this channel has not asked to hear that.
-    pub told_laden: Option<bool>,
+    /// Whether it was last told that the edge is laden.
+    pub told_laden: bool,
     /// It is on the newest list. One that is not is kept for as long as it answers.
     is_listed: bool,
     /// The gateways that it was last told are usable, and those over which clients are to be spread.
@@ -218,7 +218,7 @@ impl Gateways {
             history: None,
             game_version: 0,
             schema: Arc::default(),
-            told_laden: None,
+            told_laden: false,
             is_listed: true,
             told_usable: Default::default(),
             is_missed: false,
@@ -250,7 +250,7 @@ impl Gateways {
             let is_only_slow = !is_alive && gateway.standing.must_be_left && !gateway.is_silent();
             gateway.is_ready &= is_alive || is_only_slow;
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
-            gateway.told_laden = None;
+            gateway.told_laden = false;
             (gateway.is_full, gateway.told_others_full) = (false, false);
             gateway.unconfirmed.clear();
             gateway.standing.restart();
@@ -336,8 +336,8 @@ impl Gateways {
     }
 
     pub fn announce_laden(&mut self, is_laden: bool) {
-        for gateway in self.all.values_mut().filter(|gateway| gateway.told_laden == Some(!is_laden)) {
-            gateway.told_laden = Some(is_laden);
+        for gateway in self.all.values_mut().filter(|gateway| gateway.told_laden != is_laden) {
+            gateway.told_laden = is_laden;
             gateway.channel.sender.send_control(&Up::Laden(is_laden));
         }
     }

@@ -96,9 +96,7 @@ pub enum RegistryAction {
     ClaimUnused(Fingerprint),
     /// It replaces what is there, and so is never sent to a claimed key's home.
     Set(Fingerprint),
-    /// Like `Claim`, but the claim is only reserved until its owner claims it too. From [`ClusterVersion::SECOND`].
-    ///
-    /// [`ClusterVersion::SECOND`]: crate::versions::ClusterVersion::SECOND
+    /// Like `Claim`, but the claim is only reserved until its owner claims it too.
     Reserve(Fingerprint),
     /// Removes this claim if it is only reserved. From the same version.
     Release(Fingerprint),

@@ -100,7 +100,7 @@ pub enum Ask {
     Head(ShardId),
     Registry(RegistryRequest),
     /// Closes a zone's time up to this stamp, so that all its further transactions are later. Unless its log has reached
-    /// the stamp, it commits a transaction that has exactly that stamp and changes nothing. It takes cluster version 2.
+    /// the stamp, it commits a transaction that has exactly that stamp and changes nothing.
     Close(ShardId, Stamp),
 }
 
@@ -324,15 +324,15 @@ pub enum AroundLoad {
     /// The same, and from then on the shard remembers how far the job has come, however many others follow it.
     HoldJob(HeldJob),
     /// [`Ask::Load`] for a job that is not held. The shard had reached `after` before this part was first sent, so it can
-    /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that. It takes cluster version 2.
+    /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that.
     Make { load: Load, after: Position },
     /// To record who has minted these counts, where that is not known yet, and never to mint them. It is answered like
-    /// `SkipKey`, whose place it takes from cluster version 2 on.
+    /// `SkipKey`.
     ClaimKeys(Vec<crate::minting::KeySpan>),
-    /// The outcome's value is the digest with which the shard holds this job, or null. It takes cluster version 2.
+    /// The outcome's value is the digest with which the shard holds this job, or null.
     ReadJob(u64),
     /// [`Ask::Load`], or `Make` if it has `after`. The players of the `online` rows are owed their disconnect hook, which runs
-    /// once the game is newer than `game_version`. It takes cluster version 2.
+    /// once the game is newer than `game_version`.
     MakeOnline { load: Load, after: Option<Position>, online: Vec<RowId>, game_version: u64 },
 }
 
@@ -367,7 +367,7 @@ pub enum RowsSent {
     /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
     #[default]
     Any,
-    /// As `Any`, from a replica that is not the writer, and only repeats a call's first answer. It takes cluster version 2.
+    /// As `Any`, from a replica that is not the writer, and only repeats a call's first answer.
     UnknownToFollower,
 }
 

@@ -1,15 +1,16 @@
 //! The version of each format, and the earlier ones that this release reads.
 //!
-//! | Release | Folder | Backup |
-//! |---|--:|--:|
-//! | `1f32755` (0.1) | 2 | |
-//! | `501c02f` | 3 | 1 |
-//! | `23e19fe7` (0.2) | 4 | 2 |
-//! | `ff2859ff` (0.3) | 5 | 3 |
-//! | This one | 5 | 3 |
+//! | Release | Folder | Backup | Cluster |
+//! |---|--:|--:|--:|
+//! | `1f32755` (0.1) | 2 | | |
+//! | `501c02f` | 3 | 1 | |
+//! | `23e19fe7` (0.2) | 4 | 2 | |
+//! | `ff2859ff` (0.3) | 5 | 3 | 1 |
+//! | `b3fac761` (0.4) | 5 | 3 | 1 or 2 |
+//! | This one | 6 | 3 | 3 |
 //!
-//! Those two numbers tell apart what was written before clusters had a version. Every later change to a record or a message
-//! belongs to a [`ClusterVersion`], and nobody writes it until the cluster has that version. `CONTRIBUTING.md` has the steps.
+//! A new format of the folder takes a stop of all servers. Any other change to a record or a message belongs to a
+//! [`ClusterVersion`], and nobody writes it until the cluster has that version. `CONTRIBUTING.md` has the steps.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -30,7 +31,7 @@ impl Supported {
 }
 
 /// A node's data folder, with its log and its checkpoints. The folder's identity file has the number.
-pub const FOLDER: Supported = Supported { oldest: 2, current: 5 };
+pub const FOLDER: Supported = Supported { oldest: 2, current: 6 };
 /// A backup. Each object has the number, so one backup may mix versions.
 pub const BACKUP: Supported = Supported { oldest: 1, current: 3 };
 /// The handshake between servers. Releases without a cluster version have lower numbers, and are refused.
@@ -41,19 +42,27 @@ pub const HANDSHAKE: u16 = 11;
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
-    /// That of release 0.3, and of all data that names none.
+    /// That of release 0.3, and of the data of earlier releases.
     pub const FIRST: Self = Self(1);
     /// That of release 0.4.
     pub const SECOND: Self = Self(2);
+    /// That of release 0.5, which cannot run beside an earlier one.
+    pub const THIRD: Self = Self(3);
     /// The oldest version at which this release can run a cluster.
-    pub const OLDEST: Self = Self::FIRST;
+    pub const OLDEST: Self = Self::THIRD;
     /// The version that has all of this release's records and messages.
-    pub const NEWEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self::THIRD;
+
+    /// The version that stored data of this version has once it is opened. The third needs no finalizing, since every
+    /// server of an earlier release has been stopped for it.
+    pub fn converted(self) -> Self {
+        self.max(Self::THIRD)
+    }
 }
 
 impl Default for ClusterVersion {
     fn default() -> Self {
-        Self::FIRST
+        Self::THIRD
     }
 }
 
@@ -138,6 +147,12 @@ impl fmt::Display for Unsupported {
         let Self { release, cluster } = self;
         if self.is_too_old() {
             write!(f, "{release} is too old for cluster version {cluster}: upgrade it")
+        } else if *cluster < ClusterVersion::THIRD {
+            write!(
+                f,
+                "{release} is too new for the running servers, which have cluster version {cluster}: stop every server, \
+                 and then start them all with this release"
+            )
         } else {
             write!(
                 f,

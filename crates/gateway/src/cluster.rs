@@ -13,7 +13,6 @@ use std::time::Duration;
 use zonedb_edge::Reach;
 use zonedb_format::map::{Map, MapUpdate, Placement};
 use zonedb_format::operator::REPORT_EVERY;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{GatewayId, Moment, NodeId, ShardId, Timestamp};
 
@@ -294,8 +293,7 @@ impl Cluster {
 
     /// A publish waits for this. It is repeated, since it may be lost and the directory's writer may change.
     fn report_game(&mut self, now: Moment, effects: &mut Effects) {
-        if let Some(&Map { game_version, cluster_version, .. }) = self.map()
-            && cluster_version >= ClusterVersion::SECOND
+        if let Some(&Map { game_version, .. }) = self.map()
             && (game_version != self.reported_game.0 || now - self.reported_game.1 >= REPORT_EVERY)
             && let Some(node) = self.any_node()
         {

@@ -1,21 +1,16 @@
 //! Keeps a token good whose client has missed only empty transactions that the shard has not noted as a lull.
 //!
-//! Calls that change nothing make such transactions, and so do closings and searches until an upgrade from release 0.3 is
-//! finalized. A replica remembers whether the last ones that it trimmed were empty, and tells a gateway of them as a lull.
-//! Release 0.3 cannot decode one, so until then it sends blanks in their place.
+//! Calls that change nothing make such transactions. A replica remembers whether the last ones that it trimmed were empty,
+//! and tells a gateway of them as a lull.
 //!
 //! A log that was put back fills its lost positions again, and only their later stamps tell a token so. A lull has just
 //! the stamp at its start. So each writer's first transaction begins a new one.
 
 use crate::feed_snapshot::noted_lull;
 use zonedb_consensus::Log;
-use zonedb_format::log::{Batch, Lull, Txn};
+use zonedb_format::log::{Lull, Txn};
 use zonedb_format::record::Payload;
-use zonedb_format::sifting::blanks;
-use zonedb_model::{Position, Stamp, codec};
-
-/// A mirror takes memory for each blank.
-const BLANKS_MAX: u64 = 1 << 16;
+use zonedb_model::{Position, codec};
 
 /// The empty transactions that a log has trimmed last.
 #[derive(Clone, Default)]
@@ -79,14 +74,4 @@ impl EmptyRun {
         let (after, stamp) = noted.map_or((last, base.stamp), |it| (it.after, it.stamp));
         Self { lulls: vec![Lull { after, stamp, last }], term: None }
     }
-}
-
-/// What stands for lulls that end at `stamp`, unless they are too long.
-pub fn blanks_for(lulls: &[Lull], stamp: Stamp) -> Option<Batch> {
-    let (start, end) = (lulls.first()?.after, lulls.last()?.last);
-    let count = Some(end.0 - start.0).filter(|count| *count <= BLANKS_MAX)? as u32;
-    let stamped = lulls[1..].iter().map(|it| (it.after, it.stamp)).chain([(end, stamp)]);
-    let runs = lulls.iter().zip(stamped).filter(|(lull, (next, _))| lull.after < *next);
-    let txns = runs.flat_map(|(lull, (next, stamp))| blanks((next.0 - lull.after.0) as u32, stamp));
-    Some(Batch { first: start.next(), count, stamp, txns: Vec::from_iter(txns).into(), ..Batch::default() })
 }

@@ -1,7 +1,6 @@
 //! The start of a feed: a shard's rows at one position and the past that led there, given out a part at a time.
 
 use crate::context::NodeContext;
-use crate::empty_runs::blanks_for;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::collections::VecDeque;
 use std::iter::successors;
@@ -9,10 +8,9 @@ use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
-use zonedb_format::log::{Batch, Lull};
+use zonedb_format::log::Lull;
 use zonedb_format::record::Payload;
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Position, Row, codec, prefetch};
 use zonedb_shard::{Rows, Shard};
 
@@ -26,8 +24,6 @@ pub struct FeedSnapshot {
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
     lulls: VecDeque<Lull>,
-    /// What stands for the transactions before those entries.
-    blanks: Option<Batch>,
     outline: Outline,
     parts: u32,
 }
@@ -41,7 +37,7 @@ impl FeedSnapshot {
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
         let lulls = lulls_before(shard, log, past.clone()).unwrap_or_default();
-        Self { detail, rows, condemned, lulls, blanks: None, past, outline, parts: 0 }
+        Self { detail, rows, condemned, lulls, past, outline, parts: 0 }
     }
 
     pub fn has_lull_at(&self, position: Position) -> bool {
@@ -49,14 +45,9 @@ impl FeedSnapshot {
     }
 
     /// Has it tell of the empty transactions that lead up to its past, unless its own lulls reach as far back.
-    pub fn begin_after(&mut self, lulls: Vec<Lull>, version: ClusterVersion) {
-        if self.has_lull_at(lulls[0].after) {
-            return;
-        }
-        if version >= ClusterVersion::SECOND {
+    pub fn begin_after(&mut self, lulls: Vec<Lull>) {
+        if !self.has_lull_at(lulls[0].after) {
             self.lulls = lulls.into();
-        } else if let blanks @ Some(_) = blanks_for(&lulls, self.outline.stamp_before_past) {
-            (self.outline.stamp_before_past, self.blanks) = (lulls[0].stamp, blanks);
         }
     }
 
@@ -78,8 +69,6 @@ impl FeedSnapshot {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
         } else if let Some(lull) = self.lulls.pop_front() {
             Part::Lull(lull)
-        } else if let Some(blanks) = self.blanks.take() {
-            Part::Past(vec![blanks])
         } else {
             self.next_past(log, limit, &mut work)
                 .unwrap_or_else(|| Part::End(std::mem::take(&mut self.outline)))

@@ -6,7 +6,6 @@ use zonedb_format::map::Map;
 use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::request::{AroundLoad, Outcome};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::minting::{Source, each_key};
 use zonedb_model::{Cells, HistoryId, Key, ShardId, TableId, Value, codec};
 
@@ -18,8 +17,6 @@ pub(crate) struct IncomingKeys(BTreeMap<ShardId, Claims>);
 struct Claims {
     /// The end of each span, by its start and its cluster.
     ends: BTreeMap<(u64, HistoryId), u64>,
-    /// The last key that this shard would mint itself.
-    last: Option<Key>,
     /// The keys that were exported from other worlds, by the cluster that has minted them and by [`Source::ancestors`].
     foreign: BTreeMap<(HistoryId, Vec<HistoryId>), Vec<Key>>,
 }
@@ -60,7 +57,6 @@ impl IncomingKeys {
         let claims = self.0.entry(shard).or_default();
         let end = claims.ends.entry((start, cluster)).or_default();
         *end = (count + 1).max(*end);
-        claims.last = claims.last.max(Some(key).filter(|key| key.minter() == Some(shard)));
         if source.cluster != map.world.history {
             claims.foreign.entry((cluster, source.ancestors.clone())).or_default().push(key);
         }
@@ -118,12 +114,9 @@ impl Operator {
                 other => return Err(crate::orders::failure(other)),
             }
         }
-        let steps = Vec::from_iter(keys.0.iter().map(|(shard, claims)| {
-            match map.cluster_version >= ClusterVersion::SECOND {
-                true => (*shard, AroundLoad::ClaimKeys(claims.spans(map))),
-                false => (*shard, AroundLoad::SkipKey(claims.last)),
-            }
-        }));
+        let steps = Vec::from_iter(
+            keys.0.iter().map(|(shard, claims)| (*shard, AroundLoad::ClaimKeys(claims.spans(map)))),
+        );
         keys.check(map, self.ask_all(steps.into_iter()).await?)
     }
 }

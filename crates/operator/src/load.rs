@@ -14,7 +14,6 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{FastSet, NewRow, NodeId, Place, Position, RowId, ShardId, Value};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
@@ -248,7 +247,6 @@ impl<'a> Sender<'a> {
             let delivery = async {
                 let ask = match purpose {
                     Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
-                    _ if map.cluster_version < ClusterVersion::SECOND => Ask::Load(load),
                     Purpose::MakeHeld => ask_to_make(load, None, online, map.game_version),
                     Purpose::Make | Purpose::ReserveAndMake => {
                         let after = match reached {

@@ -14,7 +14,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::minting::Source;
 use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, TableId, Value, codec};
 
@@ -98,10 +97,8 @@ impl Operator {
         };
         match (self.ask_about_job(&load, AroundLoad::CheckJob).await, name.zip(file)) {
             (Err(error @ Error::JobHasOtherRows(_)), Some((name, file))) => {
-                if load.map.cluster_version >= ClusterVersion::SECOND {
-                    let cuts = self.held_cuts(&load.map, name, &load.spool.cuts).await?;
-                    load.spool = load.spool.cut_again(id, &cuts)?;
-                }
+                let cuts = self.held_cuts(&load.map, name, &load.spool.cuts).await?;
+                load.spool = load.spool.cut_again(id, &cuts)?;
                 let [record, _] = *load.file.insert(load.spool.records_of(name, file, &load.map));
                 if !self.holds(&load, record).await? {
                     return Err(error);

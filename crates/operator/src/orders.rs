@@ -12,7 +12,6 @@ use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, 
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_format::operator::{DirectoryOrder, Disk, GAME_LEASE, Order, Response, Role};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::family::Family;
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
@@ -52,13 +51,9 @@ impl Operator {
     /// The survey of each node that answers within `limit`. It may also tell them how a backup stands, for `zonedb status`.
     pub async fn survey(&self, status: Option<BackupStatus>, limit: Duration) -> Result<Vec<Survey>> {
         let map = self.map().await?;
-        let order = Order::Backup(match map.cluster_version >= ClusterVersion::SECOND {
-            true => BackupOrder::SurveyWithEnds(status),
-            false => BackupOrder::Survey(status),
-        });
+        let order = Order::Backup(BackupOrder::SurveyWithEnds(status));
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
         let survey = |(_, answer)| match answer {
-            Some(Response::Backup(BackupResponse::Survey(survey))) => Some(survey),
             Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends, folder))) => {
                 Some(Survey { log_ends: log_ends.into(), folder: Some(folder), ..*survey })
             }
@@ -160,14 +155,15 @@ impl Operator {
                 lack_of_game(status, version)?
             ))
         };
-        let cluster_version = self.wait_until(PATIENCE, behind).await?.map.cluster_version;
+        self.wait_until(PATIENCE, behind).await?;
         // A gateway serves nobody without a game, so none relies on having no game.
         let leases_end = Instant::now() + if replacing == 0 { Duration::ZERO } else { GAME_LEASE };
-        if cluster_version >= ClusterVersion::SECOND {
-            self.direct(DirectoryOrder::AwaitGateways { game_version: version }).await.map_err(|why| {
-                Error::TimedOut(format!("the game is published as version {version}, but not every gateway is known to have it: {why}"))
-            })?;
-        }
+
+        self.direct(DirectoryOrder::AwaitGateways { game_version: version }).await.map_err(|why| {
+            Error::TimedOut(format!(
+                "the game is published as version {version}, but not every gateway is known to have it: {why}"
+            ))
+        })?;
         sleep_until(leases_end).await;
         Ok(version)
     }

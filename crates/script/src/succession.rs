@@ -2,9 +2,7 @@
 //!
 //! Compiling has already refused what the stored rows would not survive. These rules are about what is under way.
 
-use crate::declare::Declared;
-use crate::follow_ups::Removed;
-use crate::{broken_handlers, examine, removed_migrations};
+use crate::{broken_handlers, removed_migrations};
 use zonedb_model::TableId;
 use zonedb_model::schema::Game;
 use zonedb_model::ticks::{Schedule, TickDef};
@@ -15,8 +13,6 @@ pub struct World {
     pub tables_behind: Vec<TableId>,
     /// Whether the shared tables have had their first version.
     pub has_shared_rows: bool,
-    /// Whether release 0.3 may still have to run the game.
-    pub admits_release_0_3: bool,
 }
 
 /// The risks that the operator accepts.
@@ -50,7 +46,6 @@ pub fn check_succession(
         }
     }
     check_start_hooks(old, new, world)?;
-    check_follow_ups(new, world)?;
     check_removed_migrations(old, new, world)?;
     Ok(warnings)
 }
@@ -95,21 +90,6 @@ fn check_start_hooks(old: &Game, new: &Game, world: &World) -> Result<(), String
             hook.name, table.name
         )),
         _ => Ok(()),
-    }
-}
-
-/// Release 0.3 cannot take a request that lacks a `.replied()` or `.returned()` which it has had.
-fn check_follow_ups(game: &Game, world: &World) -> Result<(), String> {
-    let Some(Ok(Declared { handlers, signatures, .. })) = world.admits_release_0_3.then(|| examine(game))
-    else {
-        return Ok(());
-    };
-    match handlers.iter().find(|it| it.is_request && !Removed::of(it, &signatures).is_empty()) {
-        Some(request) => Err(format!(
-            "`{}` can lose its .replied() or .returned() only after `zonedb finalize`: keep it until then",
-            request.name
-        )),
-        None => Ok(()),
     }
 }
 

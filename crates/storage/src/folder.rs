@@ -42,7 +42,7 @@ struct Identity {
     format: u32,
     node: NodeId,
     cluster: Option<HistoryId>,
-    /// The latest version whose records the folder may hold, unless that is the first.
+    /// The latest version whose records the folder may hold, unless that is implied by the format.
     cluster_version: Option<ClusterVersion>,
     disk: u64,
     /// Where the node was when `disk` was drawn.
@@ -73,7 +73,7 @@ impl Marks {
 
     /// The cluster that the folder has joined, and the version that it last knew that to have.
     pub fn cluster(&self) -> Option<(HistoryId, ClusterVersion)> {
-        Some((self.cluster?, self.cluster_version.unwrap_or_default()))
+        Some((self.cluster?, self.cluster_version.unwrap_or_default().converted()))
     }
 
     /// Whether a claim would convert the folder, so that the release which wrote it could no longer read it.
@@ -151,7 +151,6 @@ impl Folder {
             self.finish_relabelling()?;
         }
         self.medium.set_owner(self.identity.owner());
-        self.medium.set_cluster_version(self.cluster_version());
         Ok(())
     }
 
@@ -203,7 +202,7 @@ impl Folder {
     }
 
     pub fn cluster_version(&self) -> ClusterVersion {
-        self.identity.cluster_version.unwrap_or_default()
+        self.identity.cluster_version.unwrap_or_default().converted()
     }
 
     /// From now on a release that lacks this version refuses the folder. It would take the new records for damage, so call
@@ -214,7 +213,6 @@ impl Folder {
             self.store(Identity { cluster_version: Some(version), ..self.identity.clone() }).with_context(
                 || format!("cannot record cluster version {version} in {}", self.path.display()),
             )?;
-            self.medium.set_cluster_version(version);
         }
         Ok(())
     }

@@ -293,10 +293,10 @@ fn so_is_a_checkpoint_that_it_skipped_in_a_folder_of_format_2() {
 fn a_folder_of_format_3_is_marked_as_one_of_format_4_before_its_log_is_opened() {
     let folder = stored(1, 2);
     let identity = folder.path().join("identity.toml");
-    let text = fs::read_to_string(&identity).unwrap().replace("format = 5", "format = 3");
+    let text = fs::read_to_string(&identity).unwrap().replace("format = 6", "format = 3");
     let body = &text[..text.find("checksum").unwrap()];
     fs::write(&identity, format!("{body}checksum = \"{:08x}\"\n", crc32fast::hash(body.as_bytes()))).unwrap();
     drop(claim(folder.path(), 1, "here").unwrap());
-    assert!(fs::read_to_string(&identity).unwrap().starts_with("format = 5\n"));
+    assert!(fs::read_to_string(&identity).unwrap().starts_with("format = 6\n"));
     assert_eq!(recover(folder.path(), "here"), (2, true));
 }

@@ -7,9 +7,7 @@
 //! A mark is written in place, where a power cut can tear it. So the two files take turns, and one of them is always intact.
 //! The other is then one batch behind, so each file has its mark twice, a page apart, and damage to one copy loses nothing.
 //! A mark from another run says nothing, since the manifest has the lengths with which this run began.
-//!
-//! Release 0.3 reads only the first file, and only a single copy. So until an upgrade is finalized, each file has one copy, and
-//! both are written after every sync.
+//! Release 0.3 wrote a single copy, which is still read.
 
 use super::Medium;
 use super::layout::Seal;
@@ -17,10 +15,8 @@ use super::medium::{InPlace, if_found};
 use std::path::Path;
 use std::{fs, io};
 use zonedb_format::label::Owner;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::codec;
 
-/// Release 0.3 knows only the first, and leaves the second alone.
 pub const SLOTS: [&str; 2] = ["synced", "synced-2"];
 
 /// Where a file's second copy begins.
@@ -48,15 +44,13 @@ impl Marker {
         (name, length): End,
     ) -> io::Result<()> {
         let body = codec::encode::<Stored>(&(seal, name, length.to_le_bytes()));
-        let is_finalized = medium.cluster_version() >= ClusterVersion::SECOND;
-        for _ in 0..if self.has_written() && is_finalized { 1 } else { SLOTS.len() } {
+        for _ in 0..if self.has_written() { 1 } else { SLOTS.len() } {
             let path = folder.join(SLOTS[self.next]);
             let mut file = [&medium.owner().label(&path, &body)[..], &body].concat();
-            if is_finalized {
-                let length = file.len();
-                file.resize(PAGE_BYTES, 0);
-                file.extend_from_within(..length);
-            }
+
+            let length = file.len();
+            file.resize(PAGE_BYTES, 0);
+            file.extend_from_within(..length);
             medium.write_in_place(&path, &mut self.open[self.next], &file)?;
             self.next = (self.next + 1) % SLOTS.len();
         }

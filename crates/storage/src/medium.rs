@@ -18,7 +18,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::{Duration, Instant};
 use zonedb_format::label::Owner;
-use zonedb_format::versions::ClusterVersion;
 
 const ROOM_BYTES_MIN: u64 = 8 << 20;
 
@@ -39,7 +38,6 @@ pub(super) struct InPlace {
 #[derive(Default)]
 struct State {
     owner: Owner,
-    cluster_version: ClusterVersion,
     /// The lock that the process holds on the folder.
     lock: Option<FileId>,
     failure: Option<(io::ErrorKind, String)>,
@@ -83,15 +81,6 @@ impl Medium {
 
     pub(super) fn set_owner(&self, owner: Owner) {
         self.state().owner = owner;
-    }
-
-    /// The folder's, which says whether the last release may still open it.
-    pub(super) fn cluster_version(&self) -> ClusterVersion {
-        self.state().cluster_version
-    }
-
-    pub(super) fn set_cluster_version(&self, version: ClusterVersion) {
-        self.state().cluster_version = version;
     }
 
     pub(super) fn lock(&self) -> Option<FileId> {

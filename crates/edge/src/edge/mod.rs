@@ -417,7 +417,6 @@ impl Edge {
             }
             Down::EdgeLoads(loads) => self.rebalance(&loads),
             Down::Time(time) => self.time = Some((self.now, time)),
-            Down::HeedsLaden => gateway.told_laden = Some(false),
             Down::History(history) => gateway.history = Some(history),
             Down::Ready(is_ready) => {
                 gateway.is_ready = is_ready;

@@ -63,7 +63,7 @@ pub enum Up {
     Release(String, zonedb_format::versions::Release),
     /// What other edges may be told of this one. An edge that is busy is answered with `Down::EdgeLoads`.
     EdgeLoad(EdgeLoad),
-    /// Whether the edge has so many long frames to transcode that further ones must wait. It follows `Down::HeedsLaden`.
+    /// Whether the edge has so many long frames to transcode that further ones must wait.
     Laden(bool),
     /// Whether every other gateway to which the edge could move a client is full. It is sent only to a full gateway.
     OthersFull(bool),
@@ -166,11 +166,9 @@ pub enum Down {
     History(HistoryId),
     /// The edges that have lately reported their loads to this gateway.
     EdgeLoads(Vec<(EdgeId, EdgeLoad)>),
-    /// Invites `Up::Laden`. It is sent from `ClusterVersion::SECOND`.
-    HeedsLaden,
-    /// The nodes' time. It is sent every second, from `ClusterVersion::SECOND`.
+    /// The nodes' time. It is sent every second.
     Time(Timestamp),
-    /// Whether it has no time for clients that other gateways shed. It has time until it says so, from `ClusterVersion::SECOND`.
+    /// Whether it has no time for clients that other gateways shed. It has time until it says so.
     Full(bool),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]

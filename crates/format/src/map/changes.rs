@@ -105,7 +105,7 @@ impl Map {
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),
             Edit::Region(zone, shares) => _ = self.regions.insert(zone, shares),
             Edit::Command(_) | Edit::Rehearsal(_) => {}
-            Edit::ClusterVersion(version) => self.cluster_version = version,
+            Edit::ClusterVersion(version) => self.cluster_version = version.converted(),
             Edit::TicksFrom(time) => _ = self.ticks_from.get_or_insert(time),
             Edit::Game(game) => {
                 self.game_version += 1;

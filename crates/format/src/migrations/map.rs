@@ -1,7 +1,7 @@
 //! How a map is stored and sent.
 //!
 //! In folders of formats 2 to 4 a map begins with its version, which is never 0. A map now begins with a 0, which says that
-//! `ticks_from` follows the version. A second 0 says that the cluster's version follows too, unless that is the first.
+//! `ticks_from` follows the version. A second 0 says that the cluster's version follows too.
 
 use crate::map::{GatewayEntry, Holds, Host, Map, Member};
 use crate::versions::ClusterVersion;
@@ -30,12 +30,9 @@ impl<'de> Deserialize<'de> for Rest<Map> {
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { version, ticks_from, cluster_version, .. } = self;
-        if *cluster_version == ClusterVersion::FIRST {
-            (HAS_TICKS_FROM, version, ticks_from, Rest(self)).serialize(serializer)
-        } else {
-            (HAS_TICKS_FROM, HAS_CLUSTER_VERSION, (version, ticks_from, cluster_version), Rest(self))
-                .serialize(serializer)
-        }
+
+        (HAS_TICKS_FROM, HAS_CLUSTER_VERSION, (version, ticks_from, cluster_version), Rest(self))
+            .serialize(serializer)
     }
 }
 
@@ -57,18 +54,13 @@ impl<'de> Visitor<'de> for Parts {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
         let (version, ticks_from, cluster_version) = match next(&mut parts)? {
             HAS_TICKS_FROM => match next(&mut parts)? {
-                HAS_CLUSTER_VERSION => match next(&mut parts)? {
-                    (_, _, ClusterVersion::FIRST) => {
-                        return Err(A::Error::custom("no map names the first version"));
-                    }
-                    versions => versions,
-                },
+                HAS_CLUSTER_VERSION => next(&mut parts)?,
                 version => (version, next(&mut parts)?, ClusterVersion::FIRST),
             },
             version => (version, None, ClusterVersion::FIRST),
         };
         let Rest::<Map>(rest) = next(&mut parts)?;
-        Ok(Map { version, ticks_from, cluster_version, ..rest })
+        Ok(Map { version, ticks_from, cluster_version: cluster_version.converted(), ..rest })
     }
 }
 

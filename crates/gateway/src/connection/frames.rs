@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
@@ -347,13 +346,8 @@ impl Connection {
             budget,
             longest_budget: budget.max(cx.config.slice),
             even_if_empty,
-            may_drop_results: self.may_drop_results(cx),
+            may_drop_results: self.stream.takes_partial_resets,
         }
-    }
-
-    /// An edge of release 0.3 would forget the subscription.
-    fn may_drop_results(&self, cx: &Context) -> bool {
-        self.stream.takes_partial_resets && cx.map().cluster_version >= ClusterVersion::SECOND
     }
 
     /// Keeps the history of the queries that others hold up, and frees them if that lasts.
@@ -361,14 +355,14 @@ impl Connection {
         let is_late = |zone| zone != feeds.grid().shared_shard() && feeds.is_late(zone);
         let has_late_zone = self.stream.frontier().shards().any(is_late);
         if has_late_zone && self.is_stalled() && self.stream.ended() > 0 {
-            self.stream.make_way_for_endings(self.may_drop_results(cx));
+            self.stream.make_way_for_endings(self.stream.takes_partial_resets);
         }
         let is_obstructed = self.stream.is_obstructed() && !has_late_zone;
         self.pace.pins_history |= is_obstructed;
         self.pace.obstructed_since = is_obstructed.then(|| self.pace.obstructed_since.unwrap_or(cx.now));
         if self.pace.obstructed_since.is_some_and(|it| cx.now - it >= DROPPED_AFTER)
             && self.is_stalled()
-            && self.may_drop_results(cx)
+            && self.stream.takes_partial_resets
         {
             self.stream.drop_obstacles();
         }

@@ -25,7 +25,6 @@ use supply::Supply;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_format::map::World;
 use zonedb_format::request::{Answer, Ask};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId};
@@ -169,9 +168,7 @@ impl Feeds {
             self.closings.pop_first();
             let turn = |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp());
             if let Some(stamp) = self.supply(zone).and_then(turn) {
-                let is_exact = cx.map().cluster_version >= ClusterVersion::SECOND;
-                let ask = if is_exact { Ask::Close(zone, stamp) } else { Ask::Head(zone) };
-                router.start(cx, ASKER, RowId::default(), ask);
+                router.start(cx, ASKER, RowId::default(), Ask::Close(zone, stamp));
             }
         }
         self.closings.first().map(|(due, _)| *due)
@@ -186,7 +183,7 @@ impl Feeds {
         if let (Ask::Locate(row), Ok(Answer::Done { shard, .. })) = (&finished.ask, &finished.result) {
             router.learn(now, *row, *shard);
         }
-        if let Ask::Close(zone, _) | Ask::Head(zone) = finished.ask
+        if let Ask::Close(zone, _) = finished.ask
             && let Some(supply) = self.supply(zone)
         {
             supply.closer.on_reply(finished.is_done());

@@ -3,8 +3,6 @@
 use crate::logs::{World, at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_format::request::{Ask, Decline};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Cells, Frontier, Key, ShardId};
 use zonedb_protocol::{ClientMessage, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
@@ -142,21 +140,6 @@ fn a_change_costs_a_quiet_zone_one_commit_and_an_idle_world_commits_nothing() {
     world.pass(10);
     assert_eq!([WEST, EAST].map(|zone| world.head(zone).1), before.map(|it| it.next()));
     assert!(stalls(&world).is_empty());
-}
-
-#[test]
-fn nodes_are_asked_only_for_their_heads_until_the_upgrade_is_finalized() {
-    let mut world = watching_both_ends();
-    world.rig.cluster_version = ClusterVersion::FIRST;
-    world.rig.publish(world.schema.clone());
-    shout(&mut world, 256, "hello");
-    world.feed();
-    let mut asked = Vec::new();
-    world.rig.pass(Duration::from_millis(20), |ask| {
-        asked.push(ask.clone());
-        Err(Decline::Overloaded)
-    });
-    assert_eq!(asked, [Ask::Head(EAST)]);
 }
 
 #[test]

@@ -385,21 +385,17 @@ fn a_token_is_not_bad_because_a_publish_has_ended_all_its_queries() {
 /// Bug ledger-7.
 #[test]
 fn unsubscribing_from_a_stopped_zone_frees_a_stream_whose_other_query_is_redefined() {
-    use zonedb_format::versions::ClusterVersion;
-    for version in [ClusterVersion::NEWEST, ClusterVersion::FIRST] {
-        let mut world = tracking();
-        world.stopped.push(EAST);
-        crate::resuming::step(&mut world, 257);
-        world.rig.cluster_version = version;
-        let game = crate::resuming::GAME.replace("shout).within(30)", "shout).within(31)");
-        world.rig.publish(World::new(&game, |_| {}).schema);
-        world.pass(2);
-        world.send(zonedb_protocol::ClientMessage::Unsubscribe(zonedb_protocol::SubscriptionId(2)));
-        world.pass(3);
-        crate::resuming::shout(&mut world, 256, "freed");
-        world.pass(1);
-        assert_eq!(world.heard(), ["freed"]);
-    }
+    let mut world = tracking();
+    world.stopped.push(EAST);
+    crate::resuming::step(&mut world, 257);
+    let game = crate::resuming::GAME.replace("shout).within(30)", "shout).within(31)");
+    world.rig.publish(World::new(&game, |_| {}).schema);
+    world.pass(2);
+    world.send(zonedb_protocol::ClientMessage::Unsubscribe(zonedb_protocol::SubscriptionId(2)));
+    world.pass(3);
+    crate::resuming::shout(&mut world, 256, "freed");
+    world.pass(1);
+    assert_eq!(world.heard(), ["freed"]);
 }
 
 /// Bug x-lone-result.

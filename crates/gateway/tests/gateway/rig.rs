@@ -7,7 +7,6 @@ use zonedb_format::map::{
     GatewayEntry, GatewayReport, Holds, Map, MapUpdate, Member, Placement, Share, World,
 };
 use zonedb_format::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer, request};
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::schema::{Game, Schema};
@@ -32,8 +31,6 @@ pub struct Rig {
     map_version: u64,
     /// Whether the node answers checkups.
     pub vouches: bool,
-    /// That of the next map.
-    pub cluster_version: ClusterVersion,
     /// How far the node's clock is ahead of `now`, if it is confirmed.
     pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
@@ -105,7 +102,6 @@ impl Rig {
             feed_requests: Vec::new(),
             map_version: 0,
             vouches: true,
-            cluster_version: ClusterVersion::NEWEST,
             clock_error: Some(Duration::ZERO),
             servers,
             are_redirected: false,
@@ -146,7 +142,7 @@ impl Rig {
         let map = Map {
             version: self.map_version,
             ticks_from: None,
-            cluster_version: self.cluster_version,
+            cluster_version: Default::default(),
             world: World { history: HISTORY, grid, replicas: 1, retention: self.retention },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),

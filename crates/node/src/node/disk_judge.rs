@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Header, Item, Versions};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{NodeId, rare};
 
 /// The parts of a node that judging disks needs.
@@ -32,9 +31,7 @@ impl DiskJudge<'_> {
         });
         let logs = self.replicas.iter().map(|replica| replica.consensus.log_view());
         node.trust.tick(node.now, node.peers.badge.incarnation, logs, &mut node.writes);
-        if node.map().cluster_version >= ClusterVersion::SECOND
-            && let Some(version) = node.trust.take_stand_in_version(&node.writes)
-        {
+        if let Some(version) = node.trust.take_stand_in_version(&node.writes) {
             self.tell_where_caught_up(version);
         }
     }
@@ -69,9 +66,7 @@ impl DiskJudge<'_> {
 
     /// Takes the versions in a peer's header, and returns those to send back.
     pub(super) fn exchange_versions(&mut self, from: NodeId, header: &Header) -> Versions {
-        if self.context.map().cluster_version >= ClusterVersion::SECOND {
-            self.context.trust.keep_whole_version(from, header.versions.own);
-        }
+        self.context.trust.keep_whole_version(from, header.versions.own);
         let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
         // One that hears nothing from this node would never answer it, and so stays named.
         if header.versions.heard.is_some() && self.context.peers.hears_me(from, header) {

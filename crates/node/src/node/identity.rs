@@ -23,7 +23,6 @@ use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Order};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::ReplicaMessage;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Moment, NodeId, ReplicaId, rare};
@@ -477,9 +476,7 @@ impl Claimant<'_> {
         if incarnation != Incarnation::default() {
             self.context.incarnations.set_heard(from, self.context.now);
         }
-        let must_start_again = self.context.trust.is_waived(from)
-            && self.context.map().cluster_version >= ClusterVersion::SECOND
-            && self.shares_a_group_with(from);
+        let must_start_again = self.context.trust.is_waived(from) && self.shares_a_group_with(from);
         if must_start_again {
             self.context.send(Peer::Node(from), Message::Fencing(Fencing::Named(incarnation)));
         }

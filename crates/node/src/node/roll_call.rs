@@ -24,7 +24,6 @@ use zonedb_format::fencing::Incarnation;
 use zonedb_format::map::Group;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Item, Reading};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{NodeId, Stamp, TimelineId, rare};
 
 /// What a node keeps while it lacks the clock.
@@ -85,11 +84,10 @@ impl RollCall {
     }
 }
 
-/// The highest stamp in the log of each of its replicas, once the cluster's version records those.
-fn log_ends(node: &NodeContext, replicas: &Replicas) -> Option<Vec<(GroupId, Stamp)>> {
+/// The highest stamp in the log of each of its replicas.
+fn log_ends(node: &NodeContext, replicas: &Replicas) -> Vec<(GroupId, Stamp)> {
     let own = |(group, _): (Group, _)| Some((group.into(), replicas.get(group.into())?.last_stamp()));
-    (node.map().cluster_version >= ClusterVersion::SECOND)
-        .then(|| node.map().groups().filter_map(own).collect())
+    node.map().groups().filter_map(own).collect()
 }
 
 /// Whether it has replicas and no clock.
@@ -200,13 +198,9 @@ impl ClockSeeker<'_> {
                         self.roll_call.begin_round(BTreeMap::new());
                         let logged = Stamp(self.context.peers.clock.floor().0.saturating_sub(1));
                         let life = self.roll_call.life;
-                        match log_ends(self.context, self.replicas) {
-                            Some(ends) => {
-                                self.pass_on_names(from, nonce);
-                                ClockMessage::LackingWithEnds { nonce, life, logged, ends }
-                            }
-                            None => ClockMessage::Lacking { nonce, life, logged },
-                        }
+                        let ends = log_ends(self.context, self.replicas);
+                        self.pass_on_names(from, nonce);
+                        ClockMessage::LackingWithEnds { nonce, life, logged, ends }
                     }
                     None => return,
                 };
@@ -276,10 +270,9 @@ impl ClockSeeker<'_> {
         }
     }
 
-    /// What the roll call has found, with this node's own logs. It is empty at the first cluster version.
+    /// What the roll call has found, with this node's own logs.
     fn ends_by_shard(&mut self) -> Vec<Stamp> {
-        let Some(own) = log_ends(self.context, self.replicas) else { return Vec::new() };
-        self.roll_call.add_log_ends(own);
+        self.roll_call.add_log_ends(log_ends(self.context, self.replicas));
         let found = &self.roll_call.log_ends;
         self.context
             .map()

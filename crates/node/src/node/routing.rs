@@ -11,7 +11,6 @@ use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request, RowsSent};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
 use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
@@ -128,10 +127,8 @@ impl Node {
             if let (Ask::Call(call), Decline::NotWriter(_)) = (&request.ask, &why)
                 && let Some(answer) = replica.shard().and_then(|shard| shard.committed_answer(call))
             {
-                let mut reply = Reply::new(request.ticket, Ok(answer));
-                if self.context.map().cluster_version >= ClusterVersion::SECOND {
-                    reply.sent = RowsSent::UnknownToFollower;
-                }
+                let reply =
+                    Reply { sent: RowsSent::UnknownToFollower, ..Reply::new(request.ticket, Ok(answer)) };
                 return self.context.send(asker, Message::Reply(reply));
             }
             replica.note_declined();

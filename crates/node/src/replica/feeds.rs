@@ -273,7 +273,7 @@ impl Replica {
                     && let Some(run) =
                         self.feeds.empty_run.between(log, position, feed_snapshot.next_entry() - 1)
                 {
-                    feed_snapshot.begin_after(run, node.map().cluster_version);
+                    feed_snapshot.begin_after(run);
                 }
                 let work = feed_snapshot.work_to_take();
                 feed.stage = Stage::FeedSnapshot(Box::new(feed_snapshot));

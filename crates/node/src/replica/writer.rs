@@ -223,7 +223,6 @@ impl Writing<'_> {
         }
         let shard = &mut *self.shard;
         shard.set_quota_violations(&node.quota_violations.all);
-        shard.set_cluster_version(node.atlas.map().map(|map| map.cluster_version).unwrap_or_default());
         shard.set_clock_unchecked(node.time.is_cut_off());
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
@@ -365,7 +364,6 @@ impl Writing<'_> {
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.shard.set_tick_rate(rate);
         self.shard.set_clock_unchecked(node.time.is_cut_off());
-        self.shard.set_cluster_version(node.map().cluster_version);
         self.shard.set_quota_violations(&node.quota_violations.all);
     }
 

@@ -6,7 +6,6 @@ use zonedb_format::log::Batch;
 use zonedb_format::operator::{DirectoryOrder, Order, Role};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_format::request::{Ask, Request};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{Key, NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
@@ -163,11 +162,7 @@ fn the_first_closing_after_a_restart_is_no_earlier_than_the_restart() {
 /// Bugs cuts-3 and ledger-4.
 #[test]
 fn a_gateway_is_told_of_the_empty_transactions_that_have_expired() {
-    [ClusterVersion::FIRST, ClusterVersion::NEWEST].into_iter().for_each(assert_it_is_told);
-}
-
-fn assert_it_is_told(cluster_version: ClusterVersion) {
-    let mut rig = Rig::new(Shape { retention: ms(1000), cluster_version, ..Shape::default() });
+    let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });
     rig.run(ms(2000));
     rig.players.active = false;
     rig.run(ms(3000));
@@ -202,9 +197,8 @@ fn assert_it_is_told(cluster_version: ClusterVersion) {
             _ => Vec::new(),
         }));
         assert_consecutive(&past);
-        let is_old = cluster_version == ClusterVersion::FIRST;
-        assert_eq!([past[0].first == since.next(), has_lull], [is_served && is_old, is_served && !is_old]);
-        assert_eq!([past[0].first == end.next(), has_whole_lull], [is_old, !is_old]);
+        assert_eq!([past[0].first == since.next(), has_lull], [false, is_served]);
+        assert_eq!([past[0].first == end.next(), has_whole_lull], [false, true]);
     }
 }
 

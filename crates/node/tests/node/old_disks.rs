@@ -6,7 +6,6 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_format::doubt::Doubt;
 use zonedb_format::operator::{Order, Role, StallCause};
 use zonedb_format::replication::ReplicaMessage;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::NodeId;
 use zonedb_node::Recovered;
 use zonedb_node::trust::Trust;
@@ -323,34 +322,15 @@ fn a_folder_whose_successor_has_caught_up_cannot_be_adopted() {
 /// Bug replication-1046. The replacement takes part in other zones, so its versions are the greatest that peers have heard.
 #[test]
 fn an_old_copy_cannot_be_adopted_after_a_replacement_that_has_not_caught_up() {
-    adopt_an_old_copy_after_a_replacement(ClusterVersion::NEWEST, true);
-}
-
-/// What is open of bug replication-1046. The stored record of release 0.3 has room for one version of each peer's disk.
-#[test]
-#[should_panic(expected = "the adoption is accepted")]
-fn nor_can_it_before_an_upgrade_is_finalized() {
-    adopt_an_old_copy_after_a_replacement(ClusterVersion::FIRST, true);
-}
-
-/// The same with peers that have kept running, and so could remember.
-#[test]
-#[should_panic(expected = "the zone has gone on")]
-fn nor_can_it_before_an_upgrade_is_finalized_if_no_peer_has_restarted() {
-    adopt_an_old_copy_after_a_replacement(ClusterVersion::FIRST, false);
-}
-
-fn adopt_an_old_copy_after_a_replacement(cluster_version: ClusterVersion, do_peers_restart: bool) {
-    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, cluster_version, ..Shape::default() });
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
     let [empty, restored, _] = rig.cast();
     let copy = rig.hosts[restored].disk.clone();
     rig.run(ms(3000));
     let latest = rig.hosts[restored].disk.clone();
     [empty, restored].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
     rig.run(ms(5000));
-    if do_peers_restart {
-        (0..5).for_each(|node| rig.restart(node));
-    }
+
+    (0..5).for_each(|node| rig.restart(node));
     start_adopted(&mut rig, restored, copy);
     let cause = assert_zone_waits(&mut rig, restored);
     assert_eq!(cause.nodes_to_write_off(), None, "the adoption is accepted: {cause:?}");

@@ -36,7 +36,12 @@ pub async fn check_release(folder: &Path, config: Config) -> Result<()> {
 
 /// There is no way back from a conversion. If no seed answers, the whole cluster has been stopped for it.
 fn check_conversion(answers: Vec<Result<(), Refusal>>) -> Result<()> {
-    if answers.contains(&Err(Refusal::Version)) {
+    let is_earlier = |answer: &Result<(), Refusal>| match answer {
+        Err(Refusal::PeerUnsupported(why)) => why.is_too_old(),
+        Err(Refusal::Unsupported(why)) => !why.is_too_old(),
+        _ => *answer == Err(Refusal::Version),
+    };
+    if answers.iter().any(is_earlier) {
         bail!(
             "a node of an earlier release is running, which cannot work with this one: stop every server first"
         );

@@ -52,7 +52,6 @@ use zonedb_format::shard::mail::{Ack, Envelope};
 use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::logic::Logic;
@@ -290,7 +289,6 @@ impl Shard {
             ticks_go_first: false,
             followed_game: 0,
             has_former_rules: false,
-            cluster_version: ClusterVersion::default(),
             tick_health: TickHealth::default(),
             borders: None,
             unmigrated: None,
@@ -366,12 +364,6 @@ impl Shard {
     #[inline]
     pub fn set_clock_unchecked(&mut self, is_unchecked: bool) {
         self.writing().1.is_clock_unchecked = is_unchecked;
-    }
-
-    /// Writer: from now on it may log the records of this version.
-    #[inline]
-    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
-        self.writing().1.cluster_version = version;
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {

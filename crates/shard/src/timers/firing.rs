@@ -26,7 +26,6 @@ use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
 use zonedb_format::shard::timers::{Timer, insert_timer};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::{Entry, HandlerName, RunError, RunErrorKind};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
@@ -136,10 +135,7 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
         let has_effect =
             matches!(&ending, Ending::Done(plan) if !plan.changes_nothing(tx.state, &tx.writer.agenda));
         let time = gaps::time_at(&timer, tx.wall, interval);
-        let Writer { agenda, cluster_version, .. } = tx.writer;
-        let mut is_covered =
-            || *cluster_version >= ClusterVersion::SECOND && agenda.idle_runs.cover(time, row);
-        if !has_effect && (interval < SLOW_INTERVAL_MIN || is_covered()) {
+        if !has_effect && (interval < SLOW_INTERVAL_MIN || tx.writer.agenda.idle_runs.cover(time, row)) {
             return;
         }
     }

@@ -5,7 +5,6 @@ use crate::txn::transaction::Transaction;
 use zonedb_format::log::{Cause, Change, Lull, Story};
 use zonedb_format::request::{Answer, Decline, Outcome, RowsSent};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::Position;
 use zonedb_model::usage::Cost;
 
@@ -39,7 +38,7 @@ impl<'a> Transaction<'a> {
     fn note_lull(&mut self, cause: &Cause) {
         let (present, position, stamp) = (self.state.present_lull(), self.state.position, self.state.stamp);
         let is_idle = *cause == Cause::Upkeep && self.txn.is_empty();
-        if !is_idle || self.writer.cluster_version < ClusterVersion::SECOND {
+        if !is_idle {
             return present.into_iter().for_each(|ended| self.note(SystemChange::Lull(Some(ended))));
         }
         let mut lull = present.unwrap_or(Lull { after: position, stamp, last: position });

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use zonedb_format::log::Change;
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{CallId, RowId, ShardId, rare};
 
 /// A large owner's rows, in groups that one transaction can take.
@@ -120,7 +119,7 @@ impl Transaction<'_> {
     pub fn withhold(&mut self, owner: RowId) {
         let count = self.state.system_state.withheld.get(&owner).map_or(1, |count| count + 1);
         self.note(SystemChange::Withheld(owner, Some(count)));
-        if count == 1 && self.writer.cluster_version >= ClusterVersion::SECOND {
+        if count == 1 {
             self.note(SystemChange::Giver((owner, None), true));
         }
     }

@@ -65,7 +65,6 @@ pub struct Writer {
     pub followed_game: u64,
     /// See [`zonedb_model::logic::Logic::has_former_rules`].
     pub has_former_rules: bool,
-    pub cluster_version: zonedb_format::versions::ClusterVersion,
     pub tick_health: TickHealth,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,

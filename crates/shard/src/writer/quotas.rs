@@ -4,7 +4,6 @@ use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR, WAITING_ROOM_FACTOR};
 use crate::state::State;
 use crate::writer::Writer;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Key, RowId, TableId};
 
 /// A zone has two rooms of equal size for messages that are set aside, so that a crowd elsewhere takes none of its own.
@@ -131,7 +130,7 @@ impl Writer {
         let sources = self.detours.by_source.keys();
         let crowders =
             sources.filter_map(|(key, handler)| key.filter(|_| self.is_crowded_by(state, (*key, handler))));
-        let is_crowded = self.cluster_version >= ClusterVersion::SECOND && self.is_crowded_itself(state);
+        let is_crowded = self.is_crowded_itself(state);
         let rows = state.system_state.delayed.payers().filter(|payer| {
             is_crowded && matches!(payer, Payer::Row(_)) && self.is_beyond_share(state, *payer, Room::Own)
         });

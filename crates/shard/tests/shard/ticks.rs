@@ -1066,18 +1066,3 @@ fn a_run_that_fell_due_in_transit_is_not_taken_for_one_of_the_new_zone_s_idle_ru
         assert_eq!(counts(&world, B).iter().sum::<i64>(), 111);
     }
 }
-
-#[test]
-fn beside_release_0_3_idle_runs_are_logged_in_its_own_records() {
-    let mut world = world(BEATS);
-    world.cluster_version = Default::default();
-    let key = world.join(A, A);
-    world.call(key, "begin", &[]).unwrap();
-    world.wait(61);
-    world.call(key, "wake", &[]).unwrap();
-    let checkpoint = Checkpoint::decode(&world.zone(A).follower.image().encode()).unwrap();
-    assert_eq!(checkpoint.system_state.idle_cursor, None);
-    world.fail_over(A);
-    world.wait(1);
-    assert_eq!(counts(&world, A), [1]);
-}

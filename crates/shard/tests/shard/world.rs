@@ -5,7 +5,6 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Batch, Story, Txn};
 use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Schema;
 use zonedb_model::{
@@ -103,7 +102,6 @@ pub struct World {
     /// That of whichever writer is given an input next.
     pub ticks_from: Option<Timestamp>,
     pub game_version: u64,
-    pub cluster_version: ClusterVersion,
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
     pub schema: Schema,
@@ -130,7 +128,6 @@ impl World {
             declined: vec![],
             ticks_from: Some(Timestamp(0)),
             game_version: 1,
-            cluster_version: ClusterVersion::SECOND,
             schema: game::schema(),
             logic: Box::new(Game),
             shared: None,
@@ -183,7 +180,6 @@ impl World {
             shared: self.shared.as_ref(),
         };
         let writer = &mut self.zones[usize::from(shard.0)].writer;
-        writer.set_cluster_version(self.cluster_version);
         input(writer, &mut context);
     }
 

@@ -605,27 +605,6 @@ fn a_mark_that_is_wholly_lost_costs_nothing_if_its_batch_is_intact() {
     }
 }
 
-/// Bug stores-5. Release 0.3 reads only the first file, and checks the label over all of it.
-#[test]
-fn the_last_release_can_read_the_mark_of_every_batch_until_the_upgrade_is_finalized() {
-    let mut node = StandIn::new(&Platter::default(), Recovered::default());
-    node.cluster_version = zonedb_format::versions::ClusterVersion::FIRST;
-    node.start();
-    for _ in 0..4 {
-        let op = node.draw_append(BUSY, 20);
-        node.write(vec![op]);
-        let log = node.data().join("log");
-        let (path, file) = (log.join("synced"), fs::read(log.join("synced")).unwrap());
-        let body = node.medium().owner().accept(&path, &file).unwrap();
-        let (_, name, length): (crate::layout::Seal, String, [u8; 8]) =
-            zonedb_model::codec::decode(body).unwrap();
-        assert_eq!(
-            u64::from_le_bytes(length),
-            tail::end_of_intact_batches(&name, &fs::read(log.join(&name)).unwrap())
-        );
-    }
-}
-
 /// Bug ops-7.
 #[test]
 fn a_mark_that_is_deleted_under_a_running_node_is_noticed_and_written_again() {

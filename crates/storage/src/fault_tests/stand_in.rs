@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use zonedb_format::replica::GroupId;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{HistoryId, NodeId};
 use zonedb_node::{CheckpointJob, DiskOp, Recovered, Write, WriteId};
 
@@ -45,7 +44,6 @@ pub struct StandIn {
     /// Whether the process is restarted when its disk has failed. Otherwise it opens the disk again.
     pub restarts_on_failure: bool,
     pub address: &'static str,
-    pub cluster_version: ClusterVersion,
     pub random: SmallRng,
     pub watch: Watch,
 }
@@ -67,7 +65,6 @@ impl StandIn {
             states: vec![state],
             restarts_on_failure: false,
             address: "here",
-            cluster_version: ClusterVersion::SECOND,
             random,
             watch,
         }
@@ -109,7 +106,6 @@ impl StandIn {
             while folder.cluster().is_none() {
                 let _ = folder.set_cluster(HistoryId(7));
             }
-            while folder.raise_cluster_version(self.cluster_version).is_err() {}
             anyhow::Ok((disk, folder, found))
         };
         let opened = (0..5).fold(attempt(), |last, _| last.or_else(|_| attempt()));

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
 use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction, reservation_of};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::minting::keys_in_fields;
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, Key, NewRow};
@@ -203,10 +202,6 @@ impl Claims {
     /// Gives up the accounts' keys that are only reserved. Returns how many of their keys are then nobody's, and of how many.
     pub async fn release(&self, operator: &Operator) -> Result<(usize, usize)> {
         let map = &operator.map().await?;
-        ensure!(
-            map.cluster_version >= ClusterVersion::SECOND,
-            "keys can be released only after `zonedb finalize`"
-        );
         let each =
             Vec::from_iter(self.by_key.iter().filter_map(|(&key, claim)| Some((key, claim.account?.0))));
         let release = async |(key, owner)| {
@@ -219,10 +214,9 @@ impl Claims {
 
     /// Makes them, after `check`, and may be repeated.
     pub async fn make(&self, operator: &Operator) -> Result<()> {
-        let can_reserve = operator.map().await?.cluster_version >= ClusterVersion::SECOND;
         let claim = |kind, owner| match kind {
-            ClaimKind::Account if can_reserve => RegistryAction::Reserve(owner),
-            _ => RegistryAction::Claim(owner),
+            ClaimKind::Account => RegistryAction::Reserve(owner),
+            ClaimKind::Subject => RegistryAction::Claim(owner),
         };
         self.ask_all(operator, claim).await.map(drop).context(ONLY_CLAIMED)
     }

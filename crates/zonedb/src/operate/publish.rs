@@ -3,7 +3,6 @@
 use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::Position;
 use zonedb_operator::Operator;
 use zonedb_script::{Consent, Sources, Waivers, World};
@@ -94,6 +93,5 @@ pub async fn survey(operator: &Operator) -> Result<World> {
     Ok(World {
         tables_behind,
         has_shared_rows: status.reports.values().any(|it| it.shared_version > Some(Position(0))),
-        admits_release_0_3: status.map.cluster_version < ClusterVersion::SECOND,
     })
 }

@@ -122,7 +122,7 @@ async fn open_in_place(format: u32) {
         assert!(!node.log().contains("damaged") && !node.data.join("corrupt").exists(), "{}", node.log());
         assert!(!node.log().contains("this node's folder"), "it was doubted: {}", node.log());
         assert!(
-            std::fs::read_to_string(node.data.join("identity.toml")).unwrap().starts_with("format = 5\n")
+            std::fs::read_to_string(node.data.join("identity.toml")).unwrap().starts_with("format = 6\n")
         );
     }
     let dead_letters = cluster.cli(&["dead-letters"]).await.stdout;

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::Reach;
-use zonedb_format::versions::ClusterVersion;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -124,21 +123,20 @@ fn a_gateway_is_not_slow_for_the_phase_of_its_checks() {
     }
 }
 
-/// edges-21. Edges and gateways of release 0.3 cannot read these records.
+/// edges-21.
 #[test]
 fn a_full_gateway_is_told_whether_another_has_room() {
     let mut rig = Rig::new(2);
-    let mut are_others_full = |version, are_full: [bool; 2]| {
+    let mut are_others_full = |are_full: [bool; 2]| {
         for (gateway, is_full) in are_full.into_iter().enumerate() {
-            worlds::publish_at(&mut rig, gateway, 1 + u64::from(version == ClusterVersion::SECOND), version);
+            worlds::publish(&mut rig, gateway, 1);
             rig.links[gateway].set_full(is_full);
         }
         rig.run(SECOND / 4);
         rig.are_others_full
     };
-    assert!(!are_others_full(ClusterVersion::FIRST, [true, true]));
     let states = [[true, false], [true, true], [false, true], [true, true]];
-    assert_eq!(states.map(|it| are_others_full(ClusterVersion::SECOND, it)), [false, true, false, true]);
+    assert_eq!(states.map(&mut are_others_full), [false, true, false, true]);
     rig.links[1].set_full(false);
     rig.paused.push(1);
     rig.run(SECOND);
@@ -152,7 +150,7 @@ fn a_client_that_is_shed_goes_to_the_gateway_that_has_room() {
         let mut rig = Rig::new(3);
         let with_room = (rig.gateway_in_use() + offset) % 3;
         for gateway in 0..3 {
-            worlds::publish_at(&mut rig, gateway, 1, ClusterVersion::SECOND);
+            worlds::publish(&mut rig, gateway, 1);
             rig.links[gateway].set_full(gateway != with_room);
         }
         rig.run(SECOND / 4);

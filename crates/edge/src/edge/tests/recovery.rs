@@ -123,19 +123,15 @@ fn frames_that_wait_for_chunks_hold_up_long_frames_first_and_then_all() {
     assert!(inputs.iter().any(|input| matches!(input, Input::Congested(_, false))));
 }
 
-/// The bug stress-2. Edges and gateways of release 0.3 cannot read these records.
+/// The bug stress-2.
 #[test]
 fn frames_that_wait_for_an_edges_transcoder_hold_up_long_frames_at_its_gateways() {
-    use zonedb_format::versions::ClusterVersion;
     let mut rig = Rig::new(1);
     let is_laden_at = |rig: &mut Rig, bytes| {
         rig.edge.set_transcoding_backlog(bytes);
         rig.run(Duration::from_millis(5));
         rig.is_laden
     };
-    worlds::publish_at(&mut rig, 0, 1, ClusterVersion::FIRST);
-    assert!(!is_laden_at(&mut rig, usize::MAX));
-    worlds::publish_at(&mut rig, 0, 2, ClusterVersion::SECOND);
     assert_eq!([1 << 20, 200 << 20, 0].map(|bytes| is_laden_at(&mut rig, bytes)), [false, true, false]);
     is_laden_at(&mut rig, usize::MAX);
     rig.break_link();

@@ -2,7 +2,6 @@
 
 use super::*;
 use zonedb_format::map::{Map, Placement, World};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{NodeId, ReplicaId};
 
 /// Each gateway is of a world of its own, and gateway 1 has the newest game. No client is connected.
@@ -15,17 +14,13 @@ fn two_worlds() -> Rig {
     rig
 }
 
-fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
-    publish_at(rig, gateway, game_version, ClusterVersion::default());
-}
-
-pub fn publish_at(rig: &mut Rig, gateway: usize, game_version: u64, cluster_version: ClusterVersion) {
+pub fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
     let (history, grid) = (HistoryId(gateway as u64 + 1), Grid { columns: 1, rows: 1, zone_mm: 64_000 });
     let entry = GatewayEntry { url: "ws://gateway".into(), edge_address: "gateway".into() };
     let map = Map {
         version: game_version,
         ticks_from: None,
-        cluster_version,
+        cluster_version: Default::default(),
         world: World { history, grid, replicas: 1, retention: Duration::from_secs(60) },
         nodes: Default::default(),
         gateways: [0, 1].map(|id| (GatewayId(id), entry.clone())).into(),

@@ -17,7 +17,6 @@ use zonedb_format::fencing::Incarnation;
 use zonedb_format::map::{Holds, Map, Member, World};
 use zonedb_format::operator::{Order, ReplicaReport, Response, Role};
 use zonedb_format::replication::{self, Header, Health, Item, Reading, ReplicaMessage};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
@@ -48,22 +47,12 @@ pub struct Shape {
     pub columns: u16,
     pub retention: Duration,
     pub repair_after: Duration,
-    pub cluster_version: ClusterVersion,
 }
 
 impl Default for Shape {
     fn default() -> Self {
         let (retention, repair_after) = (ms(60_000), ms(600_000));
-        Self {
-            seed: 1,
-            nodes: 3,
-            together: 1,
-            replicas: 3,
-            columns: 3,
-            retention,
-            repair_after,
-            cluster_version: ClusterVersion::NEWEST,
-        }
+        Self { seed: 1, nodes: 3, together: 1, replicas: 3, columns: 3, retention, repair_after }
     }
 }
 
@@ -164,7 +153,7 @@ impl Rig {
             World { history: HistoryId(7), grid, replicas: shape.replicas, retention: shape.retention };
         let map =
             zonedb_directory::found(world, self.hosts.iter().map(|host| member(&host.config)).collect());
-        let map = Map { game_version: 1, game, cluster_version: shape.cluster_version, ..map.unwrap() };
+        let map = Map { game_version: 1, game, ..map.unwrap() };
         assert_eq!(self.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });
     }
 

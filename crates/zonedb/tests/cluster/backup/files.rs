@@ -251,27 +251,21 @@ async fn a_sheet_may_leave_out_an_owned_rows_key_and_a_string_that_has_lost_its_
 /// Bug backups-1. The lines are as release 0.3 exports them from a staging copy of the world.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_earlier_releases_export_of_a_copy_is_never_joined_with_the_worlds_own_rows() {
-    let _turn = take_turn().await;
-    let first_version: fn(&mut zonedb_format::map::Map) =
-        |map| map.cluster_version = zonedb_format::versions::ClusterVersion::FIRST;
-    for (shape, is_finalized) in [(bare(), true), (Shape { arrange: first_version, ..bare() }, false)] {
-        let cluster = Cluster::start_out_of_turn(shape).await;
-        let game = "export const tree = table({ id: t.key(), at: t.position(), of: t.key().optional() });";
-        stdout(publish(&cluster, game, &[]).await);
-        let (ancestor, at) = (cluster.operator.map().await.unwrap().world.history, json!({ "x": 5, "y": 5 }));
-        let theirs = |id: Key, of: Key| {
-            let row = json!({ "id": id, "at": at, "of": of });
-            json!({ "table": "tree", "row": row, "cluster": 7, "ancestors": [ancestor] })
-        };
-        let [inherited, first, next] =
-            [0, 1 << 30, (1 << 30) + 1].map(|count| Key::minted(ShardId(0), count));
-        let ours = json!({ "table": "tree", "row": { "at": at } });
-        stdout(give(&cluster, &["load", "a"], &ours).await);
-        stdout(give(&cluster, &["load", "b"], theirs(first, inherited)).await);
-        stdout(give(&cluster, &["load", "c"], &ours).await);
-        assert_ne!(rows(&cluster, "tree").await.iter().any(|it| it["id"] == next.0), is_finalized);
-        assert_eq!(give(&cluster, &["load", "d"], theirs(Key(1), next)).await.status.success(), is_finalized);
-    }
+    let cluster = Cluster::start(bare()).await;
+    let game = "export const tree = table({ id: t.key(), at: t.position(), of: t.key().optional() });";
+    stdout(publish(&cluster, game, &[]).await);
+    let (ancestor, at) = (cluster.operator.map().await.unwrap().world.history, json!({ "x": 5, "y": 5 }));
+    let theirs = |id: Key, of: Key| {
+        let row = json!({ "id": id, "at": at, "of": of });
+        json!({ "table": "tree", "row": row, "cluster": 7, "ancestors": [ancestor] })
+    };
+    let [inherited, first, next] = [0, 1 << 30, (1 << 30) + 1].map(|count| Key::minted(ShardId(0), count));
+    let ours = json!({ "table": "tree", "row": { "at": at } });
+    stdout(give(&cluster, &["load", "a"], &ours).await);
+    stdout(give(&cluster, &["load", "b"], theirs(first, inherited)).await);
+    stdout(give(&cluster, &["load", "c"], &ours).await);
+    assert!(rows(&cluster, "tree").await.iter().all(|it| it["id"] != next.0));
+    stdout(give(&cluster, &["load", "d"], theirs(Key(1), next)).await);
 }
 
 /// Bugs studio-8 and studio-9.
