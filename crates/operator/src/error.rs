@@ -1,5 +1,6 @@
 //! What can go wrong, in sentences that say what to do.
 
+use crate::Loss;
 use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_net::Refusal;
 
@@ -48,6 +49,14 @@ pub enum Error {
          mean the same rows, delete the cluster's name from the file"
     )]
     KeyOfTwoWorlds { key: Key, cluster: HistoryId },
+    /// The operator has not named these losses.
+    #[error(
+        "nothing was changed, because the file lacks all or most of what these hold:{}\nIf that is meant, give \
+         `zonedb share` --discard {}",
+        String::from_iter(.0.iter().map(|loss| format!("\n  {loss}"))),
+        Vec::from_iter(.0.iter().map(|loss| loss.name.as_str())).join(",")
+    )]
+    WouldDiscard(Vec<Loss>),
     /// The cluster said no.
     #[error("{0}")]
     Failed(String),

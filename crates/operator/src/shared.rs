@@ -1,6 +1,7 @@
 //! Reading the shared tables, and making them equal to the contents of a file.
 
 use crate::keys::IncomingKeys;
+use crate::shared_changes::{Loss, losses};
 use crate::{Error, Operator, PATIENCE, Result, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,39 +19,43 @@ const PAGE_WITHIN: Duration = Duration::from_secs(5);
 /// How often a change is worked out anew, because another got in first or the node that was being read has failed.
 const ATTEMPTS: usize = 8;
 
-/// What a change to the shared tables came to.
+/// What a change to the shared tables comes to.
 pub struct Shared {
-    /// The version that has the change.
+    /// The version that has the change or, after a check, the one that it would follow.
     pub version: Position,
     /// How many rows were created or changed.
     pub written: usize,
     pub deleted: usize,
+    pub losses: Vec<Loss>,
 }
 
 impl Operator {
     /// Makes each table of `contents` hold exactly its rows, in one version. Only the differences are sent, so this
     /// may be done again safely. The nodes' copies follow: see [`Operator::wait_for_copies`].
-    pub async fn share(&self, contents: &Contents) -> Result<Shared> {
+    ///
+    /// `discarded` must name each loss that [needs consent](Loss::needs_consent).
+    pub async fn share(&self, contents: &Contents, discarded: &[String]) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
             let Some((base, rows)) = self.try_read_shared().await? else { continue };
             let map = self.latest_map().await?;
             let (edits, keys) = self.checked_edits(&map, contents, &rows).await?;
-            let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
-            let written = edits.len() - deleted;
+            let shared = summary(base, &edits, losses(&map.game.schema, contents, &rows), discarded)?;
             self.reserve_keys(&map, &keys).await?;
             let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
-                return Ok(Shared { version, written, deleted });
+                return Ok(Shared { version, ..shared });
             }
         }
         Err(Error::Failed(format!("{}, {ATTEMPTS} times over: try again", Upload::CONFLICT)))
     }
 
-    /// Fails if [`Operator::share`] would refuse these rows. It changes nothing.
-    pub async fn check_share(&self, contents: &Contents) -> Result<()> {
+    /// Says what [`Operator::share`] would do, and fails if that would. It changes nothing.
+    pub async fn check_share(&self, contents: &Contents, discarded: &[String]) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
-            let Some((_, rows)) = self.try_read_shared().await? else { continue };
-            return self.checked_edits(&*self.latest_map().await?, contents, &rows).await.map(drop);
+            let Some((base, rows)) = self.try_read_shared().await? else { continue };
+            let map = self.latest_map().await?;
+            let (edits, _) = self.checked_edits(&map, contents, &rows).await?;
+            return summary(base, &edits, losses(&map.game.schema, contents, &rows), discarded);
         }
         Err(Error::Failed("the shared tables cannot be read: try again".into()))
     }
@@ -146,4 +151,14 @@ impl Operator {
         };
         self.wait_until(PATIENCE, behind).await.map(drop)
     }
+}
+
+/// Fails if a loss needs consent that `discarded` does not give.
+fn summary(version: Position, edits: &[RowEdit], losses: Vec<Loss>, discarded: &[String]) -> Result<Shared> {
+    let grave = Vec::from_iter(losses.iter().filter(|loss| loss.needs_consent()).cloned());
+    if grave.iter().any(|loss| !discarded.contains(&loss.name)) {
+        return Err(Error::WouldDiscard(grave));
+    }
+    let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
+    Ok(Shared { version, written: edits.len() - deleted, deleted, losses })
 }

@@ -490,7 +490,7 @@ def play(world):
                 if chance(0.8)
             ]
             (world.stage.folder / "shared.json").write_text(json.dumps({pick(SHARED): rows}))
-            publisher = threading.Thread(target=world.tool, args=("share", "shared.json"))
+            publisher = threading.Thread(target=world.tool, args=("share", "shared.json", "--discard", ",".join(SHARED)))
             publisher.start()
         for watcher in watchers:
             while watcher.link and len(watcher.wanted) < M.each and chance(0.05):

@@ -3,14 +3,15 @@
 //! The present is exported by taking a backup into memory, so it too is a consistent cut and pauses nothing.
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
+use super::export_folder::ExportFolder;
 use super::{When, blocking, store};
 use crate::operate::claims::{CLAIMS_FILE, Claims};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,8 +50,12 @@ All the tables are of one moment. A line has `online` if its player was. Timers 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
 pub struct Args {
-    /// The folder to write to. Files of the same names are replaced.
+    /// The folder to write to. An earlier export of the same world is moved to FOLDER/earlier/NUMBER. Any other file that
+    /// is in the way refuses the export.
     folder: PathBuf,
+    /// Delete the files that are in the way, whatever they are.
+    #[arg(long)]
+    replace: bool,
     /// The tables to write, separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     tables: Vec<String>,
@@ -75,7 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
         // A damaged record of commands is no reason to withhold the rows.
         let parent = backup.commands().map(|commands| Command::restored_from(&commands));
         let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
-        let count = write_tables(&restored, family, &args.tables, &args.folder)?;
+        let count = write_tables(&restored, family, &args)?;
         warn_of_online(&restored.shards);
         println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
         Ok(())
@@ -132,8 +137,8 @@ async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
 }
 
 /// Returns how many rows it wrote.
-fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &Path) -> Result<usize> {
-    let schema = &restored.game.schema;
+fn write_tables(restored: &Restored, family: Family, args: &Args) -> Result<usize> {
+    let (schema, names) = (&restored.game.schema, &args.tables);
     let stored = || schema.declared_tables().filter(|table| !table.is_event());
     for name in names {
         let all = || stored().map(|table| table.name.as_str()).collect::<Vec<_>>().join(", ");
@@ -147,26 +152,30 @@ fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &
     for row in Shard::rows_at_cut(&restored.shards) {
         rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
     }
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    let mut folder = ExportFolder::open(&args.folder, restored.world.history)?;
     let tables = Vec::from_iter(stored().filter(|table| names.is_empty() || names.contains(&table.name)));
-    let unmigrated = folder.join(UNMIGRATED);
-    let kept = lines_of_other_tables(&unmigrated, &tables)
-        .with_context(|| format!("cannot read {}", unmigrated.display()))?;
+    let unmigrated = args.folder.join(UNMIGRATED);
+    let mut kept = Vec::new();
+    if !names.is_empty() && folder.own_files().contains(UNMIGRATED) {
+        kept = lines_of_other_tables(&unmigrated, &tables)
+            .with_context(|| format!("cannot read {}", unmigrated.display()))?;
+    }
     let claims = Claims::of_world(&restored.shards, restored.world.grid);
-    write_claims(&claims, &folder.join(CLAIMS_FILE))?;
+    if claims.count() > 0 {
+        folder
+            .write(CLAIMS_FILE, |out| claims.lines().try_for_each(|line| writeln!(out, "{}", json!(line))))?;
+    }
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let game = zonedb_script::code_checksum(&restored.game).filter(|_| schema.has_tags());
     let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family, game));
     let mut shared_source = minters.plain_source();
     for table in tables {
-        let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
+        let rows = &mut rows[usize::from(table.id.0)];
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
         let migrations = schema.exported_past(table.id);
         shared_migrations.extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
-        write_table(schema, table, rows, &minters, &claims, &path)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        folder.write(&file_name(table), |out| write_table(schema, table, rows, &minters, &claims, out))?;
         count += rows.len();
         if schema.is_shared(table.id) {
             shared_source.minters.extend(rows.iter().flat_map(|row| minters.source(table, row).minters));
@@ -178,22 +187,23 @@ fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &
     }
     if !shared.is_empty() {
         shared.insert(Source::MEMBER.into(), json!(shared_source));
-        let path = folder.join(SHARED_TABLES);
-        let written = write_file(&path, |out| {
+        folder.write(SHARED_TABLES, |out| {
             serde_json::to_string_pretty(&shared)?
                 .lines()
                 .try_for_each(|line| writeln!(out, "{}", json_line(line)))
-        });
-        written.with_context(|| format!("cannot write {}", path.display()))?;
+        })?;
     }
-    if kept.is_empty() && failures.is_empty() {
-        _ = fs::remove_file(&unmigrated);
-        return Ok(count);
+    if !kept.is_empty() || !failures.is_empty() {
+        let mut lines = kept.iter().chain(&failures);
+        folder.write(UNMIGRATED, |out| lines.try_for_each(|line| writeln!(out, "{}", json_line(line))))?;
     }
-    let (mut lines, name) = (kept.iter().chain(&failures), unmigrated.display());
-    let written =
-        write_file(&unmigrated, |out| lines.try_for_each(|line| writeln!(out, "{}", json_line(line))));
-    written.with_context(|| format!("cannot write {name}"))?;
+    // Readers take these two files for part of the export, whoever has written them.
+    let mut outdated = BTreeSet::from([CLAIMS_FILE, UNMIGRATED].map(String::from));
+    outdated.extend(folder.own_files().iter().filter(|_| names.is_empty()).cloned());
+    if let Some(earlier) = folder.finish(outdated, args.replace)? {
+        eprintln!("The files of the earlier export are now in {}. --replace keeps none.", earlier.display());
+    }
+    let name = unmigrated.display();
     ensure!(
         failures.is_empty(),
         "the export lacks {} rows whose migration fails: they are in {name}",
@@ -204,7 +214,7 @@ fn write_tables(restored: &Restored, family: Family, names: &[String], folder: &
 
 /// The unmigrated rows that an earlier export has left of other tables than these. Those tables' files stay, so they do too.
 fn lines_of_other_tables(path: &Path, tables: &[&Table]) -> Result<Vec<Json>> {
-    let bytes = if path.try_exists()? { fs::read(path)? } else { Vec::new() };
+    let bytes = fs::read(path)?;
     let mut lines: Vec<Json> =
         serde_json::Deserializer::from_slice(&bytes).into_iter().collect::<Result<_, _>>()?;
     lines.retain(|line| tables.iter().all(|table| line["table"] != table.name));
@@ -270,39 +280,17 @@ fn write_table(
     rows: &[Row],
     minters: &Minters,
     claims: &Claims,
-    path: &Path,
+    out: &mut impl Write,
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
     let migrations = format!(r#","migrations":{}"#, json!(had));
-    write_file(path, |out| {
-        rows.iter().try_for_each(|row| {
-            let source = serde_json::to_string(&minters.source(table, row))?;
-            let claim =
-                claims.get(row.id.key()).map(|it| format!(r#","claim":{}"#, json!(it))).unwrap_or_default();
-            let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
-            writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}{claim}}}"#)
-        })
+    rows.iter().try_for_each(|row| {
+        let source = serde_json::to_string(&minters.source(table, row))?;
+        let claim =
+            claims.get(row.id.key()).map(|it| format!(r#","claim":{}"#, json!(it))).unwrap_or_default();
+        let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
+        writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}{claim}}}"#)
     })
-}
-
-fn write_claims(claims: &Claims, path: &Path) -> Result<()> {
-    if claims.count() == 0 && !path.exists() {
-        return Ok(());
-    }
-    let written =
-        write_file(path, |out| claims.lines().try_for_each(|line| writeln!(out, "{}", json!(line))));
-    written.with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The file appears only once it is whole, and only its owner can read it.
-fn write_file(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<()> {
-    let unfinished = path.with_extension("unfinished");
-    // One that an earlier run has left keeps its permissions if it is opened again.
-    _ = fs::remove_file(&unfinished);
-    let mut out = BufWriter::new(File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?);
-    write(&mut out)?;
-    out.into_inner()?.sync_all()?;
-    fs::rename(unfinished, path)
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 mod driver;
 pub mod export;
+mod export_folder;
 pub mod restore;
 mod run;
 mod salvage;

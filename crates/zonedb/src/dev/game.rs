@@ -56,10 +56,12 @@ impl Source {
 
     /// The folder that has the game's page. Driftmere's comes out of the binary.
     pub fn folder(&self, data: &Path) -> Result<PathBuf> {
-        if self.is_driftmere() {
-            project::unpack(&DRIFTMERE_PAGE, &data.join(project::PAGE))?;
+        if let Some(path) = &self.path {
+            return Ok(project::folder_of(path).to_owned());
         }
-        Ok(self.path.as_deref().map_or(data, project::folder_of).to_owned())
+        // The data may be in a folder that has a page of its own.
+        let folder = data.join("zonedb-driftmere");
+        project::unpack(&DRIFTMERE_PAGE, &folder.join(project::PAGE)).map(|()| folder)
     }
 
     /// A game with a mistake does not stop the cluster, since its developer is about to mend it.
@@ -92,7 +94,7 @@ impl Source {
                 let read = |rows: &mut SharedRows| {
                     rows.add_json(&text).map_err(|why| anyhow::anyhow!("{name}: {why}"))
                 };
-                crate::operate::share::share(operator, &name, read, false).await
+                crate::operate::share::share(operator, &name, read, &[], false).await
             }
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
             Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),

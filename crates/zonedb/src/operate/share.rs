@@ -9,12 +9,16 @@ use std::path::{Path, PathBuf};
 use zonedb_operator::{Operator, Shared};
 use zonedb_protocol::json::SharedRows;
 use zonedb_server::access::Access;
+use zonedb_server::printing::one_line;
 
 const FORMAT: &str = r#"A JSON file is one object, with a list of rows for each table:
   { "itemKind": [{ "id": 1, "name": "sword", "damage": 7 }, { "id": 2, "name": "bow", "damage": 4 }] }
 A CSV file has the rows of one table, under headings such as id, name and damage.
 Each table that is named comes to hold exactly those rows, and other tables are left alone. Every zone sees the whole
-change at once. If this command is interrupted, the change is made whole or not at all, and it is safe to run it again."#;
+change at once. If this command is interrupted, the change is made whole or not at all, and it is safe to run it again.
+The command lists the rows that it deletes, and the values that go back to a default or to nothing because the file
+leaves them out. It needs --discard if the file has no row for a table, or no value for a column that has some. So it
+does if the file deletes over 10 rows and over half of a table, or resets a column in as many."#;
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -22,9 +26,12 @@ pub struct Args {
     /// Files of JSON or CSV, which become one version together.
     #[arg(default_value = SHARED_TABLES)]
     file: Vec<PathBuf>,
-    /// Only check that the file fits the running game.
+    /// Only check that the file fits the running game, and say what it would change.
     #[arg(long)]
     check: bool,
+    /// Tables, and columns as TABLE.COLUMN, that are meant to lose all or most of their rows or values.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    discard: Vec<String>,
     /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     ignore_migrations: Vec<String>,
@@ -44,7 +51,8 @@ pub async fn run(args: Args) -> Result<()> {
         })
     };
     let names = Vec::from_iter(args.file.iter().map(|path| path.display().to_string())).join(" + ");
-    println!("{}", share(&super::reach(&args.access).await?, &names, read, args.check).await?);
+    let operator = super::reach(&args.access).await?;
+    println!("{}", share(&operator, &names, read, &args.discard, args.check).await?);
     Ok(())
 }
 
@@ -64,11 +72,12 @@ fn add_file(rows: &mut SharedRows, path: &Path, file: File, dialect: &Dialect) -
     added.map_err(|why| anyhow!(why))
 }
 
-/// `read` adds the rows of what `file` names. Returns a sentence that says what changed.
+/// `read` adds the rows of what `file` names. Returns some lines that say what changed.
 pub async fn share(
     operator: &Operator,
     file: &str,
     read: impl FnOnce(&mut SharedRows) -> Result<()>,
+    discarded: &[String],
     only_check: bool,
 ) -> Result<String> {
     let map = operator.latest_map().await?;
@@ -76,22 +85,24 @@ pub async fn share(
     let destination = super::load::destination(operator, &map.game).await?;
     let mut rows = SharedRows { destination, ..SharedRows::new(&map.game.schema) };
     read(&mut rows)?;
+    let Shared { version, written, deleted, losses } = match only_check {
+        true => operator.check_share(&rows.contents, discarded).await?,
+        false => operator.share(&rows.contents, discarded).await?,
+    };
+    let losses = String::from_iter(losses.iter().map(|loss| format!("\n  {}", one_line(&loss.to_string()))));
     if only_check {
-        operator.check_share(&rows.contents).await?;
-        return Ok(format!("{file} fits the running game."));
+        return Ok(format!(
+            "{file} fits the running game: {written} rows would be written, and {deleted} deleted.{losses}"
+        ));
     }
-    let shared = operator.share(&rows.contents).await?;
-    let report = match shared {
-        Shared { version, written: 0, deleted: 0 } => {
-            format!("The shared tables match {file} already, at version {version}.")
-        }
-        Shared { version, written, deleted } => {
-            let details = format!("{file}: version {version}, {written} rows written, {deleted} deleted");
-            super::commands::record(operator, "share", &details).await;
-            format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.")
-        }
+    let report = if written + deleted == 0 {
+        format!("The shared tables match {file} already, at version {version}.")
+    } else {
+        let details = format!("{file}: version {version}, {written} rows written, {deleted} deleted");
+        super::commands::record(operator, "share", &details).await;
+        format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.{losses}")
     };
     // The change is recorded first, since it is in effect even if this fails.
-    operator.wait_for_copies(shared.version).await?;
+    operator.wait_for_copies(version).await?;
     Ok(report)
 }

@@ -7,13 +7,15 @@ mod rust;
 mod typescript;
 
 use super::{PAGE, folder_of, unpack, write};
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 use include_dir::{Dir, include_dir};
 use std::path::{Path, PathBuf};
 use zonedb_model::schema::Schema;
 use zonedb_script::Sources;
 
 const BINDINGS: &str = "bindings.ts";
+/// Every release has begun its bindings with these words, in every language.
+const OWN_MARK: &str = "Written by `zonedb generate";
 const TYPES: &str = ".zonedb";
 
 static REACT_HOOKS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../clients/react/src");
@@ -49,6 +51,11 @@ pub fn run(Args { game, out, lang, namespace }: Args) -> Result<()> {
         Language::Rust => (folder.join(rust::FILE), rust::bindings(&schema)),
     };
     let out = out.unwrap_or(usual);
+    ensure!(
+        may_overwrite(&out),
+        "{} was not written by `zonedb generate`, so it is left alone: delete it, or choose another --out",
+        out.display()
+    );
     write(&out, text)?;
     println!("Wrote {}.", out.display());
     if lang != Language::Typescript {
@@ -71,7 +78,14 @@ fn schema_of(game: &Path) -> Result<Schema> {
 
 /// Keeps a game's bindings up to date, if it has any.
 pub fn refresh(game: &Path) -> Result<()> {
-    if usual_place(game).exists() { write_bindings(game, None).map(drop) } else { Ok(()) }
+    let place = usual_place(game);
+    if place.exists() && may_overwrite(&place) { write_bindings(game, None).map(drop) } else { Ok(()) }
+}
+
+/// Whether nothing is there but earlier bindings. A licence or a linter's comment may have been put above their mark.
+fn may_overwrite(path: &Path) -> bool {
+    let is_own = |text: String| text.trim().is_empty() || text.contains(OWN_MARK);
+    !path.is_file() || zonedb_script::read_text(path).is_ok_and(is_own)
 }
 
 fn usual_place(game: &Path) -> PathBuf {

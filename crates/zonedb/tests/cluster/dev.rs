@@ -241,10 +241,13 @@ async fn a_save_is_judged_as_a_publish_is() {
     // Bug plugs-15.
     let bindings = folder.path().join("page/bindings.ts");
     fs::create_dir_all(folder.path().join("page")).unwrap();
-    fs::write(&bindings, "// The bindings of the game that runs.").unwrap();
+    fs::write(&bindings, "// Written by `zonedb generate` for the game that runs.").unwrap();
     save("camp = shared({ id: t.key() }), settle = onZoneStart(() => {})");
     dev.wait_for("was not published: the start hook `settle` would run before").await;
-    assert_eq!(fs::read_to_string(&bindings).unwrap(), "// The bindings of the game that runs.");
+    assert_eq!(
+        fs::read_to_string(&bindings).unwrap(),
+        "// Written by `zonedb generate` for the game that runs."
+    );
     dev.interrupt().await;
 }
 
@@ -369,5 +372,32 @@ async fn it_goes_on_after_a_week_away_and_after_a_suspension() {
         async || (dev.output().matches("the world goes on from").count() > before).then_some(());
     eventually("the suspension to be accepted", has_accepted).await;
     count(&dev).await;
+    dev.interrupt().await;
+}
+
+#[tokio::test]
+async fn it_overwrites_no_file_of_its_developers_and_empties_no_shared_table() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
+    let save = |name: &str, text: &str| {
+        fs::write(folder.path().join("draft"), text).unwrap();
+        fs::rename(folder.path().join("draft"), folder.path().join(name)).unwrap();
+    };
+    let own = ["page/bindings.ts", "page/index.html", "zonedb-data/page/index.html"];
+    for name in own {
+        fs::create_dir_all(folder.path().join(name).parent().unwrap()).unwrap();
+        save(name, "Mine.");
+    }
+    let port = port.address.port().to_string();
+    Dev::start(folder.path(), &["--port", &port]).await.interrupt().await;
+    assert_eq!(fs::read_to_string(folder.path().join(own[2])).unwrap(), "Mine.");
+    fs::remove_dir_all(folder.path().join("zonedb-data")).unwrap();
+
+    save("index.ts", r#"import { shared, t } from "zonedb"; export const price = shared({ id: t.key() });"#);
+    save("shared-tables.json", r#"{ "price": [{ "id": 1 }] }"#);
+    let mut dev = Dev::start(folder.path(), &["--port", &port]).await;
+    assert_eq!(fs::read_to_string(folder.path().join(own[0])).unwrap(), "Mine.");
+    save("shared-tables.json", r#"{ "price": [] }"#);
+    dev.wait_for("--discard price").await;
+    assert!(dev.run(&["share", "--discard", "price"]).contains("1 deleted"));
     dev.interrupt().await;
 }

@@ -339,7 +339,7 @@ async fn an_export_is_refused_by_another_world_that_has_minted_one_of_its_keys()
     assert_eq!(invent(&mut first).await, invent(&mut second).await);
     let kinds = export(&first, "shared-tables.json").await;
     std::fs::write(second.folder().join("shared-tables.json"), r#"{ "kind": [] }"#).unwrap();
-    succeed(&second, &["share"]).await;
+    succeed(&second, &["share", "--discard", "kind"]).await;
     let said = String::from_utf8(second.cli(&["share", &kinds]).await.stderr).unwrap();
     assert!(said.contains("this world has minted too"), "{said}");
     succeed(&first, &["share", &kinds]).await;

@@ -147,7 +147,11 @@ export { up as "../outside", escaped as "..%2Foutside" };
     let cluster = Cluster::start(Shape { game, gateways: 0, ..Shape::default() }).await;
     stdout(cluster.cli(&["export", "out"]).await);
     assert!(!cluster.folder().join("outside.jsonl").exists());
-    assert_eq!(std::fs::read_dir(cluster.folder().join("out")).unwrap().count(), 2);
+    assert_eq!(
+        std::fs::read_dir(cluster.folder().join("out")).unwrap().count(),
+        3,
+        "two tables and the record"
+    );
 }
 
 /// Bugs backup-1962, backup-2201 and backup-2371.

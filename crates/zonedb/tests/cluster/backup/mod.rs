@@ -1,5 +1,6 @@
 //! Backup, restore and export, through the `zonedb` command.
 
+mod destroying;
 mod files;
 mod from_folders;
 mod games;
