@@ -278,8 +278,9 @@ impl fmt::Display for Stall {
                     return write!(
                         f,
                         "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If no restarted \
-                         node's disk has been put back to an earlier state, run `zonedb stop-waiting {}`. Otherwise run \
-                         `zonedb adopt FOLDER --address ADDRESS` on the latest folders of these nodes and start them on \
+                         node's disk has been put back to an earlier state, run `zonedb stop-waiting {} \
+                         --no-disk-was-restored`. Otherwise run \
+                         `zonedb adopt FOLDER --address ADDRESS --no-disk-was-restored` on the latest folders of these nodes and start them on \
                          those, or use `zonedb restore`",
                         reasons.join("; "),
                         Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(" ")
@@ -288,8 +289,8 @@ impl fmt::Display for Stall {
                 return write!(
                     f,
                     "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If you have the latest \
-                     folder of one of those nodes, stop that node, run `zonedb adopt FOLDER --address ADDRESS` and start it on \
-                     that folder. If those folders are lost, make a new cluster with `zonedb restore`, from a backup or \
+                     folder of one of those nodes, stop that node, run `zonedb adopt FOLDER --address ADDRESS \
+                     --no-disk-was-restored` and start it on that folder. If those folders are lost, make a new cluster with `zonedb restore`, from a backup or \
                      --from-folders",
                     reasons.join("; ")
                 );

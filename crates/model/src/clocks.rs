@@ -90,7 +90,7 @@ impl fmt::Display for ClockDoubt {
             Self::Unheard { machines } => write!(
                 f,
                 "it has heard too few machines' clocks. Bring back those that it has not heard ({}), or run `zonedb \
-                 stop-waiting` for those that are gone for good",
+                 stop-waiting` for those that are gone for good, if no disk has been put back to an earlier state",
                 machines.join(", ")
             ),
         }

@@ -182,7 +182,8 @@ impl Status {
         } else {
             format!(
                 "all nodes have restarted, so no zone writes until these answer the directory's writer: {nodes}. Start them, \
-                 or mend their network. If they are not running and will not be soon, run `zonedb stop-waiting {nodes}`"
+                 or mend their network. If they are not running and will not be soon, and no other node's disk has been \
+                 put back to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored`"
             )
         })
     }

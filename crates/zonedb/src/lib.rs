@@ -73,9 +73,9 @@ enum Verb {
     Finalize(operate::finalize::Args),
     /// Let a world go on after most of its clocks have stepped, a suspension, or over a day switched off.
     AcceptTime(operate::accept_time::Args),
-    /// Let restarted replicas go on without nodes that are gone for good. It loses no data.
+    /// Let restarted replicas go on without nodes that are gone for good. It can lose calls if a disk was restored.
     StopWaiting(operate::stop_waiting::Args),
-    /// Say that a stopped node's folder is its latest, though it has been moved or copied.
+    /// Say that a stopped node's folder is its latest, though it has been moved or copied. An older one can lose calls.
     Adopt(operate::adopt::Args),
 }
 

@@ -154,10 +154,10 @@ class Cluster:
         """Does first what the status advises for nodes that have restarted beside a lost disk."""
         if await self.tool("status", "--check") is not None:
             return True
-        advice = r"an earlier state, run `zonedb stop-waiting ([\d ]+)`"
+        advice = r"an earlier state, run `zonedb stop-waiting ([\d ]+) --no-disk-was-restored`"
         if self.lacks_a_disk and (advised := re.search(advice, await self.tool("status", seconds=5) or "")):
             self.note("stop-waiting", nodes=advised[1])
-            await self.tool("stop-waiting", *advised[1].split(), seconds=10)
+            await self.tool("stop-waiting", "--no-disk-was-restored", *advised[1].split(), seconds=10)
         return False
 
     async def start(self):

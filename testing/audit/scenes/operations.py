@@ -25,7 +25,7 @@ def stop_waiting_loses_nothing_with_intact_disks(stage):
     world.restart(current)
     require(eventually(lambda: "wait" in world.tool("status")[1], 30), "no shard waits")
     time.sleep(3)
-    expect(eventually(lambda: world.tool("stop-waiting", "m2")[0], 30), "the command fails")
+    expect(eventually(lambda: world.tool("stop-waiting", "--no-disk-was-restored", "m2")[0], 30), "the command fails")
     later = world.player(gateway).walk()
     expect_receipts(player.receipts | later.receipts, world.player(gateway), "after `stop-waiting`")
 
@@ -42,16 +42,16 @@ def a_shard_waits_for_the_only_disk_that_has_a_commit(stage):
     world.restart(behind)
     world.restart(wiped)
     expect(eventually(lambda: "zonedb adopt" in world.tool("status")[1], 30), "the status does not say what to do")
-    expect(not world.tool("stop-waiting", "m2")[0], "`stop-waiting` claims to have ended the wait")
+    expect(not world.tool("stop-waiting", "--no-disk-was-restored", "m2")[0], "`stop-waiting` claims to have ended the wait")
     time.sleep(3)
     expect("NO WRITER" in world.tool("status")[1], "the shards have gone on without their commits")
     (stage.folder / "live2").rename(stage.folder / "former")
     shutil.copytree(stage.folder / "former", stage.folder / "live2")
-    world.must("adopt", "live2", "--address", f"127.0.0.1:{gone}")
+    world.must("adopt", "--no-disk-was-restored", "live2", "--address", f"127.0.0.1:{gone}")
     world.restart(gone)
     # The node that is behind has restarted too, so the operator must say that its disk has not gone back.
     expect(eventually(lambda: "an earlier state" in world.tool("status")[1], 30), "the status asks for no word")
-    expect(*world.tool("stop-waiting", "m1"))
+    expect(*world.tool("stop-waiting", "--no-disk-was-restored", "m1"))
     expect(world.becomes_whole(), "the world does not go on from the adopted folder")
     expect_receipts(player.receipts, world.player(gateway), "after `adopt`")
 

@@ -28,7 +28,7 @@ def copies_of_a_world_are_told_apart(stage):
     world.kill(*world.nodes)
     for old, new in zip(world.nodes, twin.nodes):
         shutil.copytree(world.data(old), twin.data(new))
-        twin.must("adopt", twin.data(new), "--address", f"127.0.0.1:{new}")
+        twin.must("adopt", "--no-disk-was-restored", twin.data(new), "--address", f"127.0.0.1:{new}")
     twin.start_nodes()
     twin.player(twin.gateway()).walk(60)
     twin.kill(*twin.servers)

@@ -156,10 +156,10 @@ def a_cluster_moves_without_a_dead_machine(stage):
         world.kill(*world.nodes, gateway)
     for old, new in zip(world.nodes, moved.nodes):
         shutil.copytree(world.data(old), moved.data(new))
-        moved.must("adopt", moved.data(new), "--address", f"127.0.0.1:{new}")
+        moved.must("adopt", "--no-disk-was-restored", moved.data(new), "--address", f"127.0.0.1:{new}")
     moved.start_nodes()
     require(eventually(lambda: all(map(is_listening, moved.nodes)), 30), "the nodes do not listen")
-    expect(*moved.tool("stop-waiting", "m2"))
+    expect(*moved.tool("stop-waiting", "--no-disk-was-restored", "m2"))
     expect_receipts(player.receipts, moved.player(moved.gateway()).walk(), "after the move")
 
 

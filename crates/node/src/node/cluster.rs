@@ -33,8 +33,8 @@ const DIRECTORY_SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
 /// Once it is back, by when it has heard from every gateway.
 const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
 const ALL_MOVED: &str = "every node of the cluster is at a new address, and the directory has yet to start. It waits \
-    until the folders are known to be their nodes' latest: stop each node, run `zonedb adopt FOLDER --address ADDRESS`, \
-    and start it again. To run a copy of a world, use `zonedb restore --from-folders` instead";
+    until the folders are known to be their nodes' latest: stop each node, run `zonedb adopt FOLDER --address ADDRESS \
+    --no-disk-was-restored`, and start it again. To run a copy of a world, use `zonedb restore --from-folders` instead";
 
 pub struct Cluster {
     saved_version: u64,

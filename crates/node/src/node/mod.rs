@@ -60,8 +60,8 @@ const STOP_MAX: Duration = Duration::from_secs(3);
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
 const WAITS_FOR_ID: &str = "the node's id was last used at another address. It waits to hear from a node that has stayed \
     where it was, or from every other node if all have moved. Start the missing nodes, and list every node's address in \
-    --join. If all have moved and some are gone for good, stop the rest, run `zonedb adopt FOLDER --address ADDRESS` \
-    on their folders, start them, and name the lost ones in `zonedb stop-waiting`";
+    --join. If all have moved and some are gone for good, stop the rest, run `zonedb adopt FOLDER --address ADDRESS \
+    --no-disk-was-restored` on their latest folders, start them, and name the lost ones in `zonedb stop-waiting`";
 
 pub struct Node {
     context: NodeContext,

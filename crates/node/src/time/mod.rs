@@ -374,7 +374,8 @@ impl Time {
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             tracing::warn!(
                 "this node runs nothing that reads the time or sets a timer, because most of the machines that could \
-                 tell it of a pause are silent. Start them, mend its links, or run `zonedb stop-waiting` for the machines that are gone"
+                 tell it of a pause are silent. Start them, mend its links, or run `zonedb stop-waiting` for the machines that are gone, \
+                 if no disk has been put back to an earlier state"
             );
         }
     }

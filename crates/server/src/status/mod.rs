@@ -23,8 +23,8 @@ use zonedb_operator::Status;
 const LISTED_MAX: usize = 10;
 const STARTING: &str = "has restarted and waits to hear from every other voter";
 const SILENT: &str = "is silent";
-const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those, or run `zonedb stop-waiting NODE` \
-    for any that is gone for good.";
+const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those. If one is gone for good, and no \
+    other node's disk has been put back to an earlier state, run `zonedb stop-waiting NODE --no-disk-was-restored`.";
 const DAMAGED: &str = "DAMAGED";
 
 /// Loads and clients are known only while the directory is up.

@@ -21,9 +21,12 @@ pub struct Args {
     /// The address at which the node will start: its --advertise, or else its --listen.
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     address: String,
+    #[command(flatten)]
+    word: super::word::Word,
 }
 
-pub fn run(Args { folder, address }: &Args) -> Result<()> {
+pub fn run(Args { folder, address, word }: &Args) -> Result<()> {
+    word.require("this folder is older than the last one on which its node took part")?;
     zonedb_storage::keep_new_files_private();
     Fence::refuse_copy(folder)?;
     let node = zonedb_storage::adopt(folder, address, zonedb_storage::Adoption::Alone)?;

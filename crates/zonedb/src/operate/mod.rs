@@ -16,6 +16,7 @@ pub mod share;
 pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;
+mod word;
 
 use anyhow::{Result, bail, ensure};
 use std::time::Duration;

@@ -15,8 +15,9 @@ A replica that restarts asks every other voter before it takes part. This lets i
 name, until they are heard again. A node that runs can be named only if `zonedb status` advises that, because its
 folder is empty, moved, copied or old. A replica in such a folder goes on waiting for sound ones.
 
-The command is your word that no other node's disk has been put back to an earlier state. If that is true, it loses
-no calls. It succeeds once every shard has a writer. Otherwise it fails, and says what can be done.";
+The command is your word that no other node's disk has been put back to an earlier state. If one has, from a
+snapshot or a copy, the command loses the calls that only the named nodes still have, and nothing shows it.
+It succeeds once every shard has a writer. Otherwise it fails, and says what can be done.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -25,10 +26,14 @@ pub struct Args {
     #[arg(required = true)]
     lost: Vec<String>,
     #[command(flatten)]
+    word: super::word::Word,
+    #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    args.word
+        .require("the disk of any node that you have not named was restored from a snapshot or a copy")?;
     let operator = super::operator(&args.access)?;
     let map = operator.map().await?;
     let lost =

@@ -17,7 +17,12 @@ const SHARD: ShardId = ShardId(0);
 
 /// What the command says, or its error.
 fn try_to_adopt(folder: &Path, address: &str) -> Result<String, String> {
-    let output = zonedb().arg("adopt").arg(folder).args(["--address", address]).output().unwrap();
+    let output = zonedb()
+        .arg("adopt")
+        .arg(folder)
+        .args(["--address", address, "--no-disk-was-restored"])
+        .output()
+        .unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }
 }
@@ -32,7 +37,8 @@ async fn assert_waits(cluster: &Cluster, doubted: [usize; 2], words: &str) {
     let text = wait_for_complaint(cluster, words).await;
     assert!(text.contains("zonedb adopt") && text.contains("zonedb restore"), "{text}");
     for node in doubted {
-        let output = cluster.cli(&["stop-waiting", &node_id(node).to_string()]).await;
+        let output =
+            cluster.cli(&["stop-waiting", "--no-disk-was-restored", &node_id(node).to_string()]).await;
         assert!(!output.status.success(), "{output:?}");
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -114,7 +120,7 @@ async fn stop_waiting_fails_at_the_very_start_of_a_wait_that_it_cannot_end() {
     let both_answer = async || (cluster.operator.status().await.ok()?.reports.len() == 2).then_some(());
     eventually("two nodes to answer", both_answer).await;
     let refusal = async |cluster: &Cluster, lost: &[&str]| {
-        let output = cluster.cli(&[&["stop-waiting"], lost].concat()).await;
+        let output = cluster.cli(&[&["stop-waiting", "--no-disk-was-restored"], lost].concat()).await;
         assert!(!output.status.success(), "{output:?}");
         String::from_utf8(output.stderr).unwrap()
     };
@@ -143,7 +149,7 @@ async fn stop_waiting_reaches_an_adopted_folder_at_a_new_address() {
     cluster.nodes[1].start();
     cluster.nodes[1].wait_for_log("taking over its id").await;
 
-    let output = cluster.cli(&["stop-waiting", "3"]).await;
+    let output = cluster.cli(&["stop-waiting", "--no-disk-was-restored", "3"]).await;
     assert!(output.status.success(), "{output:?}");
     committed.extend(walk(&client, 6..=7).await);
     assert_eq!(logged(&cluster, &committed).await, committed);
@@ -237,7 +243,7 @@ async fn a_cluster_that_has_moved_without_a_dead_machine_goes_on_once_it_is_adop
     cluster.nodes[..2].iter_mut().for_each(Process::start);
     let both_answer = async || (cluster.operator.status().await.ok()?.reports.len() == 2).then_some(());
     eventually("two nodes to answer", both_answer).await;
-    let output = cluster.cli(&["stop-waiting", "3"]).await;
+    let output = cluster.cli(&["stop-waiting", "--no-disk-was-restored", "3"]).await;
     assert!(output.status.success(), "{output:?}");
     cluster.gateways[0].set("--join", &join);
     cluster.gateways[0].start();
@@ -285,4 +291,14 @@ async fn only_its_owner_can_read_a_new_folder_or_one_that_was_left_open() {
     node.start();
     eventually("the folder to be private", async || open_to_others(&node.data).is_empty().then_some(()))
         .await;
+}
+
+#[test]
+fn a_command_that_rests_on_the_operators_word_states_its_risk_and_requires_that_word() {
+    for command in [&["stop-waiting", "3"][..], &["adopt", "nowhere", "--address", "127.0.0.1:1"]] {
+        let output = zonedb().args(command).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success(), "{text}");
+        assert!(text.contains("LOSE CALLS") && text.contains("--no-disk-was-restored"), "{text}");
+    }
 }

@@ -546,7 +546,9 @@ async fn stop_waiting_refuses_a_running_node_that_other_commands_do_not_dial() {
         (status.reports.len() == 2).then_some(())
     };
     eventually("both nodes to name it", is_avoided).await;
-    let output = cluster.cli(&["stop-waiting", &node_id(2).to_string(), "--join", &seeds.join(",")]).await;
+    let output = cluster
+        .cli(&["stop-waiting", "--no-disk-was-restored", &node_id(2).to_string(), "--join", &seeds.join(",")])
+        .await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not lost"), "{output:?}");
 }
 
@@ -562,6 +564,8 @@ async fn stop_waiting_names_a_node_whose_id_and_address_another_cluster_has_take
     let output = cluster.cli(&["found", "--zones", "1x1", "--replicas", "1", "--join", &taken]).await;
     assert!(output.status.success(), "{output:?}");
     cluster.nodes[..2].iter_mut().for_each(Process::start);
-    let output = cluster.cli(&["stop-waiting", &node_id(2).to_string(), "--join", &seeds]).await;
+    let output = cluster
+        .cli(&["stop-waiting", "--no-disk-was-restored", &node_id(2).to_string(), "--join", &seeds])
+        .await;
     assert!(output.status.success(), "{output:?}");
 }

@@ -50,8 +50,9 @@ pub async fn wait_for_complaint(cluster: &Cluster, words: &str) -> String {
 /// Waits until the status advises `zonedb stop-waiting` for this node, whose disk is doubted, and runs that.
 pub async fn write_off(cluster: &Cluster, node: usize) {
     let id = node_id(node).to_string();
-    wait_for_complaint(cluster, &format!("run `zonedb stop-waiting {id}`. Otherwise")).await;
-    let output = cluster.cli(&["stop-waiting", &id]).await;
+    wait_for_complaint(cluster, &format!("run `zonedb stop-waiting {id} --no-disk-was-restored`. Otherwise"))
+        .await;
+    let output = cluster.cli(&["stop-waiting", "--no-disk-was-restored", &id]).await;
     assert!(output.status.success(), "{output:?}");
 }
 

@@ -146,7 +146,7 @@ async fn shards_that_wait_for_a_lost_machine_go_on_when_it_is_named() {
     let crowd = Crowd::start(&cluster).await;
     let lost = node_index(cluster.wait_ready().await.map.directory.writer);
     let machine = cluster.machine(lost);
-    let too_soon = cluster.cli(&["stop-waiting", &machine]).await;
+    let too_soon = cluster.cli(&["stop-waiting", "--no-disk-was-restored", &machine]).await;
     assert!(String::from_utf8_lossy(&too_soon.stderr).contains("is not lost"), "{too_soon:?}");
 
     cluster.nodes.iter_mut().for_each(Process::kill);
@@ -158,10 +158,11 @@ async fn shards_that_wait_for_a_lost_machine_go_on_when_it_is_named() {
     };
     cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
 
-    crate::lost_files::wait_for_complaint(&cluster, "run `zonedb stop-waiting NODE`").await;
+    crate::lost_files::wait_for_complaint(&cluster, "run `zonedb stop-waiting NODE --no-disk-was-restored`")
+        .await;
     cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
 
-    let accepted = cluster.cli(&["stop-waiting", &machine]).await;
+    let accepted = cluster.cli(&["stop-waiting", "--no-disk-was-restored", &machine]).await;
     assert!(accepted.status.success(), "{accepted:?}");
     crowd.carry_on().await;
     // Both disks were current, so nothing is lost.

@@ -100,7 +100,8 @@ async fn after_all_nodes_have_restarted_the_world_says_whom_it_waits_for() {
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     (0..3).filter(|node| *node != absent).for_each(|node| cluster.nodes[node].start());
     let id = node_id(absent);
-    let text = wait_for_complaint(&cluster, &format!("`zonedb stop-waiting {id}`")).await;
+    let text =
+        wait_for_complaint(&cluster, &format!("`zonedb stop-waiting {id} --no-disk-was-restored`")).await;
     assert!(text.contains("The world is WAITING"), "{text}");
     let writers = async || {
         let status = cluster.operator.status().await.unwrap();

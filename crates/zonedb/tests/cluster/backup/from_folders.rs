@@ -329,7 +329,7 @@ async fn a_gateway_that_has_read_transactions_which_its_world_has_lost_stops_and
     node.wipe();
     copy_folder(&early, &node.data);
     let (folder, address) = (node.data.display().to_string(), node.address.to_string());
-    stdout(cluster.cli(&["adopt", &folder, "--address", &address]).await);
+    stdout(cluster.cli(&["adopt", "--no-disk-was-restored", &folder, "--address", &address]).await);
     cluster.nodes[0].start();
     assert_eq!(cluster.gateways[0].wait().await.code(), Some(1));
     assert!(cluster.gateways[0].log().contains("HISTORY LOST: shard 0 lacks transactions"));
