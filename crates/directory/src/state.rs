@@ -1,7 +1,8 @@
 //! The replicated state machine.
 
+use std::borrow::Cow;
 use zonedb_format::backup::{LogEnds, TimelineStart};
-use zonedb_format::checkpoint;
+use zonedb_format::checkpoint::directory::Checkpoint;
 use zonedb_format::command::Command;
 use zonedb_format::map::{Delta, Edit, Map};
 use zonedb_model::codec::{self, Malformed};
@@ -28,12 +29,20 @@ impl Directory {
     }
 
     pub fn restore(snapshot: &[u8]) -> Result<Self, Malformed> {
-        let (map, commands, starts, log_ends) = checkpoint::directory::decode(snapshot)?;
+        let Checkpoint { map, commands, starts, log_ends } = Checkpoint::decode(snapshot)?;
+        let (map, commands, starts, log_ends) =
+            (map.into_owned(), commands.into_owned(), starts.into_owned(), log_ends.into_owned());
         Ok(Self { map, commands, starts, log_ends })
     }
 
     pub fn snapshot(&self) -> Vec<u8> {
-        checkpoint::directory::encode(&self.map, &self.commands, &self.starts, &self.log_ends)
+        Checkpoint {
+            map: Cow::Borrowed(&self.map),
+            commands: Cow::Borrowed(&self.commands),
+            starts: Cow::Borrowed(&self.starts),
+            log_ends: Cow::Borrowed(&self.log_ends),
+        }
+        .encode()
     }
 
     /// The recent starts of the logical clock, oldest first. Each is the parent of the next.

@@ -1,5 +1,6 @@
 //! Bytes: `postcard` for whole messages, and varints for the few formats that are packed by hand.
 
+use serde::de::SeqAccess;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::Cell;
 
@@ -56,6 +57,16 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
     *bytes = rest;
     Ok(value)
+}
+
+/// The same, but that `bytes` may have ended.
+pub fn take_if_present<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<Option<T>, Malformed> {
+    (!bytes.is_empty()).then(|| take(bytes)).transpose()
+}
+
+/// Reads the next part of a value whose first parts say which others follow.
+pub fn next<'a, A: SeqAccess<'a>, T: Deserialize<'a>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| serde::de::Error::custom(Malformed))
 }
 
 /// Reads values that were appended one after another. It ends after the first error.

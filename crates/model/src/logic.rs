@@ -82,9 +82,9 @@ pub trait Logic {
         true
     }
 
-    /// Whether release 0.3 or an earlier one published the game, which then keeps that release's rules.
-    fn has_former_rules(&self) -> bool {
-        false
+    /// The rules under which the game was published, and which it keeps.
+    fn edition(&self) -> Edition {
+        Edition::LATEST
     }
 
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
@@ -302,4 +302,25 @@ pub fn without_numbers(error: &str) -> String {
         public += &if is_number && !is_limit { word.replace(number, "…") } else { word.to_owned() };
     }
     public
+}
+
+/// The rules of the release that has published a game. A stored game keeps them until it is published again.
+///
+/// Variants are stored by number, oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Edition {
+    /// Release 0.1. A game may make functions from text while it loads, and an object's inherited properties are ignored.
+    First,
+    /// What a game gives and zonedb has no use for is ignored.
+    Lenient,
+    /// That is an error, as it is in release 0.3.
+    Strict,
+    /// A timer that throws never ends by that, positions are rounded across borders, and a migration's result has no `undefined`.
+    Release04,
+    Release05,
+}
+
+impl Edition {
+    /// That of every new publish.
+    pub const LATEST: Self = Self::Release05;
 }

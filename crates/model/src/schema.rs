@@ -6,18 +6,21 @@ mod evolution;
 mod extension;
 mod for_clients;
 mod former_names;
+mod stored;
 mod unrecorded_names;
 
 pub use compound::{Enum, Struct, Variant, smallest};
 pub use evolution::{Evolution, Migration, MigrationProgress, MinRevision, Revision};
 pub use extension::Extension;
+pub use former_names::FormerName;
+pub use unrecorded_names::Traces;
 
 use crate::query::QueryDef;
 use crate::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
-/// A published game.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A published game. `stored.rs` has its encoding.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Game {
     pub schema: Schema,
     /// Whatever the runtime needs to run it. Never sent to clients.

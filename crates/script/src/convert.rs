@@ -10,6 +10,7 @@ use crate::raw::{self, Name, Owned, Raw};
 use compound::Layout;
 use rquickjs::{Exception, qjs};
 use std::cell::Cell;
+use zonedb_model::logic::Edition;
 use zonedb_model::schema::{Enum, Field, Type};
 use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, Value};
 
@@ -128,10 +129,7 @@ pub(crate) struct Converter {
     pub names: Names,
     /// The class of `{}`, and the identity of its prototype.
     plain: (qjs::JSClassID, Option<usize>),
-    /// Release 0.1 read an object's own properties, and ignored any that it inherits.
-    ignores_inherited: bool,
-    /// Release 0.3 let a migration's result have `undefined` inside a column.
-    has_former_rules: bool,
+    edition: Edition,
     _specimens: Vec<Owned>,
 }
 
@@ -150,7 +148,7 @@ pub(crate) struct Names {
 }
 
 impl Converter {
-    pub fn new(cx: &Cx, ignores_inherited: bool, has_former_rules: bool) -> JsResult<Self> {
+    pub fn new(cx: &Cx, edition: Edition) -> JsResult<Self> {
         let raw = Raw::of(cx);
         let names = Names {
             x: raw.intern("x")?,
@@ -170,8 +168,7 @@ impl Converter {
         kept.push(raw.bytes(&[])?);
         Ok(Self {
             plain: (raw::class_of(&empty), raw::identity(&*raw.prototype(&empty)?)),
-            ignores_inherited,
-            has_former_rules,
+            edition,
             _specimens: kept,
             cx: cx.clone(),
             vetted: Cell::new(None),
@@ -299,7 +296,7 @@ impl Converter {
         }
         let (mut key, mut given, values) = (None, ColumnSet::NONE, self.fields.frame());
         let flag = &self.is_reading_migration;
-        let refuses_undefined = if self.has_former_rules { flag.take() } else { flag.get() };
+        let refuses_undefined = if self.edition < Edition::Release04 { flag.take() } else { flag.get() };
         self.raw.for_each_key(object, |name| {
             let value = self.raw.get(object, name)?;
             match shape.fields.iter().find(|(known, _)| *known == name) {
@@ -328,7 +325,7 @@ impl Converter {
             }
             Ok(())
         })?;
-        if raw::identity(&*self.raw.prototype(object)?) != self.plain.1 && !self.ignores_inherited {
+        if raw::identity(&*self.raw.prototype(object)?) != self.plain.1 && self.edition > Edition::First {
             // A getter of its class, or a field that it inherits, is not among an object's own keys.
             let unread = shape.fields.iter().filter(|(_, field)| !given.contains(field.id));
             for name in unread.map(|(name, _)| *name).chain(shape.key.filter(|_| key.is_none())) {

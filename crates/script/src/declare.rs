@@ -28,8 +28,6 @@ pub(crate) struct Declared {
     /// Those of the earlier games, with this game's added.
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
-    /// Release 0.1 has published it, and it runs as it did there.
-    pub is_from_first_release: bool,
     /// Each `migrate(...)`, by its table and its name, with the columns that it `keeps`.
     pub migrations: BTreeMap<(TableId, String), Vec<String>>,
     /// The tables of the previous game that no export continues. The schema has their tombstones.

@@ -23,6 +23,7 @@ use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object, qjs};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
+use zonedb_model::logic::Edition;
 
 /// Modules need `Promise` and `Eval`, though the game is given neither.
 type BuiltIns = (Date, Eval, RegExpCompiler, RegExp, Json, MapSet, TypedArrays, Promise);
@@ -89,12 +90,8 @@ impl Engine {
         self.save();
     }
 
-    pub fn has_former_rules(&self) -> bool {
-        self.program.has_former_rules
-    }
-
-    pub fn is_strict(&self) -> bool {
-        self.program.is_strict
+    pub fn edition(&self) -> Edition {
+        self.program.edition
     }
 
     /// Runs a step of loading the game, under the limits for that.
@@ -173,7 +170,8 @@ impl Engine {
 
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
-        natives.set("mayMakeFunctions", self.program.may_make_functions)?;
+        // With a prelude, a stored game is loaded only to read what it declares.
+        natives.set("mayMakeFunctions", prelude.is_some() && self.edition() == Edition::First)?;
         natives.set("refuseUnsought", Function::new(self.cx.clone(), refuse_unsought)?)?;
         natives.set("throwForGood", Function::new(self.cx.clone(), throw_for_good)?)?;
         let set_up = |code: &str| {
@@ -182,7 +180,7 @@ impl Engine {
             self.cx.eval_with_options::<Function, _>(code, options)?.call::<_, Js>((natives.clone(),))
         };
         set_up(crate::DATES)?;
-        if self.is_strict() {
+        if self.edition() >= Edition::Strict {
             set_up(crate::LOCALES)?;
             self.cx.globals().set("__zonedb_strict", true)?;
         }

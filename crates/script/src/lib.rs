@@ -47,7 +47,7 @@ mod watchdog;
 pub use budget::TimeLimit;
 pub use loading::begin_loading;
 pub use migrate::may_follow;
-pub use program::{Bundle, code_checksum, is_at_rest};
+pub use program::{Bundle, code_checksum, is_at_rest, with_edition};
 pub use runtime::Observer;
 pub use signatures::Signatures;
 pub use sources::{Sources, read_text};
@@ -100,9 +100,8 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     let none = Game::default();
     let previous = previous.unwrap_or(&none);
     let program = Program::build(sources)?;
-    let packed = postcard::to_stdvec(&program).expect("a program is plain data");
     let lineage = lineage_of(previous);
-    let description = Engine::start(program)?.description.clone();
+    let description = Engine::start(program.clone())?.description.clone();
     probe::check_queries(sources)?;
     let mut declared = declare::read(&description, &previous.schema, lineage.signatures, Purpose::Publish)?;
     if lineage.has_rounded_floats {
@@ -120,10 +119,7 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     }
     declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
-    let (is_strict, has_former_rules) = (true, false);
-    let packed = postcard::to_extend(&(lineage, &sources.links, is_strict, has_former_rules), packed)
-        .expect("these are plain data");
-    Ok(Game { schema: declared.schema, program: packed.into() })
+    Ok(Game { schema: declared.schema, program: program::pack(&program, Some(&lineage)).into() })
 }
 
 /// A handler's newest name is the one that was added last, even if some earlier game had it too.
@@ -218,8 +214,7 @@ fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), 
 }
 
 fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine, declare::Declared), String> {
-    let (mut program, lineage) = program::unpack(&game.program)?;
-    program.may_make_functions = prelude.is_some() && lineage.is_none();
+    let (program, lineage) = program::unpack(&game.program)?;
     let engine = Engine::start_with(program, prelude, steps).map_err(|why| match lineage {
         Some(_) => why,
         None => format!("{why} (release 0.1 compiled this game: correct it, and publish it again)"),
@@ -227,7 +222,6 @@ fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine,
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;
-    declared.is_from_first_release = has_rounded_floats.is_none();
     match has_rounded_floats {
         None => rounding::keep_constants(&mut declared.schema, &game.schema),
         Some(true) => {

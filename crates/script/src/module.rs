@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Module {
     pub code: String,
     /// In order.
@@ -33,7 +33,7 @@ impl Module {
 }
 
 /// From this line and column of the JavaScript on, the code came from `source_line`. All count from 1.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub at: (u32, u32),
     pub source_line: u32,

@@ -17,6 +17,7 @@ use oxc::ast::ast::{AssignmentTarget, Expression, UnaryOperator};
 use oxc::parser::Parser;
 use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::{GetSpan, SourceType, Span};
+use zonedb_model::logic::Edition;
 
 const CHECK: &str = "__zonedb_known";
 /// The game has already loaded within `LOAD_STEPS`. The checks add steps, which must not be held against it.
@@ -31,9 +32,7 @@ pub(crate) fn check_queries(sources: &Sources) -> Result<(), String> {
         entry: sources.entry.clone(),
         modules,
         links: sources.links.clone(),
-        is_strict: true,
-        has_former_rules: false,
-        may_make_functions: false,
+        edition: Edition::LATEST,
     };
     Engine::start_with(program, Some(include_str!("../js/probe.js")), STEPS).map(drop)
 }

@@ -1,33 +1,28 @@
 //! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
 
+mod stored;
+
+pub use stored::with_edition;
+pub(crate) use stored::{pack, unpack};
+
 use crate::module::Module;
 use crate::signatures::Signatures;
 use crate::sources::{self, AT_REST_ENTRY, Links, Sources};
 use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use zonedb_model::logic::Edition;
 use zonedb_model::schema::Game;
 
 /// A game travels in the cluster's map, to every server.
 const SOURCE_LIMIT_BYTES: usize = 1 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Program {
     pub entry: String,
     pub modules: BTreeMap<String, Module>,
-    /// These are stored after the [`Lineage`].
-    #[serde(skip)]
     pub links: Links,
-    /// Whatever it gives and zonedb would ignore is an error. A game that was stored without this mark, which follows
-    /// the links, was accepted without that rule and must go on running.
-    #[serde(skip)]
-    pub is_strict: bool,
-    /// It was stored without the next mark, which release 0.3 neither writes nor reads.
-    #[serde(skip)]
-    pub has_former_rules: bool,
-    /// It is loaded only to read what it declares, and release 0.1 let it make functions from text meanwhile.
-    #[serde(skip)]
-    pub may_make_functions: bool,
+    pub edition: Edition,
 }
 
 /// What a game inherits from those that were published before it. It is stored after the [`Program`].
@@ -36,27 +31,6 @@ pub(crate) struct Lineage {
     pub signatures: Signatures,
     /// The world has had a game from a version of zonedb that could misread a float constant's last digits.
     pub has_rounded_floats: bool,
-}
-
-/// Decodes `Game::program`. The first versions of zonedb stored no lineage.
-pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String> {
-    let foreign = |_| "the game was not compiled by this version of zonedb: publish it again".to_owned();
-    let (mut program, rest): (Program, _) = postcard::take_from_bytes(bytes).map_err(foreign)?;
-    program.has_former_rules = true;
-    if rest.is_empty() {
-        return Ok((program, None));
-    }
-    let (lineage, mut rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
-    if !rest.is_empty() {
-        (program.links, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
-    }
-    if !rest.is_empty() {
-        (program.is_strict, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
-    }
-    if !rest.is_empty() {
-        program.has_former_rules = postcard::from_bytes(rest).map_err(foreign)?;
-    }
-    Ok((program, Some(lineage)))
 }
 
 /// A checksum of a game's own JavaScript. It is the same in every world, and whether or not the game is at rest.
@@ -88,9 +62,7 @@ impl Program {
             entry: sources.entry.clone(),
             modules,
             links: sources.links.clone(),
-            is_strict: true,
-            has_former_rules: false,
-            may_make_functions: false,
+            edition: Edition::LATEST,
         })
     }
 
@@ -132,9 +104,7 @@ impl Bundle {
             entry: sources.entry.clone(),
             modules,
             links: sources.links.clone(),
-            is_strict: true,
-            has_former_rules: false,
-            may_make_functions: false,
+            edition: Edition::LATEST,
         }))
     }
 

@@ -16,7 +16,7 @@ use rquickjs::Function;
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, RunErrorKind};
+use zonedb_model::logic::{Edition, Entry, HandlerName, Host, Logic, RunError, RunErrorKind};
 use zonedb_model::schema::{Field, Table};
 use zonedb_model::{Cells, ColumnId, ColumnSet, FastMap, Value};
 
@@ -57,8 +57,7 @@ pub(crate) struct Bindings {
     pub stop: Js,
     /// The last argument of a search.
     pub paging: Shape,
-    /// See `Program::is_strict`.
-    pub is_strict: bool,
+    pub edition: Edition,
 }
 
 pub(crate) struct BoundTable {
@@ -90,7 +89,10 @@ pub(crate) struct Routine {
 impl Runtime {
     pub fn new(engine: Engine, declared: &Declared, time_limit: Option<TimeLimit>) -> Result<Self, String> {
         let (bindings, ctx) = engine.prepare(LOAD_STEPS, || {
-            Ok((Bindings::new(&engine, declared)?, context::for_game(&engine.cx, engine.is_strict())?))
+            Ok((
+                Bindings::new(&engine, declared)?,
+                context::for_game(&engine.cx, engine.edition() >= Edition::Strict)?,
+            ))
         })?;
         engine.save();
         engine.budget.time_limit.set(time_limit);
@@ -226,8 +228,8 @@ impl Logic for Runtime {
         self.bindings.handlers.iter().any(|it| it.params.title == handler && it.params.admits(args))
     }
 
-    fn has_former_rules(&self) -> bool {
-        self.engine.has_former_rules()
+    fn edition(&self) -> Edition {
+        self.engine.edition()
     }
 
     fn has_presence_hooks(&self) -> bool {
@@ -301,7 +303,7 @@ impl Bindings {
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx, declared.is_from_first_release, engine.has_former_rules())?,
+            convert: Converter::new(cx, engine.edition())?,
             budget: engine.budget.clone(),
             table_indexes: tables
                 .iter()
@@ -318,7 +320,7 @@ impl Bindings {
             admit: hook(&declared.admit)?,
             claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
-            is_strict: engine.is_strict(),
+            edition: engine.edition(),
             paging: context::paging::shape(cx)?,
         })
     }

@@ -110,7 +110,7 @@ fn shard_checkpoints() -> Vec<Vec<u8>> {
 
 /// The directory's checkpoint, and the small values of a node.
 fn node_state(input: &[u8]) -> bool {
-    zonedb_format::checkpoint::directory::decode(input).is_ok()
+    zonedb_format::checkpoint::directory::Checkpoint::decode(input).is_ok()
         | decodes::<Saved>(input)
         | IncarnationTable::decode(input).is_ok()
         | decodes::<map::Map>(input)

@@ -136,8 +136,8 @@ impl Logic for Shared {
         self.0.borrow().accepts(handler, args)
     }
 
-    fn has_former_rules(&self) -> bool {
-        self.0.borrow().has_former_rules()
+    fn edition(&self) -> zonedb_model::logic::Edition {
+        self.0.borrow().edition()
     }
 
     fn has_presence_hooks(&self) -> bool {

@@ -1,40 +1,38 @@
-//! The directory's checkpoint: the map, each recorded command, a separator, and the starts of the logical clock.
-//! The ends of the logs at those starts follow, if there are any.
+//! The directory's whole state. The bytes are a marker, the number of the layout, and the fields of [`Checkpoint`] in order.
 
 use crate::backup::{LogEnds, TimelineStart};
 use crate::command::Command;
 use crate::map::Map;
-use crate::migrations::folder::precedes_retired_marks;
+use crate::migrations;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use zonedb_model::codec::{self, Malformed};
 
-/// The separator is a command of this name. Unlike a recorded command, it has no map version.
-const STARTS: &str = "starts";
+/// Layout 1 has no number, and begins with a map, and so with a varint. These bytes are too long for one.
+const MARKER: [u8; 10] = [0xff; 10];
+const LAYOUT: u8 = 2;
 
-pub fn encode(map: &Map, commands: &[Command], starts: &[TimelineStart], log_ends: &LogEnds) -> Vec<u8> {
-    let mut checkpoint = codec::encode(map);
-    commands.iter().for_each(|command| codec::append(command, &mut checkpoint));
-    codec::append(&(Command::new(0, STARTS, ""), starts), &mut checkpoint);
-    if !log_ends.is_empty() {
-        codec::append(log_ends, &mut checkpoint);
-    }
-    checkpoint
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Checkpoint<'a> {
+    pub map: Cow<'a, Map>,
+    pub commands: Cow<'a, [Command]>,
+    /// The starts of the logical clock.
+    pub starts: Cow<'a, [TimelineStart]>,
+    /// The ends of the logs at those starts.
+    pub log_ends: Cow<'a, LogEnds>,
 }
 
-pub fn decode(mut checkpoint: &[u8]) -> Result<(Map, Vec<Command>, Vec<TimelineStart>, LogEnds), Malformed> {
-    let (map, mut commands, mut starts) = (codec::take(&mut checkpoint)?, Vec::new(), Vec::new());
-    let mut log_ends = LogEnds::new();
-    while !checkpoint.is_empty() {
-        let command: Command = codec::take(&mut checkpoint)?;
-        if command.map_version == 0 {
-            if !precedes_retired_marks(&command) {
-                starts = codec::take(&mut checkpoint)?;
-                if !checkpoint.is_empty() {
-                    log_ends = codec::decode(checkpoint)?;
-                }
-            }
-            break;
-        }
-        commands.push(command);
+impl Checkpoint<'_> {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(MARKER, LAYOUT, self))
     }
-    Ok((map, commands, starts, log_ends))
+
+    /// Reads a checkpoint of this release or of an earlier one.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        match bytes.strip_prefix(&MARKER) {
+            None => migrations::directory::read_layout_1(bytes),
+            Some([LAYOUT, fields @ ..]) => codec::decode(fields),
+            Some(_) => Err(Malformed),
+        }
+    }
 }

@@ -1,11 +1,9 @@
 //! A shard's whole state, as it is stored in a node's folder or a backup, and sent to a replica that is behind.
 //!
-//! The bytes are a marker, the number of the layout, and the fields of [`Checkpoint`] in order. What later cluster
-//! versions have added to the system state follows as the changes that make it, so a cluster that has none writes none.
+//! The bytes are a marker, the number of the layout, and the fields of [`Checkpoint`] in order.
 
 use crate::migrations;
 use crate::shard::mail::Ack;
-use crate::shard::system_change::SystemChange;
 use crate::shard::system_state::SystemState;
 use serde::{Deserialize, Serialize};
 use zonedb_model::codec::{self, Malformed};
@@ -13,7 +11,7 @@ use zonedb_model::{Cells, CowMap, FastMap, Frontier, Grid, Position, RowId, Shar
 
 /// Layout 1 has no number, and begins with the shard's id. No id is encoded as these bytes.
 const MARKER: [u8; 3] = [0xff; 3];
-const LAYOUT: u8 = 2;
+const LAYOUT: u8 = 3;
 
 /// A shard's replicated state at a committed position.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,37 +29,15 @@ pub struct Checkpoint<S = SystemState> {
 
 impl Checkpoint {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode(&(MARKER, LAYOUT, self));
-        if let lull @ Some(_) = self.system_state.lull {
-            codec::append(&SystemChange::Lull(lull), &mut bytes);
-        }
-        for (&at, &lull) in &self.system_state.earlier_lulls {
-            codec::append(&SystemChange::EarlierLull(at, Some(lull)), &mut bytes);
-        }
-        if let cursor @ Some(_) = self.system_state.idle_cursor {
-            codec::append(&SystemChange::IdleCursor(cursor), &mut bytes);
-        }
-        for &giver in &self.system_state.givers {
-            codec::append(&SystemChange::Giver(giver, true), &mut bytes);
-        }
-        for (&row, times) in &self.system_state.lagging {
-            codec::append(&SystemChange::Lagging(row, Some(times.clone())), &mut bytes);
-        }
-        bytes
+        codec::encode(&(MARKER, LAYOUT, self))
     }
 
     /// Reads a checkpoint of this release or of an earlier one.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         match bytes.strip_prefix(&MARKER) {
             None => migrations::shard::read_layout_1(bytes),
-            Some([LAYOUT, fields @ ..]) => {
-                let mut rest = fields;
-                let mut checkpoint: Self = codec::take(&mut rest)?;
-                for change in codec::each(rest) {
-                    checkpoint.system_state.take(change?)?;
-                }
-                Ok(checkpoint)
-            }
+            Some([2, fields @ ..]) => migrations::shard::read_layout_2(fields),
+            Some([LAYOUT, fields @ ..]) => codec::decode(fields),
             Some(_) => Err(Malformed),
         }
     }

@@ -15,19 +15,16 @@ use std::time::Duration;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 
-/// `migrations/map.rs` writes its first three fields, and then those that are derived here.
+/// A map is stored as a marker, which `migrations/map.rs` writes, and then these fields in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
     /// Rises by one with each change. The first is 1.
-    #[serde(skip)]
     pub version: u64,
     /// No `everyRow` runs in a period that began before this time, because an earlier release may have run it and kept no
     /// record. It is zero in a new world. An earlier release's map has none until the directory adds it, and none runs until then.
-    #[serde(skip)]
     pub ticks_from: Option<Timestamp>,
     /// Which records and messages the servers may write.
-    #[serde(skip)]
     pub cluster_version: ClusterVersion,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,

@@ -1,6 +1,5 @@
 //! The files and the small records of data folders in formats 2 to 4.
 
-use crate::command::Command;
 use crate::fencing::{CrashVector, MOVES_OF_A_TAKEOVER};
 use crate::replica::GroupId;
 use serde::Deserialize;
@@ -49,9 +48,4 @@ pub(crate) fn raise_takeovers(vector: &mut CrashVector) {
     if vector.len() > 1 {
         vector.iter_mut().for_each(|(_, it)| it.moves = it.moves.saturating_add(MOVES_OF_A_TAKEOVER));
     }
-}
-
-/// Whether the retired marks of backups follow this separator in a checkpoint of the directory, as they do in format 4.
-pub(crate) fn precedes_retired_marks(separator: &Command) -> bool {
-    separator.name.is_empty()
 }

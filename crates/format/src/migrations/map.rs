@@ -1,44 +1,50 @@
 //! How a map is stored and sent.
 //!
-//! In folders of formats 2 to 4 a map begins with its version, which is never 0. A map now begins with a 0, which says that
-//! `ticks_from` follows the version. A second 0 says that the cluster's version follows too.
+//! A map begins with as many zeros as its layout's number, and then has its version, which is never 0. Layout 0 is that of
+//! folder formats 2 to 4. Layout 1 adds `ticks_from`, and layout 2 the cluster's version. Layout 3 is the fields of [`Map`].
 
-use crate::map::{GatewayEntry, Holds, Host, Map, Member};
+use crate::map::{GatewayEntry, Holds, Host, Map, Member, Placement, Share, World};
 use crate::versions::ClusterVersion;
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
+use zonedb_model::codec::next;
+use zonedb_model::schema::Game;
+use zonedb_model::{GatewayId, NodeId, ShardId};
 
-const HAS_TICKS_FROM: u64 = 0;
-const HAS_CLUSTER_VERSION: u64 = 0;
+const LAYOUT: usize = 3;
 
-/// The fields whose encoding is derived.
-struct Rest<M>(M);
+/// The derived encoding of a map.
+#[derive(Deserialize)]
+struct Fields(#[serde(deserialize_with = "Map::deserialize")] Map);
 
-impl Serialize for Rest<&Map> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Map::serialize(self.0, serializer)
-    }
-}
+#[derive(Serialize)]
+struct FieldsOf<'a>(#[serde(serialize_with = "Map::serialize")] &'a Map);
 
-impl<'de> Deserialize<'de> for Rest<Map> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Map::deserialize(deserializer).map(Self)
-    }
+/// What ends a map of an earlier layout.
+#[derive(Deserialize)]
+struct FormerFields {
+    world: World,
+    nodes: BTreeMap<NodeId, Member>,
+    gateways: BTreeMap<GatewayId, GatewayEntry>,
+    directory: Placement,
+    placements: Vec<Placement>,
+    regions: BTreeMap<ShardId, Vec<Share>>,
+    game_version: u64,
+    game: Arc<Game>,
 }
 
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { version, ticks_from, cluster_version, .. } = self;
-
-        (HAS_TICKS_FROM, HAS_CLUSTER_VERSION, (version, ticks_from, cluster_version), Rest(self))
-            .serialize(serializer)
+        ([0u8; LAYOUT], FieldsOf(self)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, Parts)
+        deserializer.deserialize_tuple(usize::MAX, Parts)
     }
 }
 
@@ -52,20 +58,33 @@ impl<'de> Visitor<'de> for Parts {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
-        let (version, ticks_from, cluster_version) = match next(&mut parts)? {
-            HAS_TICKS_FROM => match next(&mut parts)? {
-                HAS_CLUSTER_VERSION => next(&mut parts)?,
-                version => (version, next(&mut parts)?, ClusterVersion::FIRST),
-            },
-            version => (version, None, ClusterVersion::FIRST),
-        };
-        let Rest::<Map>(rest) = next(&mut parts)?;
-        Ok(Map { version, ticks_from, cluster_version: cluster_version.converted(), ..rest })
+        for layout in 0..LAYOUT {
+            if let version @ 1.. = next(&mut parts)? {
+                return read_former(layout, version, &mut parts);
+            }
+        }
+        next(&mut parts).map(|Fields(map)| map)
     }
 }
 
-fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(parts: &mut A) -> Result<T, A::Error> {
-    parts.next_element()?.ok_or_else(|| A::Error::custom("the map is cut short"))
+fn read_former<'de, A: SeqAccess<'de>>(layout: usize, version: u64, parts: &mut A) -> Result<Map, A::Error> {
+    let ticks_from = if layout >= 1 { next(parts)? } else { None };
+    let cluster_version = if layout >= 2 { next(parts)? } else { ClusterVersion::FIRST }.converted();
+    let FormerFields { world, nodes, gateways, directory, placements, regions, game_version, game } =
+        next(parts)?;
+    Ok(Map {
+        version,
+        ticks_from,
+        cluster_version,
+        world,
+        nodes,
+        gateways,
+        directory,
+        placements,
+        regions,
+        game_version,
+        game,
+    })
 }
 
 /// Joins a member's host to its machine's name in stored data. No argument and no host's name can contain it.

@@ -32,7 +32,8 @@ use zonedb_model::{
 };
 
 /// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
-/// The large values are shared, so that an image copies little.
+/// The large values are shared, so that an image copies little. Its fields are stored in order, in the latest layout of a
+/// [checkpoint](crate::checkpoint::shard).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SystemState {
     /// By destination. The rows in transit are those in these envelopes.
@@ -95,21 +96,16 @@ pub struct SystemState {
     pub row_transfers: BTreeMap<(Position, RowId), RowTransfer>,
     /// For the steps of exchanges whose messages are parked, by their positions: what their row transfers' landings need.
     pub landings: FastMap<Position, Frontier>,
-    /// The latest. A checkpoint has it as a change.
-    #[serde(skip)]
+    /// The latest.
     pub lull: Option<Lull>,
-    /// The last few that a new writer has ended with an empty transaction, by its position. A checkpoint has them as changes.
-    #[serde(skip)]
+    /// The last few that a new writer has ended with an empty transaction, by its position.
     pub earlier_lulls: BTreeMap<Position, Lull>,
-    /// Slow repeating timers have fired up to this time and row, whatever `timers` says. A checkpoint has it as a change.
-    #[serde(skip)]
+    /// Slow repeating timers have fired up to this time and row, whatever `timers` says.
     pub idle_cursor: Option<(Timestamp, RowId)>,
-    /// The rows for which that is not so, with when each of their `timers` is next due. A checkpoint has them as changes.
-    #[serde(skip)]
+    /// The rows for which that is not so, with when each of their `timers` is next due.
     pub lagging: BTreeMap<RowId, Vec<Timestamp>>,
     /// The calls whose gifts have reached each withheld owner. They are kept only for an owner that has an entry without a
-    /// call. A checkpoint has them as changes.
-    #[serde(skip)]
+    /// call.
     pub givers: BTreeSet<(RowId, Option<CallId>)>,
 }
 

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use std::fmt::Debug;
 use std::fs;
 use std::path::PathBuf;
+use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::incarnation_table::IncarnationTable;
 use zonedb_format::replica::{Cover, Origin, Provenance, Saved};
 use zonedb_format::versions::{ClusterVersion, FOLDER};
@@ -113,7 +114,10 @@ fn log_records() {
 #[test]
 fn a_shards_state() {
     stored("system-change", derived::<shard::system_change::SystemChange>);
-    stored("checkpoint", derived::<zonedb_format::checkpoint::shard::Checkpoint>);
+    stored("checkpoint", derived::<Checkpoint>);
+    // That file has the fields of the latest layout, and this one whole checkpoints of the layouts before it.
+    let former = |bytes: &[u8]| Checkpoint::decode(bytes).ok().map(|it| Sample::new(it.encode(), it));
+    check(path("folder-5".into(), "whole-checkpoint"), former, Update::Meanings);
 }
 
 #[test]

@@ -1,20 +1,21 @@
-//! How a schema is stored and sent. One that uses nothing new has the same bytes as in release 0.1.
+//! How a schema is sent to clients, and how releases before 0.5 stored it. One that uses nothing new has the same bytes as in release 0.1.
 //!
 //! That release wrote a table's id as one byte, so it allowed 256 tables. A larger schema is written as an empty one of
 //! the old form, whose last field then holds the real declarations with their ids as varints.
 
-use super::{CallDef, Schema, Table};
+use super::{CallDef, Extension, Schema, Table};
+use crate::TableId;
+use crate::codec::{self, Malformed};
 use crate::query::QueryDef;
-use crate::{TableId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::cell::Cell;
 
-type Declarations = (Vec<Table>, Vec<CallDef>, Vec<QueryDef>);
+pub(super) type Declarations = (Vec<Table>, Vec<CallDef>, Vec<QueryDef>);
 
 /// The last field. In version 1 it was an `Option<u8>`, which has the bytes of the first two variants.
 #[derive(Serialize, Deserialize)]
-enum Trailer<D> {
+pub(super) enum Trailer<D> {
     Plain,
     Presence(u8),
     /// Each extension has its length in front, so that a client can skip those that it has no use for.
@@ -42,6 +43,16 @@ impl Serialize for Schema {
 impl<'de> Deserialize<'de> for Schema {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (Narrow::<Declarations>(narrow), trailer) = Deserialize::deserialize(deserializer)?;
+        Self::assemble(narrow, trailer, |bytes| codec::decode(bytes)).map_err(de::Error::custom)
+    }
+}
+
+impl Schema {
+    pub(super) fn assemble(
+        narrow: Declarations,
+        trailer: Trailer<Declarations>,
+        read: fn(&[u8]) -> Result<Extension, Malformed>,
+    ) -> Result<Self, Malformed> {
         let widen = |table: u8| TableId(table.into());
         let ((tables, calls, queries), presence, extensions) = match trailer {
             Trailer::Plain => (narrow, None, Vec::new()),
@@ -49,14 +60,14 @@ impl<'de> Deserialize<'de> for Schema {
             Trailer::Extended(presence, extensions) => (narrow, presence.map(widen), extensions),
             Trailer::Wide(declarations, presence, extensions) => (declarations, presence, extensions),
         };
-        let extensions = extensions.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>();
-        Ok(Self { tables, calls, queries, presence, extensions: extensions.map_err(de::Error::custom)? })
+        let extensions = extensions.iter().map(|bytes| read(bytes)).collect::<Result<_, _>>()?;
+        Ok(Self { tables, calls, queries, presence, extensions })
     }
 }
 
 /// Every table id inside this takes one byte. Ids lie deep within derived types, to which `serde` cannot pass a
 /// setting, so a thread-local flag carries it.
-struct Narrow<T>(T);
+pub(super) struct Narrow<T>(pub T);
 
 thread_local!(static IS_NARROW: Cell<bool> = const { Cell::new(false) });
 

@@ -7,7 +7,7 @@
 //! The mark is a prefix of the value in one column, the *carrier*, so it needs no column of its own. A table that has had
 //! no revision has no marks.
 
-use super::{Extension, Field, Schema, Table, former_names};
+use super::{Extension, Field, FormerName, Schema, Table, Traces, former_names};
 use crate::family::Origin;
 use crate::query::QueryDef;
 use crate::{Cells, CellsRef, ColumnId, ColumnSet, TableId, Value};
@@ -27,13 +27,17 @@ pub struct Evolution {
     /// The columns whose declared defaults have changed, each with what a new row is given, unless it must have a value.
     /// `Field::default` never changes, because it says what a row without the cell has.
     pub defaults: Vec<(ColumnId, Option<Value>)>,
-    /// The migrations that came with the table itself, and so had no rows to change. It also has the records of the
-    /// names that the table has given up.
+    /// The migrations that came with the table itself, and so had no rows to change.
     pub skipped: Vec<String>,
     /// It is chosen at the first revision. The table need not have such a column.
     pub carrier: ColumnId,
     /// Oldest first.
     pub revisions: Vec<Revision>,
+    pub former_names: Vec<FormerName>,
+    /// The traces of renames and drops after the last publish that recorded its names.
+    pub noted_traces: Traces,
+    /// Those that release 0.3 had left by then.
+    pub unrecorded_traces: Traces,
 }
 
 /// What one publish does to each row of a table.
@@ -279,10 +283,7 @@ impl Evolution {
     /// The names of the migrations that the table has had, or came with.
     pub fn migrations(&self) -> impl Iterator<Item = &String> {
         let ran = self.revisions.iter().flat_map(|revision| &revision.migration);
-        self.skipped
-            .iter()
-            .filter(|name| !name.starts_with(former_names::PREFIX))
-            .chain(ran.map(|migration| &migration.name))
+        self.skipped.iter().chain(ran.map(|migration| &migration.name))
     }
 
     /// The revisions that a row has yet to go through, in order.
@@ -322,7 +323,6 @@ impl Revision {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec;
 
     #[test]
     fn stored_evolutions_and_marks_keep_their_bytes() {
@@ -337,9 +337,13 @@ mod tests {
             skipped: vec!["s".into()],
             carrier: ColumnId(5),
             revisions: vec![Revision { resets: Cells::default(), migration }],
+            ..Evolution::default()
         };
         let stored = [7, 3, 0, 1, 2, 1, 6, 0, 1, 1, b's', 5, 1, 1, 0, 1, 1, b'm', 1, b'k', 0, 0, 4];
-        assert_eq!(codec::decode(&stored), Ok(Extension::Evolution(evolution.into())));
+        assert_eq!(
+            super::super::stored::read_former_extension(&stored),
+            Ok(Extension::Evolution(evolution.into()))
+        );
         assert_eq!(Cells::of_marked(ColumnId(5), 2, &Value::Null).view().bytes(), [32, 12, 2, 0]);
     }
 }

@@ -1,8 +1,7 @@
-//! Declarations that were added after version 1 of the schema's encoding.
+//! The declarations that are not tables, calls or queries.
 //!
-//! `postcard` has no optional fields, so a new field in `Table` or `QueryDef` would make old data folders unreadable.
-//! A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
-//! encoded exactly as before.
+//! Released clients decode those three, so they can get no new field. Anything new is a variant of [`Extension`], which
+//! clients skip or are not sent.
 
 use super::{CallDef, Evolution, Schema};
 use crate::TableId;
@@ -10,7 +9,7 @@ use crate::access;
 use crate::ticks::TickDef;
 use serde::{Deserialize, Serialize};
 
-/// One declaration that version 1 of the schema has no field for.
+/// One further declaration.
 ///
 /// Variants are stored by number, so add new ones at the end. Name a table by its id, and a call or query by its name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

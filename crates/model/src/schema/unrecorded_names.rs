@@ -3,20 +3,18 @@
 //! Each still leaves a *trace* in its table's [`Evolution`]. A publish of this release notes the traces that it leaves, so
 //! any others are that release's. Any name may then have had another meaning, so one tag stands for all of a table's.
 
-use super::{Evolution, Schema, Table, former_names};
+use super::{Evolution, Schema, Table};
 use crate::{TableId, codec};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Such a tag is this and a checksum.
 const TAG: &str = "release-0.3#";
-/// The note follows [`former_names::PREFIX`] and this, as two [`Traces`]: all that there were, and the unrecorded ones.
-const NOTE: &str = "traces=";
 
 /// Checksums of what renames and drops have left. Each is 0 if there were none. Schemas store them, so their form must stay.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traces {
-    of_table: u32,
-    of_columns: u32,
+    pub(super) of_table: u32,
+    pub(super) of_columns: u32,
 }
 
 fn checksum<T: Serialize>(items: &[T]) -> u32 {
@@ -34,28 +32,16 @@ impl Evolution {
         Traces { of_table: checksum(own.as_slice()), of_columns: checksum(&columns) }
     }
 
-    fn noted_traces(&self) -> Option<[Traces; 2]> {
-        let note =
-            self.skipped.iter().find_map(|it| it.strip_prefix(former_names::PREFIX)?.strip_prefix(NOTE))?;
-        let mut numbers = note.split(',').map(|number| number.parse().ok());
-        let mut traces = || Some(Traces { of_table: numbers.next()??, of_columns: numbers.next()?? });
-        Some([traces()?, traces()?])
-    }
-
     /// The traces as release 0.3 last changed them.
     pub fn unrecorded_traces(&self, table: &Table) -> Traces {
-        let (now, [noted, unrecorded]) = (self.traces(table), self.noted_traces().unwrap_or_default());
+        let (now, noted, unrecorded) = (self.traces(table), self.noted_traces, self.unrecorded_traces);
         let latest = |part: fn(Traces) -> u32| part(if part(now) == part(noted) { unrecorded } else { now });
         Traces { of_table: latest(|it| it.of_table), of_columns: latest(|it| it.of_columns) }
     }
 
     /// Ends a publish whose names have been recorded. `unrecorded` are those from before it.
     pub fn note_traces(&mut self, table: &Table, unrecorded: Traces) {
-        let both = [self.traces(table), unrecorded];
-        if both != [Traces::default(); 2] {
-            let numbers = both.map(|it| format!("{},{}", it.of_table, it.of_columns)).join(",");
-            self.skipped.push(format!("{}{NOTE}{numbers}", former_names::PREFIX));
-        }
+        (self.noted_traces, self.unrecorded_traces) = (self.traces(table), unrecorded);
     }
 }
 

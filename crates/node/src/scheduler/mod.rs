@@ -233,8 +233,8 @@ impl Logic for Scheduler {
         self.logic.accepts(handler, args)
     }
 
-    fn has_former_rules(&self) -> bool {
-        self.logic.has_former_rules()
+    fn edition(&self) -> zonedb_model::logic::Edition {
+        self.logic.edition()
     }
 
     fn has_presence_hooks(&self) -> bool {

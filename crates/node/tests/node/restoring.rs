@@ -326,8 +326,8 @@ fn the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_
     assert_eq!(scene.map.ticks_from, Some(Timestamp(0)));
     let old = Map { ticks_from: None, ..scene.map };
     let rig = &mut scene.rig;
-    // Such a map is stored without the two zeros before its version, and without the `None` and the cluster's version after it.
-    let stored = [&[1], &codec::encode(&old)[5..]].concat();
+    // Such a map is stored without the three zeros before its version, and without the `None` and the cluster's version after it.
+    let stored = [&[1], &codec::encode(&old)[6..]].concat();
     assert_eq!(codec::decode(&stored), Ok(old.clone()));
 
     let wall = |rig: &Rig| Timestamp(1_800_000_000_000_000 + rig.now.0);

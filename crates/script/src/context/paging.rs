@@ -4,6 +4,7 @@ use super::Run;
 use crate::convert::Shape;
 use crate::js::{Cx, Js, JsResult};
 use crate::runtime::BoundTable;
+use zonedb_model::logic::Edition;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::{Field, Type};
 use zonedb_model::{ColumnId, Key, RowId};
@@ -22,7 +23,7 @@ pub(crate) fn shape(cx: &Cx) -> JsResult<Shape> {
 impl Run<'_> {
     pub(super) fn paging(&self, table: &BoundTable, given: &Js) -> JsResult<Paging> {
         // The releases whose games are not strict had no pages, and ignored this argument.
-        if given.is_undefined() || !self.game.is_strict {
+        if given.is_undefined() || self.game.edition < Edition::Strict {
             return Ok(Paging::ALL);
         }
         let (_, values) = self.convert.read(&self.game.paging, given)?;

@@ -225,7 +225,10 @@ fn schemas(history: &[(&str, &[&str], bool)]) -> Vec<Schema> {
             let Extension::Evolution(evolution) = extension else { continue };
             let earlier = games.last().and_then(|it| it.schema.evolution(evolution.table));
             let kept = earlier.filter(|it| it.is_dropped == evolution.is_dropped);
-            evolution.skipped = kept.map(|it| it.skipped.clone()).unwrap_or_default();
+            let kept = kept.cloned().unwrap_or_default();
+            (evolution.skipped, evolution.former_names) = (kept.skipped, kept.former_names);
+            (evolution.noted_traces, evolution.unrecorded_traces) =
+                (kept.noted_traces, kept.unrecorded_traces);
         }
         games.push(game);
     }

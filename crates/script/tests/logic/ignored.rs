@@ -149,9 +149,8 @@ fn what_ignores_nothing_is_accepted() {
 #[test]
 fn a_game_that_was_stored_before_these_rules_still_loads_and_runs() {
     let stored = |text: &str, old: &str, new: &str| {
-        let mut game = with_code_changed(compile(text, None).unwrap(), old, new);
-        game.program = game.program.slice(..game.program.len() - 2);
-        World::of(&game)
+        let game = with_code_changed(compile(text, None).unwrap(), old, new);
+        World::of(&zonedb_script::with_edition(&game, zonedb_model::logic::Edition::Lenient))
     };
     let room = format!("globalThis.{}", "x".repeat(100));
     for (expression, _) in RUNS {

@@ -289,9 +289,9 @@ fn a_file_that_is_first_required_in_a_run_may_not_write_to_another_s_typed_array
     );
 }
 
-/// Bugs logics-2, kits-3 and waits-3. The sandbox of release 0.3 has no `__zonedb_late`.
+/// Bugs logics-2, kits-3 and waits-3.
 #[test]
-fn such_a_file_runs_once_without_the_sandbox_s_help_too() {
+fn files_that_require_each_other_in_functions_run_once() {
     let files = [
         (
             "node_modules/old/index.js",
@@ -305,10 +305,7 @@ fn such_a_file_runs_once_without_the_sandbox_s_help_too() {
         ("node_modules/old/cut.js", "exports.gem = require('./gem');"),
     ];
     let expression = "gem().cut() === gem().cut() && gem().cut().gem === gem() && gem().price";
-    let mut game = compile("import { ask, gem } from 'old'; ask(500);", expression, &files).unwrap();
-    for _ in files {
-        game = crate::soundness::with_code_changed(game, "__zonedb_late", "__zonedb_none");
-    }
+    let game = compile("import { ask, gem } from 'old'; ask(500);", expression, &files).unwrap();
     assert_eq!(World::of(&game).call("go", []), Ok(Value::Int(500)));
 }
 

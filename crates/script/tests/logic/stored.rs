@@ -70,11 +70,8 @@ fn a_program_that_declares_another_schema_does_not_load() {
 fn of_release_0_1(line: &str, source: &str) -> Game {
     let room = format!("globalThis.{}", "x".repeat(line.len() + 1));
     let game = crate::compile(&format!("{room}; {source}"), None).unwrap();
-    let mut game = crate::soundness::with_code_changed(game, &room, line);
-    type Program = (String, Vec<(String, String, Vec<(u32, u32, u32)>)>);
-    let (_, rest) = postcard::take_from_bytes::<Program>(&game.program).unwrap();
-    game.program = game.program.slice(..game.program.len() - rest.len());
-    game
+    let game = crate::soundness::with_code_changed(game, &room, line);
+    zonedb_script::with_edition(&game, zonedb_model::logic::Edition::First)
 }
 
 const PAID: &str = "export const paid = handler({ gold: t.u8(), gems: t.u8() }, (ctx, { gold, gems }) => console.log(gold, gems));";

@@ -54,6 +54,7 @@ use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::logic::Edition;
 use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{MigrationProgress, Schema};
@@ -288,7 +289,7 @@ impl Shard {
             timers_go_first: false,
             ticks_go_first: false,
             followed_game: 0,
-            has_former_rules: false,
+            edition: Edition::LATEST,
             tick_health: TickHealth::default(),
             borders: None,
             unmigrated: None,
@@ -667,7 +668,7 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
-        writer.has_former_rules = context.logic.has_former_rules();
+        writer.edition = context.logic.edition();
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
     }

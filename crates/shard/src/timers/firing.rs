@@ -26,7 +26,7 @@ use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
 use zonedb_format::shard::timers::{Timer, insert_timer};
-use zonedb_model::logic::{Entry, HandlerName, RunError, RunErrorKind};
+use zonedb_model::logic::{Edition, Entry, HandlerName, RunError, RunErrorKind};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
 
@@ -176,8 +176,8 @@ fn run_timer(
         Err(Failure::Rejected(error)) => error,
     };
     // A game of release 0.3 may end its timers by throwing.
-    let is_ended =
-        kind == RunErrorKind::Rejected || tx.writer.has_former_rules && !dead_letters::has_spare_room(tx);
+    let is_ended = kind == RunErrorKind::Rejected
+        || tx.writer.edition < Edition::Release04 && !dead_letters::has_spare_room(tx);
     if repeats || is_ended && context.logic.accepts(&timer.handler, &timer.args) {
         return Ok(Ending::Failed(reason));
     }

@@ -27,7 +27,7 @@ use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
-use zonedb_model::logic::{Host, Paging};
+use zonedb_model::logic::{Edition, Host, Paging};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
@@ -212,7 +212,8 @@ impl<'a> Draft<'a> {
 
     /// Applies the table's precision. A position that is older than that declaration stays until the row moves.
     fn round_position(&self, id: RowId, mut cells: Cells) -> Cells {
-        let round = if self.writer.has_former_rules { Grid::round_within_zone } else { Grid::round };
+        let round =
+            if self.writer.edition < Edition::Release04 { Grid::round_within_zone } else { Grid::round };
         if let Some(precision_mm) = self.schema.precision_mm(id.table())
             && let Some(point) = cells.view().point()
             && let rounded = round(&self.state.grid, point, precision_mm)

@@ -43,6 +43,7 @@ use crate::writer::unmigrated::Unmigrated;
 use crate::writer::waits::Waits;
 use rand::rngs::SmallRng;
 use zonedb_format::shared::Version;
+use zonedb_model::logic::Edition;
 use zonedb_model::{Position, Stamp, Timestamp};
 
 /// What only a writer has. None of it is needed by the next.
@@ -63,8 +64,7 @@ pub struct Writer {
     pub ticks_go_first: bool,
     /// The version of the game that `borders`, `unmigrated` and the schedule of ticks were made for.
     pub followed_game: u64,
-    /// See [`zonedb_model::logic::Logic::has_former_rules`].
-    pub has_former_rules: bool,
+    pub edition: Edition,
     pub tick_health: TickHealth,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,

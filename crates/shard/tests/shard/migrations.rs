@@ -365,7 +365,7 @@ fn a_migration_that_release_0_3_has_published_may_leave_a_field_of_a_struct_unde
             .replace("note:", "purse: t.struct({ coins: t.u32().optional() }).optional(), note:")
             + &format!("export const pack = migrate(hero, () => ({{ purse: {value} }}));");
         scene.game = zonedb_script::compile(&Sources::single(&source), Some(&scene.game)).unwrap();
-        scene.game.program.truncate(scene.game.program.len() - 1);
+        scene.game = zonedb_script::with_edition(&scene.game, zonedb_model::logic::Edition::Strict);
         scene.world.switch_to(scene.world.game_version + 1, &scene.game);
         scene.world.wait(2);
         assert_eq!(scene.behind(), behind);

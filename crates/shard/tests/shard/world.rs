@@ -147,10 +147,10 @@ impl World {
         Self { schema: game.schema, logic, wall, ..Self::new(limits) }
     }
 
-    /// The same, with the game as release 0.3 stored it, which is without the mark at the end of its program.
+    /// The same, with the game as release 0.3 stored it.
     pub fn upgraded(limits: Limits, source: &str) -> Self {
-        let mut game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
-        game.program.truncate(game.program.len() - 1);
+        let game = zonedb_script::compile(&zonedb_script::Sources::single(source), None).unwrap();
+        let game = zonedb_script::with_edition(&game, zonedb_model::logic::Edition::Strict);
         Self { logic: zonedb_script::load(&game).unwrap(), ..Self::running_within(limits, source) }
     }
 
