@@ -6,7 +6,7 @@ using System.Runtime.CompilerServices;
 namespace ZoneDb
 {
     /// <summary>Why the system said no. docs/limits.md explains each code.</summary>
-    public enum ErrorCode { Protocol, Unauthorized, UnknownName, BadArguments, Limit, Overloaded, Unavailable, Idle, Clock, Expired, Forbidden }
+    public enum ErrorCode { Protocol, Unauthorized, UnknownName, BadArguments, Limit, Overloaded, Unavailable, Idle, Clock, Expired, Forbidden, Proof }
 
     /// <summary>The system, and not the game, said no to a call, a subscription or a connection.</summary>
     public sealed class Refusal : Exception

@@ -12,8 +12,8 @@ namespace ZoneDb
     }
 
     /// <summary>
-    /// The stored credentials of a guest, one for each world that was visited. Only a world can tell which is its own,
-    /// so they are tried in turn. One that is refused is another world's, and is kept.
+    /// The stored credentials of a guest, one for each world that was visited. They are tried in turn, and a world is sent only
+    /// one that it has proved to be its own. One that is refused is another world's, and is kept.
     /// </summary>
     internal sealed class Guests
     {

@@ -15,7 +15,7 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   const asGuest = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
   const asStoredGuest = async () => {
     for (let credential; (credential = guests.next());) {
-      // Only a world can tell which credential is its own. One that it refuses is another world's, and is kept.
+      // A world is sent only a credential that it has proved to be its own. One that it refuses is another world's, and is kept.
       const client = await asGuest(credential).catch((error) => {
         if (error.code !== "unauthorized") throw error;
       });

@@ -13,6 +13,7 @@ import {
   type ClientMessage,
   DEFLATE,
   type Frame,
+  type Hello,
   Refusal,
   type ServerMessage,
   PARTIAL_RESETS,
@@ -23,6 +24,7 @@ import { renumbering } from "./renumber.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import { Stream } from "./stream.js";
+import { Vetting } from "./vetting.js";
 
 export class Core {
   readonly effects: Effect[] = [];
@@ -43,6 +45,8 @@ export class Core {
   private acceptedCredential?: string;
   /** The credential in this connection's hello. */
   private offeredCredential = "";
+  /** The last connection's, until its server has proved that it issued the guest's credential. */
+  private vetting?: Vetting;
   /** Why the client went offline for good, until it goes online again. */
   private stopped?: Refusal;
   private decoder = new Decoder();
@@ -107,8 +111,7 @@ export class Core {
     this.resuming = this.hasOfferedToken && !link.isMoving;
     this.offeredCredential = config.credential;
     const connection = link.open(now, attempt, stream.token);
-    this.send({
-      type: "hello",
+    const hello: Hello = {
       credential: config.credential,
       session: config.session,
       connection,
@@ -118,7 +121,10 @@ export class Core {
       answered: this.calls.answered,
       token: stream.token,
       features: SHORT_FORMS | PARTIAL_RESETS | (canInflate() ? DEFLATE : 0),
-    });
+    };
+    this.vetting = Vetting.of(hello, link.url);
+    if (this.vetting) this.effects.push({ type: "send", message: this.vetting.challenge });
+    this.send({ type: "hello", ...hello });
     for (const change of changes) this.send(change);
     this.sendCalls(now);
   }
@@ -198,8 +204,19 @@ export class Core {
       case "redirect":
         return this.onRedirect(now, message.url);
       case "goodbye":
-        return this.onGoodbye(now, message.error);
+        if (message.error.code === "proof" && this.vetting?.isPending)
+          return this.onProofs(now, this.vetting, message.error.message);
+        return this.onGoodbye(now, this.vetting?.interpret(message.error) ?? message.error);
     }
+  }
+
+  /** A server that fails is left to say whether it is another world, or a gateway that only lacks this world's secret. */
+  private onProofs(now: number, vetting: Vetting, proofs: string): void {
+    if (!vetting.onProofs(proofs))
+      return void this.effects.push({ type: "send", message: vetting.unsigned() });
+    this.vetting = undefined;
+    for (const message of vetting.held) this.send(message);
+    this.sendCalls(now);
   }
 
   private onFrame(frame: Frame): void {
@@ -213,7 +230,7 @@ export class Core {
 
   private onWelcome(now: number, welcome: Welcome): void {
     const [before, schema] = [this.world, welcome.schema ?? this.world?.schema];
-    if (!schema) throw new Malformed();
+    if (!schema || this.vetting) throw new Malformed();
     this.world = { ...welcome, schema };
     this.stream.enter(welcome.history);
     this.stream.setCaller(welcome.caller);
@@ -284,7 +301,9 @@ export class Core {
   }
 
   private send(message: ClientMessage): void {
-    if (this.link.isOpen) this.effects.push({ type: "send", message });
+    if (!this.link.isOpen) return;
+    if (this.vetting) this.vetting.held.push(message);
+    else this.effects.push({ type: "send", message });
   }
 
   /**
@@ -293,7 +312,8 @@ export class Core {
    * A call that may not be sent again waits for the end of a move, or its answer could be lost.
    */
   private sendCalls(now: number): void {
-    const mayGoEarly = this.config.resend && this.offeredCredential === this.acceptedCredential;
+    const mayGoEarly =
+      this.config.resend && this.offeredCredential === this.acceptedCredential && !this.vetting;
     const isSettled = this.link.isWelcomed && !this.link.isMoving;
     if (this.world && (isSettled || (this.link.isOpen && mayGoEarly)))
       this.calls.send(now, this.world, this.effects);

@@ -62,6 +62,7 @@ const CODES = [
   "clock",
   "expired",
   "forbidden",
+  "proof",
 ] as const;
 
 export type Reset = (typeof RESETS)[number];

@@ -7,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { get } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
+import WebSocket from "ws";
 import type { CallError } from "../src/index.js";
 import { Dev, jwt, until, ZONEDB } from "./dev.js";
 
@@ -104,6 +105,22 @@ test("on a running cluster", async (t) => {
     // The world takes the first credential again.
     kept.set("zonedb.guests", kept.get("zonedb.guests")!.replace("guest.3.refused", ann.credential));
     assert.equal((await dev.player({ storage })).me, ann.me);
+  });
+
+  await t.test("a stored guest is sent only to the world that issued it, whatever its address", async () => {
+    const foreign = `guest.${ann.me}.signed-elsewhere`;
+    const kept = new Map([["zonedb.guests", `${foreign} ${ann.credential}`]]);
+    const storage = { getItem: (key: string) => kept.get(key) ?? null, setItem: kept.set.bind(kept) };
+    let sent = "";
+    class Tapped extends WebSocket {
+      override send(bytes: Uint8Array) {
+        sent += Buffer.from(bytes).toString("latin1");
+        super.send(bytes);
+      }
+    }
+    const gateways = dev.links.gateways.map((url) => `${url}/moved`);
+    assert.equal((await dev.player({ storage, gateways, WebSocket: Tapped })).me, ann.me);
+    assert.deepEqual([sent.includes(ann.credential), sent.includes("signed-elsewhere")], [true, false]);
   });
 
   await t.test("a token function that has given nothing makes no guest", async (t) => {

@@ -32,5 +32,5 @@ pub use link::Admission;
 pub use link::Reach;
 #[doc(hidden)]
 pub use link::{Down, Receiver, Up, packed_frame};
-pub use memory::{CLIENT_BYTES_MAX, GUEST_PREFIX, Holding, choose_to_drop};
+pub use memory::{CLIENT_BYTES_MAX, Holding, choose_to_drop};
 pub use session::{gateway_overloaded, household, is_first, is_move, key_unconfirmed};

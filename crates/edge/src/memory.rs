@@ -3,11 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_model::{FastMap, Key};
+use zonedb_protocol::guests::GUEST_PREFIX;
 
 /// The most that a thread holds for its clients as their edge, and again as their gateway.
 pub const CLIENT_BYTES_MAX: usize = 512 << 20;
-/// Every guest's credential begins with this.
-pub const GUEST_PREFIX: &str = "guest.";
 /// Clients that hold no more than this go last, since it would take thousands of them to make room.
 const MODEST_BYTES: usize = 64 << 10;
 /// A client that is beyond its share ranks with those who have read nothing for this much longer. A slow link may

@@ -1,6 +1,7 @@
 //! What clients and gateways say to each other, in binary and in JSON. `docs/protocol.md` is the full text.
 
 pub mod binary;
+pub mod guests;
 pub mod json;
 mod messages;
 mod ops;

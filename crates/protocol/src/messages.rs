@@ -54,7 +54,7 @@ pub struct SubscriptionId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// First, and once. A client need not wait for `Welcome` before it sends more.
+    /// First, and once, but for a guest's [challenge](crate::guests). A client need not wait for `Welcome` before it sends more.
     Hello(Box<Hello>),
     /// After a reconnect, unanswered calls are sent again in order, before any new one.
     Call(Call),
@@ -396,4 +396,7 @@ pub enum ErrorCode {
     Expired,
     /// The game has refused this connection, or has kicked its player. The message is the game's reason.
     Forbidden,
+    /// This is no failure, but the answer to a [challenge](crate::guests), with the proofs as its message. The socket stays
+    /// open for one more `Hello`.
+    Proof,
 }

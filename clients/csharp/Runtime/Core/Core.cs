@@ -39,6 +39,8 @@ namespace ZoneDb
         /// <summary>Like <see cref="IsResuming"/>, but also during a move.</summary>
         bool hasOfferedToken;
         double welcomedAt;
+        /// <summary>The last connection's, until its server has proved that it issued the guest's credential.</summary>
+        Vetting vetting;
         /// <summary>Why the client went offline for good, until it goes online again.</summary>
         Refusal stopped;
 
@@ -114,6 +116,8 @@ namespace ZoneDb
             IsResuming = hasOfferedToken && !Link.IsMoving;
             offeredCredential = Credential;
             int connection = Link.Open(now, attempt, token);
+            vetting = Vetting.Of(Credential, session, attempt);
+            if (vetting != null) Effects.Add(Effect.Send(vetting.Challenge()));
             Send(ClientMessage.Hello(Credential, session, connection, attempt.IsRedirected, World, Stream.Floors, Calls.Answered, token));
             foreach (var request in requests) Send(request);
             SendCalls(now);
@@ -184,7 +188,10 @@ namespace ZoneDb
                 case ServerMessageKind.Frame: OnFrame(message.Frame); break;
                 case ServerMessageKind.Welcome: OnWelcome(now, message.Welcome); break;
                 case ServerMessageKind.SubscriptionFailed: FailSubscription(message.Subscription, message.Error); break;
-                case ServerMessageKind.Goodbye: OnGoodbye(now, message.Error); break;
+                case ServerMessageKind.Goodbye:
+                    if (message.Error.Code == ErrorCode.Proof && vetting != null && vetting.IsPending) OnProofs(now, message.Error.Message);
+                    else OnGoodbye(now, vetting?.Interpret(message.Error) ?? message.Error);
+                    break;
                 case ServerMessageKind.Piece:
                 case ServerMessageKind.DeflatedPiece: OnPiece(now); break;
                 case ServerMessageKind.Answer:
@@ -205,6 +212,20 @@ namespace ZoneDb
             }
         }
 
+        /// <summary>A server that fails is left to say whether it is another world, or a gateway that only lacks this world's secret.</summary>
+        void OnProofs(double now, string proofs)
+        {
+            if (!vetting.OnProofs(proofs))
+            {
+                Effects.Add(Effect.Send(vetting.Unsigned()));
+                return;
+            }
+            var held = vetting.Held;
+            vetting = null;
+            held.ForEach(Send);
+            SendCalls(now);
+        }
+
         void OnFrame(Frame frame)
         {
             if (World == null) throw new ViolationException();
@@ -219,7 +240,7 @@ namespace ZoneDb
         {
             var before = World ?? welcome;
             welcome.Schema = welcome.Schema ?? before.Schema;
-            if (welcome.Schema == null) throw new ViolationException();
+            if (welcome.Schema == null || vetting != null) throw new ViolationException();
             World = welcome;
             welcomedAt = now;
             Stream.SetHistory(welcome.History);
@@ -312,7 +333,9 @@ namespace ZoneDb
 
         void Send(byte[] bytes)
         {
-            if (Link.IsOpen) Effects.Add(Effect.Send(bytes));
+            if (!Link.IsOpen) return;
+            if (vetting != null) vetting.Held.Add(bytes);
+            else Effects.Add(Effect.Send(bytes));
         }
 
         /// <summary>
@@ -322,7 +345,7 @@ namespace ZoneDb
         /// </summary>
         void SendCalls(double now)
         {
-            bool mayGoEarly = options.Resend && offeredCredential == acceptedCredential;
+            bool mayGoEarly = options.Resend && offeredCredential == acceptedCredential && vetting == null;
             bool isSettled = Link.IsWelcomed && !Link.IsMoving;
             if (World != null && (isSettled || (Link.IsOpen && mayGoEarly)))
                 Calls.Send(now, World.Time + (long)Math.Round((now - welcomedAt) * 1000), World, Effects);

@@ -61,18 +61,19 @@ namespace ZoneDb
         public static readonly byte[] Ping = { 4 };
 
         public static byte[] Hello(
-            string credential, long session, int connection, bool redirected, Welcome known, Frontier floors, Frontier answered, Token token)
+            string credential, long session, int connection, bool redirected, Welcome known, Frontier floors, Frontier answered, Token token,
+            int features = Features)
         {
             var writer = new Writer().Byte(0).Text(credential).Long(session).Long(connection).Bool(redirected).Bool(known != null);
             if (known != null) writer.Long(known.History).Long(known.GameVersion);
             floors.Write(writer);
             answered.Write(writer);
             writer.Bool(token != null);
-            if (token == null) return writer.Long(Features).ToArray();
+            if (token == null) return writer.Long(features).ToArray();
             writer.Long(token.Subscriptions.Count);
             foreach (var request in token.Subscriptions) request.Write(writer);
             token.Frontier.Write(writer);
-            return writer.Bytes(token.Seal).Long(Features).ToArray();
+            return writer.Bytes(token.Seal).Long(features).ToArray();
         }
 
         public static byte[] Call(long number, string name, byte[] arguments, long settledBelow, long born) =>
@@ -295,6 +296,6 @@ namespace ZoneDb
             return answer;
         }
 
-        static Refusal ReadRefusal(ref Reader reader) => new Refusal((ErrorCode)reader.Choice(11), reader.Text());
+        static Refusal ReadRefusal(ref Reader reader) => new Refusal((ErrorCode)reader.Choice(12), reader.Text());
     }
 }

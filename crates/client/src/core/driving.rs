@@ -2,6 +2,7 @@
 
 use super::link::Due;
 use super::renumber::Renumbering;
+use super::vetting::Vetting;
 use super::{Core, Disconnect, Effect, Event, Observer, SocketId, Violation, World};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -46,9 +47,18 @@ impl Core {
         self.resuming = self.has_offered_token && !self.link.is_moving;
         let is_tried = self.world.as_ref().is_some_and(|world| world.credential == hello.credential);
         self.untried_credential = (!is_tried).then(|| hello.credential.clone());
-        self.effects.push_back(Effect::Send(ClientMessage::Hello(Box::new(hello))));
-        self.effects.extend(changes.into_iter().map(Effect::Send));
+        let first;
+        (first, self.vetting) = Vetting::begin(Box::new(hello), self.link.url());
+        self.effects.push_back(Effect::Send(first));
+        changes.into_iter().for_each(|change| self.send(change));
         self.send_calls(now);
+    }
+
+    pub(super) fn send(&mut self, message: ClientMessage) {
+        match &mut self.vetting {
+            Some(vetting) => vetting.held.push(message),
+            None => self.effects.push_back(Effect::Send(message)),
+        }
     }
 
     /// A socket failed or could not be opened. An `Effect::Close` follows, as for any other.
@@ -145,7 +155,7 @@ impl Core {
         match self.link.due(now, &self.config) {
             Some(Due::Connect) => self.link.connect(now, &self.config, &mut self.effects),
             Some(Due::Suspect) => self.link.suspect(now, &self.config, &mut self.effects),
-            Some(Due::Ping) => self.effects.push_back(Effect::Send(ClientMessage::Ping)),
+            Some(Due::Ping) => self.send(ClientMessage::Ping),
             Some(Due::GiveUpAttempt(socket)) => {
                 self.link.attempts.on_timeout(now, &self.config);
                 self.fail_attempt(now, socket, Disconnect::Silent);
@@ -187,7 +197,8 @@ impl Core {
 
     fn on_welcome(&mut self, now: Moment, welcome: Welcome, observer: &mut impl Observer) {
         let Welcome { caller, credential, history, grid, time, game_version, schema } = welcome;
-        let Some(schema) = schema.or_else(|| self.schema().cloned()) else {
+        let Some(schema) = schema.or_else(|| self.schema().cloned()).filter(|_| self.vetting.is_none())
+        else {
             return self.violated(now, Violation::Malformed, observer);
         };
         let known = Known { history, game_version };
@@ -258,7 +269,16 @@ impl Core {
         }
     }
 
-    fn on_goodbye(&mut self, now: Moment, error: Error) {
+    fn on_goodbye(&mut self, now: Moment, mut error: Error) {
+        if let Some(vetting) = self.vetting.take_if(|it| it.is_pending() && error.code == ErrorCode::Proof) {
+            let messages;
+            (messages, self.vetting) = vetting.on_proofs(&error.message);
+            self.effects.extend(messages.into_iter().map(Effect::Send));
+            return self.send_calls(now);
+        }
+        if let Some(vetting) = &self.vetting {
+            error = vetting.interpret(error);
+        }
         let is_final = match error.code {
             // The last player's token may be too large for this one. The next `Hello` goes without it.
             ErrorCode::Protocol if self.has_offered_token => self.stream.token().is_some(),
@@ -281,7 +301,7 @@ impl Core {
     /// But only the `Welcome` says whom a new credential names, and a call must not run as another player.
     /// A call that may not be sent again waits for the end of a move, or its answer could be lost.
     pub(super) fn send_calls(&mut self, now: Moment) {
-        let may_go_early = self.config.resend && self.untried_credential.is_none();
+        let may_go_early = self.config.resend && self.untried_credential.is_none() && self.vetting.is_none();
         let is_settled = self.link.is_welcomed() && !self.link.is_moving;
         if let Some(World { schema, caller, .. }) = &self.world
             && (is_settled || (self.link.is_open() && may_go_early))

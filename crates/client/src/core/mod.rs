@@ -13,6 +13,7 @@ mod renumber;
 mod rows;
 mod stream;
 mod types;
+mod vetting;
 
 pub use rows::Rows;
 pub use stream::Saved;
@@ -25,6 +26,7 @@ use rand::{Rng, SeedableRng};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use stream::Stream;
+use vetting::Vetting;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Frontier, Grid, Key, Moment, SessionId, ShardId};
 use zonedb_protocol::binary::ClientCodec;
@@ -45,6 +47,8 @@ pub struct Core {
     has_offered_token: bool,
     /// The credential in this connection's `Hello`, unless it is the one that the last `Welcome` accepted.
     untried_credential: Option<String>,
+    /// The last connection's, until its server has proved that it issued the guest's credential.
+    vetting: Option<Vetting>,
     /// Why the client went offline by itself, until it goes online again.
     stopped: Option<Error>,
     effects: VecDeque<Effect>,
@@ -78,6 +82,7 @@ impl Core {
             resuming: false,
             has_offered_token: false,
             untried_credential: None,
+            vetting: None,
             stopped: None,
             effects: VecDeque::new(),
             events: VecDeque::new(),
@@ -121,7 +126,7 @@ impl Core {
         let subscription = self.stream.subscribe(query.into(), args);
         let id = subscription.id;
         if self.link.is_open() {
-            self.effects.push_back(Effect::Send(ClientMessage::Subscribe(subscription)));
+            self.send(ClientMessage::Subscribe(subscription));
         } else if let Some(error) = self.stopped.clone() {
             self.fail_subscription(id, error);
         }
@@ -131,7 +136,7 @@ impl Core {
     /// Its result stays, and is kept true, until a frame ends it.
     pub fn unsubscribe(&mut self, id: SubscriptionId) {
         if self.stream.unsubscribe(id) && self.link.is_open() {
-            self.effects.push_back(Effect::Send(ClientMessage::Unsubscribe(id)));
+            self.send(ClientMessage::Unsubscribe(id));
         }
     }
 

@@ -3,6 +3,7 @@
 //! After a deliberate change: `UPDATE_VECTORS=1 cargo test -p zonedb-client --test vectors`.
 
 mod failover;
+mod guests;
 mod histories;
 mod misfits;
 mod ordered;
@@ -490,6 +491,7 @@ fn the_shared_vectors_are_what_this_client_does() {
     scenes.extend(histories::scenes());
     scenes.extend(short_forms::scenes());
     scenes.extend(misfits::scenes());
+    scenes.extend(guests::scenes());
     let scenes: Vec<_> = scenes.into_iter().map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -71,7 +71,7 @@ fn hex(message: &impl serde::Serialize) -> String {
     hex_of(&bytes)
 }
 
-fn hex_of(bytes: &[u8]) -> String {
+pub fn hex_of(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -137,6 +137,10 @@ impl Scene {
     pub fn credential(&mut self, credential: &str) -> &mut Self {
         self.core.set_credential(credential.into());
         self.record(json!(["credential", credential]))
+    }
+
+    pub fn session(&self) -> zonedb_model::SessionId {
+        self.core.session()
     }
 
     pub fn awaiting_credential(&mut self, is_awaiting: bool) -> &mut Self {

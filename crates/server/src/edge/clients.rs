@@ -11,6 +11,7 @@ use zonedb_edge::{Client, Edge, Effect, Metrics};
 use zonedb_format::Peer;
 use zonedb_model::schema::Game;
 use zonedb_model::{Moment, PREFETCH_BATCH, QueueTimer, Timestamp};
+use zonedb_protocol::guests::Challenge;
 use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage};
 
 const CHECK_SOCKETS_EVERY: Duration = Duration::from_millis(100);
@@ -85,6 +86,9 @@ impl Clients {
             match effect {
                 Effect::Tell(id, message) => self.sockets.tell(id, &message),
                 Effect::TellEncoded(id, frame) => self.sockets.tell_encoded(id, &frame),
+                Effect::Close(id, ServerMessage::Goodbye(proofs)) if proofs.code == ErrorCode::Proof => {
+                    self.sockets.prove(now, id, proofs);
+                }
                 Effect::Close(id, ServerMessage::Goodbye(error)) if is_clients_fault(error.code) => {
                     self.sockets.dismiss(now, id, error);
                 }
@@ -117,8 +121,11 @@ impl Clients {
     fn on_input(&mut self, now: Moment, input: Input) {
         match input {
             Input::Hello(id, address, hello) => {
-                self.core.on_worked(HANDSHAKE_COST);
-                self.storm.on_hello(now, self.sockets.handshakes());
+                // The `Hello` that follows a challenge stands for their socket's handshake.
+                if Challenge::parse(&hello.credential).is_none() {
+                    self.core.on_worked(HANDSHAKE_COST);
+                    self.storm.on_hello(now, self.sockets.handshakes());
+                }
                 let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);
             }

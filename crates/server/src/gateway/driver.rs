@@ -26,6 +26,7 @@ use zonedb_gateway::hub::News;
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
 use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, Timestamp};
 use zonedb_net::NextWrite;
+use zonedb_protocol::guests::Challenge;
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -203,6 +204,9 @@ impl Driver {
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, edge: EdgeId, address: IpAddr, hello: Hello) {
         let Some(time) = self.core.time(now) else { return self.core.on_early_hello(id) };
+        if let Some(challenge) = Challenge::parse(&hello.credential) {
+            return self.core.on_refused_hello(id, self.sign_in.answer(challenge, hello.session));
+        }
         match self.sign_in.admit(now, time, address, &hello.credential) {
             Ok(None) => {
                 tracing::debug!(%address, "refused a sign-in: no signing secret verifies this guest's credential");

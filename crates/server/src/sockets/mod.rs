@@ -181,6 +181,8 @@ struct Connection {
     binary: ServerCodec,
     /// It has asked for a subprotocol that servers no longer speak.
     is_outdated: bool,
+    /// A challenge has been answered on this socket.
+    has_had_proof: bool,
     _load: Load,
 }
 
@@ -282,6 +284,17 @@ impl Sockets {
         });
         self.read_share(now, wall);
         Ok(())
+    }
+
+    /// Answers a guest's challenge, and waits for its `Hello`. A socket may ask once, or it could stay open for ever.
+    pub fn prove(&mut self, now: Moment, id: ConnectionId, proofs: Error) {
+        let Some(connection) = self.connections.get(id).filter(|it| it.stage == Stage::Open) else { return };
+        if std::mem::replace(&mut connection.has_had_proof, true) {
+            return self.dismiss(now, id, Error::new(ErrorCode::Protocol, "a socket takes one challenge"));
+        }
+        (connection.stage, connection.deadline) = (Stage::AwaitingHello, Some(now + PATIENCE));
+        self.deadlines.push_back((now + PATIENCE, id));
+        self.tell(id, &zonedb_protocol::ServerMessage::Goodbye(proofs));
     }
 
     /// Enforces the deadlines, and the limit on memory. `elsewhere` says what the rest of the thread holds for a client.
@@ -435,6 +448,7 @@ impl Connection {
             json: None,
             binary: ServerCodec::default(),
             is_outdated: false,
+            has_had_proof: false,
             _load: load,
         }
     }

@@ -22,8 +22,6 @@ use zonedb_protocol::Error;
 const LEEWAY_SECONDS: f64 = 30.0;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
-/// These claims are one string with spaces between its items, by RFC 8693 and by Microsoft's usage.
-const SCOPE_CLAIMS: [&str; 2] = ["scope", "scp"];
 
 /// True in a token by which an operator acts as a player. That is no issuer's user, so it claims no key for one.
 pub const OPERATOR_CLAIM: &str = "zonedb_operator";
@@ -76,21 +74,9 @@ impl Validity {
 }
 
 impl Claims {
-    /// What the game may learn. `roles_claim` is the name of a claim or, failing that, a path with dots into one.
-    /// Its value is a list of roles, or a string that is one role, whatever it holds. Only a scope is split.
-    pub fn for_game(&self, roles_claim: &str) -> Result<access::Claims, Error> {
-        let nested = || {
-            let (name, path) = roles_claim.split_once('.')?;
-            path.split('.').try_fold(self.others.get(name)?, |value, name| value.get(name))
-        };
-        let roles = match self.others.get(roles_claim).or_else(nested) {
-            Some(Value::String(scope)) if SCOPE_CLAIMS.contains(&roles_claim) => {
-                scope.split(' ').filter(|role| !role.is_empty()).map(String::from).collect()
-            }
-            Some(Value::String(role)) => vec![role.clone()],
-            Some(Value::Array(roles)) => roles.iter().filter_map(Value::as_str).map(String::from).collect(),
-            _ => Vec::new(),
-        };
+    /// What the game may learn. `roles_claim` is the one that the operator has named, if any.
+    pub fn for_game(&self, roles_claim: Option<&str>) -> Result<access::Claims, Error> {
+        let roles = super::roles::read(&self.others, roles_claim).map_err(unauthorized)?;
         let others = self.others.iter().map(|(name, value)| (name.clone(), value.to_string()));
         let mut values = Vec::from_iter(others);
         values.push(("sub".into(), Value::from(self.sub.as_str()).to_string()));
@@ -264,18 +250,4 @@ fn decode(token: &str, algorithm: Algorithm, key: &DecodingKey) -> Result<Option
         },
     };
     Err(unauthorized(format!("the JWT {why}")))
-}
-
-#[test]
-fn a_string_is_one_role_unless_the_claim_is_a_scope() {
-    let claims = serde_json::json!({
-        "sub": "7", "exp": 0, "roles": "former gm", "realm": { "roles": "not\tgm" }, "groups": ["former gm", "ops"],
-        "scope": "play  gm",
-    });
-    let claims: Claims = serde_json::from_value(claims).unwrap();
-    let roles = |claim| claims.for_game(claim).unwrap().roles;
-    assert_eq!(roles("roles"), ["former gm"]);
-    assert_eq!(roles("realm.roles"), ["not\tgm"]);
-    assert_eq!(roles("groups"), ["former gm", "ops"]);
-    assert_eq!(roles("scope"), ["play", "gm"]);
 }

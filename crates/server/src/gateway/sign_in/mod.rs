@@ -5,12 +5,14 @@
 //! registry confirm that a key is nobody else's.
 
 mod expiries;
+mod guests;
 mod jwt;
 mod key_set;
 mod keys;
 pub mod provided_keys;
 #[cfg(test)]
 mod provider_tests;
+mod roles;
 mod subjects;
 
 pub use jwt::{OPERATOR_CLAIM, Validity};
@@ -19,21 +21,19 @@ pub use subjects::{account_fingerprint, is_oversized_number, key_of_subject};
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};
 use anyhow::{Context, Result, bail, ensure};
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use expiries::{Expiries, Expiry};
 use jwt::{Verified, Verifier};
 use keys::{KeyId, Keys};
-use ring::hmac;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
-use zonedb_edge::{GUEST_PREFIX, household};
+use zonedb_edge::household;
 use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
+use zonedb_protocol::guests::{Challenge, GUEST_PREFIX};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
 const GUEST_CONNECTIONS: usize = 4;
@@ -42,9 +42,14 @@ const GUEST_CONNECTIONS: usize = 4;
 #[group(id = "sign_in")]
 #[command(next_help_heading = "Signing in")]
 pub struct Args {
-    /// Whether a client without a credential gets a new identity.
-    #[arg(long, env = "ZONEDB_GUESTS", default_value = "on", value_parser = ["on", "off"])]
-    guests: String,
+    /// Whether a client without a credential gets a new identity [default: off if there is a provider of sign-in, that is a
+    /// key set, a public key, an audience or an issuer for JWTs, and otherwise on].
+    #[arg(long, env = "ZONEDB_GUESTS", value_parser = ["on", "off"])]
+    guests: Option<String>,
+    /// A URL at which guests reach this world, such as wss://play.example.com. It may be repeated. A server that forwards
+    /// its visitors to this world from any other URL then gets no guest's credential [default: any URL].
+    #[arg(long, env = "ZONEDB_GUEST_URL", value_name = "URL", value_parser = guests::url)]
+    guest_url: Vec<String>,
     /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
     #[arg(long, env = "ZONEDB_SIGNING_SECRET", hide_env_values = true, value_name = "SECRET")]
     signing_secret: Option<String>,
@@ -72,9 +77,10 @@ pub struct Args {
     /// Says that the issuer NEW has the same users as OLD, so a `sub` is one player under both. It may be repeated.
     #[arg(long, env = "ZONEDB_JWT_ISSUER_ALIAS", value_name = "NEW=OLD", value_parser = alias)]
     jwt_issuer_alias: Vec<(String, String)>,
-    /// The claim that has a player's role, or a list of roles. It may be a path, such as realm_access.roles.
-    #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
-    jwt_roles_claim: String,
+    /// The claim that has a player's roles. It may be a path, such as realm_access.roles. A JWT in which it is no role, list of
+    /// roles or Zitadel's map of roles is refused [default: roles, if it is one of those].
+    #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", value_name = "NAME", value_parser = roles::claim_name)]
+    jwt_roles_claim: Option<String>,
     /// One more connection of an identity closes its oldest. A guest has at most 4.
     #[arg(long, env = "ZONEDB_CONNECTIONS_EACH", default_value_t = 32, value_name = "COUNT")]
     connections_each: usize,
@@ -109,6 +115,15 @@ impl Args {
              gone: set `signing-secret` to it"
         );
         Ok(if given.is_empty() { cluster_secrets } else { given })
+    }
+
+    /// A JWT secret alone is no provider, since operators and a game's own services use one beside guests.
+    fn takes_guests(&self, keys: &Keys) -> bool {
+        let has_provider = self.jwt_key_set.is_some()
+            || !keys.jwt_public_keys.is_empty()
+            || !self.jwt_audience.is_empty()
+            || !self.jwt_issuer.is_empty();
+        self.guests.as_deref().map_or(!has_provider, |guests| guests == "on")
     }
 
     fn keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Keys> {
@@ -176,8 +191,7 @@ impl Pass {
     /// With a credential that the first signing secret has signed.
     fn signed_guest(caller: Key, keys: &Keys) -> Self {
         let (id, key) = &keys.guests[0];
-        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, &caller.0.to_le_bytes()));
-        Self::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}")), *id, keys)
+        Self::guest(caller, Some(guests::credential(caller, key)), *id, keys)
     }
 
     /// Its key has just been drawn.
@@ -208,6 +222,7 @@ pub struct SignIn {
 /// Credentials are verified outside the lock.
 struct Shared {
     args: Args,
+    takes_guests: bool,
     verifier: Verifier,
     keys: RwLock<Arc<Keys>>,
     usage: Mutex<Usage>,
@@ -239,7 +254,11 @@ impl Shared {
     /// Who a JWT names, when it may be used, and which key has verified it.
     fn identify(&self, jwt: &str) -> Result<(Admitted, Validity, KeyId), Error> {
         let Verified { claims, key, account } = self.verifier.verify(jwt, &self.keys())?;
-        Ok((Admitted { account, ..named_by(&claims, &self.args.jwt_roles_claim)? }, claims.validity(), key))
+        Ok((
+            Admitted { account, ..named_by(&claims, self.args.jwt_roles_claim.as_deref())? },
+            claims.validity(),
+            key,
+        ))
     }
 
     fn recorded(&self) -> MutexGuard<'_, Option<u32>> {
@@ -274,6 +293,10 @@ impl Authenticator {
     /// Takes up a new secrets file, or changes nothing.
     pub fn replace_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<()> {
         let keys = self.0.args.keys(file, cluster_secrets)?;
+        ensure!(
+            self.0.args.takes_guests(&keys) == self.0.takes_guests,
+            "whether there is a `jwt-public-key` decides whether guests get in: restart with --guests on or off first"
+        );
         // Other gateways may sign with the recorded secret, or this one may have yet to put its own on record.
         let (present, recorded) = (self.0.keys(), *self.0.recorded());
         for id in
@@ -297,17 +320,19 @@ impl SignIn {
 
     /// Whether it takes no guests, and has never fetched its provider's keys.
     pub fn awaits_provider(&self) -> bool {
-        let Shared { args, verifier, .. } = &*self.shared;
-        args.guests == "off" && args.jwt_key_set.is_some() && verifier.provided_keys().0 == 0
+        let Shared { args, takes_guests, verifier, .. } = &*self.shared;
+        !takes_guests && args.jwt_key_set.is_some() && verifier.provided_keys().0 == 0
     }
 
     /// Makes the first worker's.
     pub fn new(args: Args, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Self> {
-        let (verifier, keys) = (Verifier::new(&args)?, RwLock::new(args.keys(file, cluster_secrets)?.into()));
-        Ok(Self::of(
-            Arc::new(Shared { args, verifier, keys, usage: Mutex::default(), recorded: Mutex::default() }),
-            0,
-        ))
+        let (verifier, keys) = (Verifier::new(&args)?, args.keys(file, cluster_secrets)?);
+        let takes_guests = args.takes_guests(&keys);
+        if !takes_guests && args.guests.is_none() {
+            tracing::info!("guests are off, since there is a provider of sign-in: --guests on lets them in");
+        }
+        let (keys, (usage, recorded)) = (RwLock::new(keys.into()), Default::default());
+        Ok(Self::of(Arc::new(Shared { args, takes_guests, verifier, keys, usage, recorded }), 0))
     }
 
     /// Makes another worker's.
@@ -345,15 +370,20 @@ impl SignIn {
                 let (lasts, basis) = (validity.check(time)?, Basis { verified_by, signed_by: None });
                 Ok(Some(Pass { admitted, expires: Some((now + lasts, time + lasts)), basis }))
             }
-            guest if self.shared.args.guests == "off" => {
+            guest if !self.shared.takes_guests => {
                 // To a guest, `Unauthorized` says that this is another world, in which it should become a new guest.
                 let code = if guest.is_some() { ErrorCode::Forbidden } else { ErrorCode::Unauthorized };
                 Err(Error::new(code, "guests are not allowed: bring a JWT"))
             }
             // The core holds a new guest back until the first of the keys that it has been told of is on record.
             None => Ok(Some(Pass::new_guest(self.new_guest(now, address)?, &self.checked_keys))),
-            Some(signed) => Ok(old_guest(signed, &keys, self.recorded)),
+            Some(_) => Ok(old_guest(credential, &keys, self.recorded)),
         }
+    }
+
+    /// The `Goodbye` that answers a guest's challenge.
+    pub fn answer(&self, challenge: Challenge, session: SessionId) -> Error {
+        guests::answer(challenge, session, &self.shared.args.guest_url, &self.shared.keys())
     }
 
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
@@ -406,7 +436,7 @@ impl SignIn {
     pub fn signing_ids(&self) -> Vec<u32> {
         let args = &self.shared.args;
         let ids = self.checked_keys.signing_ids.iter().copied().chain(args.abandon_guests);
-        ids.filter(|_| args.guests == "on").collect()
+        ids.filter(|_| self.shared.takes_guests).collect()
     }
 
     /// Takes the id that the world has on record. On `Err` the gateway must stop, since it has never had the guests' secret.
@@ -467,14 +497,8 @@ impl SignIn {
 }
 
 /// A guest whose credential is not signed with the first key is given one that is, once that key is on record.
-fn old_guest(signed: &str, keys: &Keys, recorded: Option<u32>) -> Option<Pass> {
-    let (caller, signature) = signed.split_once('.')?;
-    let caller = Key(caller.parse().ok().filter(|key| GUEST_KEYS.contains(key))?);
-    let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).ok()?;
-    let index = keys
-        .guests
-        .iter()
-        .position(|(_, key)| hmac::verify(key, &caller.0.to_le_bytes(), &signature).is_ok())?;
+fn old_guest(credential: &str, keys: &Keys, recorded: Option<u32>) -> Option<Pass> {
+    let (caller, index) = guests::verify(credential, keys)?;
     let renewed = (index > 0 && keys.may_sign(recorded))
         .then(|| Pass::signed_guest(caller, keys).admitted.credential)
         .flatten();
@@ -486,10 +510,10 @@ pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) ->
     claims.entry("exp").or_insert(u32::MAX.into());
     let claims: jwt::Claims = serde_json::from_value(claims.into())
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
-    named_by(&claims, "roles")
+    named_by(&claims, None)
 }
 
-fn named_by(claims: &jwt::Claims, roles_claim: &str) -> Result<Admitted, Error> {
+fn named_by(claims: &jwt::Claims, roles_claim: Option<&str>) -> Result<Admitted, Error> {
     let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game(roles_claim)?.into());
     Ok(Admitted {
         caller,
@@ -531,6 +555,28 @@ mod tests {
         let credential = admit("on", "").unwrap().unwrap();
         assert_eq!(admit("off", &credential), Err(ErrorCode::Forbidden));
         assert_eq!(admit("off", ""), Err(ErrorCode::Unauthorized));
+    }
+
+    #[test]
+    fn guests_are_off_beside_a_provider_unless_they_are_asked_for() {
+        let key = format!("jwt-public-key = {:?}", rcgen::KeyPair::generate().unwrap().public_key_pem());
+        let file = |text: &str| crate::secrets::parse_toml("file".as_ref(), text).unwrap();
+        let start = |flags: &str, text: &str| {
+            let args = Flags::parse_from(format!("gateway {flags}").split_whitespace()).args;
+            SignIn::new(args, &file(text), vec!["key".into()]).unwrap()
+        };
+        let admits = |flags: &str, text: &str| {
+            start(flags, text).admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), "").is_ok()
+        };
+        assert!(admits("", "") && admits("--jwt-secret s", ""));
+        for (flags, text) in [("--jwt-secret s --jwt-audience a", ""), ("--jwt-issuer i", ""), ("", &key)] {
+            assert!(!admits(flags, text), "{flags} {text}");
+            assert!(admits(&format!("{flags} --guests on"), text), "{flags} {text}");
+        }
+        let changes = |flags, before, after| {
+            start(flags, before).authenticator().replace_keys(&file(after), vec!["key".into()]).is_ok()
+        };
+        assert!(!changes("", "", &key) && !changes("", &key, "") && changes("--guests on", "", &key));
     }
 
     /// The bug edges-541: a leaked secret could not be kept for its guests without also opening forged resume tokens.

@@ -68,6 +68,8 @@ async fn start_gateway<'a>(
     let gateway = cluster.add_gateway();
     gateway.set(flag, file.display());
     gateway.set("--jwt-audience", "driftmere");
+    // It is then ready even if it cannot fetch the keys.
+    gateway.set("--guests", "on");
     key_set.into_iter().for_each(|url| gateway.set("--jwt-key-set", url));
     gateway.start();
     gateway.wait_ready().await;

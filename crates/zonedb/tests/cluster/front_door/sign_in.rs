@@ -8,7 +8,7 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::KeyPair;
 use serde_json::{Value as Json, json};
 use std::sync::{Arc, Mutex};
-use zonedb_client::{Client, Disconnect, Event};
+use zonedb_client::{Client, Disconnect, Event, Traffic};
 use zonedb_model::{Cells, Key, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, Hello, ServerMessage, binary};
 
@@ -135,6 +135,37 @@ async fn a_guest_is_the_same_on_every_gateway_that_takes_guests_and_cannot_becom
     strict.wait_ready().await;
     assert_eq!(caller(strict, "").await, REFUSED);
     assert_eq!(caller(strict, &credential).await, Err(ErrorCode::Forbidden));
+}
+
+#[tokio::test]
+async fn a_guests_credential_goes_to_its_own_world_at_any_address_and_to_no_other() {
+    let mut home = Cluster::start(Shape::default()).await;
+    let gateway_flags = vec![("--signing-secret", "the signing secret of another world")];
+    let other = Cluster::start(Shape { gateway_flags, ..Shape::default() }).await;
+    let guest = Client::builder(home.urls().iter()).connect().await.unwrap();
+    let visit = async |url: String| {
+        let (credential, has_sent) = (guest.credential(), Arc::new(Mutex::new(false)));
+        let seen = has_sent.clone();
+        let builder = Client::builder([url]).credential(&credential).tap(move |traffic| {
+            *seen.lock().unwrap() |=
+                matches!(traffic, Traffic::Sent(it) if format!("{it:?}").contains(&credential));
+        });
+        let caller = builder.connect().await.map(|client| client.caller()).map_err(|error| match error {
+            zonedb_client::Error::Refused(error) => error.code,
+            error => panic!("{error}"),
+        });
+        (caller, *has_sent.lock().unwrap())
+    };
+    assert_eq!(visit(other.urls()[0].clone()).await, (REFUSED, false));
+
+    let moved = home.add_gateway();
+    let url = format!("ws://{}", moved.address);
+    moved.set("--guest-url", format!("{url}/play"));
+    moved.set("--steer", "off");
+    moved.start();
+    moved.wait_ready().await;
+    assert_eq!(visit(format!("{url}/play")).await, (Ok(guest.caller()), true));
+    assert_eq!(visit(url).await, (Err(ErrorCode::Forbidden), false));
 }
 
 #[tokio::test]
