@@ -1,6 +1,6 @@
 // Makes the built-ins that take a locale or options refuse them. QuickJS has no `Intl`, and would ignore both.
 
-(function locales({ thrown = (error) => error }) {
+(function locales() {
   const TypedArray = Object.getPrototypeOf(Uint8Array);
   const format = "format it yourself, or in the client";
   const inUtc = "dates are in UTC, so add the zone's offset and use the getUTC methods";
@@ -19,7 +19,7 @@
       if (!original) continue;
       prototype[name] = function (...args) {
         if (args[first] !== undefined || args[first + 1] !== undefined)
-          throw thrown(new RangeError(`${name} takes no locale and no options in a game: ${advice}`));
+          throw new RangeError(`${name} takes no locale and no options in a game: ${advice}`);
         return Reflect.apply(original, this, args);
       };
     }

@@ -12,7 +12,7 @@ mod ranges;
 use crate::budget::Budget;
 use crate::convert::Converter;
 use crate::copies::excerpt;
-use crate::exceptions::{MESSAGE_LIMIT_BYTES, message_of, shortened, stack_of};
+use crate::exceptions::{MESSAGE_LIMIT_BYTES, shortened, stack_of};
 use crate::failure::Failure;
 use crate::glances::TURNS_PER_GLANCE;
 use crate::js::{Cx, Js, JsObject, JsResult};
@@ -117,8 +117,6 @@ pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
         if !value.is_error() {
             let stack = stack_of(&Exception::from_message(cx, "")?);
             with_run(|run| run.map(|run| run.thrown_at.set(stack)));
-        } else if let Some(message) = value.as_exception().and_then(message_of) {
-            with_run(|run| run.map(|run| run.vet(message)));
         }
         JsResult::Ok(value)
     };
@@ -228,12 +226,6 @@ impl<'a> Run<'a> {
         self.host.borrow_mut()
     }
 
-    /// Notes that the game itself threw an error with this message. If that is one of ours, its details are kept.
-    fn vet(&self, message: String) {
-        let ours = self.convert.vetted.take().filter(|ours| ours.public == message);
-        self.convert.vetted.set(ours.or_else(|| Some(Failure::public(message))));
-    }
-
     /// Rejects the run. A `DisposableStack` can catch what this throws, and go on. The first reason stands.
     fn end<T>(&self, reason: String) -> JsResult<T> {
         self.rejection.set(self.rejection.take().or(Some(reason)));
@@ -248,7 +240,7 @@ impl<'a> Run<'a> {
 
     /// See [`report`].
     pub fn report(&self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
-        report(*self.host(), self.entry, name, failure, observer)
+        report(*self.host(), self.game, self.entry, name, failure, observer)
     }
 
     /// The same for a run that was abandoned, which may have been at any instruction, with the host still borrowed.
@@ -257,7 +249,7 @@ impl<'a> Run<'a> {
         if self.is_migrating.get() {
             host.on_migration_failed();
         }
-        report(host, self.entry, name, failure, observer)
+        report(host, self.game, self.entry, name, failure, observer)
     }
 
     fn pay(&self, steps: i64) -> JsResult<()> {
@@ -377,8 +369,10 @@ impl<'a> Run<'a> {
 /// Reports a run of the export `name` that failed in any way but `ctx.reject`, and returns its rejection.
 ///
 /// A rejection that goes to a client, or to a message's sender, is logged here. The shard logs all others.
+/// A `.returned()` may show its reason to a player, so it is told no more than a client.
 fn report(
     host: &mut dyn Host,
+    game: &Bindings,
     entry: Entry,
     name: &str,
     failure: Failure,
@@ -388,6 +382,7 @@ fn report(
         Entry::Call(_) => (format!("the call `{name}`"), true),
         Entry::Request(_) | Entry::Replied(..) | Entry::Failed(..) => (format!("the request `{name}`"), true),
         Entry::Admit => ("`onAdmit`".into(), true),
+        Entry::Handler(_) => (format!("`{name}`"), host.sender().is_some() && game.has_returned(name)),
         _ => (format!("`{name}`"), false),
     };
     let line = format!("{what} failed: {}", failure.details);

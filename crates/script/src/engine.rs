@@ -10,7 +10,7 @@ use crate::arena::Arena;
 use crate::budget::{self, Budget, STACK_OVERFLOW, Spent};
 use crate::copies::excerpt;
 use crate::exceptions::{MESSAGE_LIMIT_BYTES, message_of, shortened, stack_of};
-use crate::failure::{Failure, WITHHELD};
+use crate::failure::Failure;
 use crate::guard::Exit;
 use crate::heap::{self, Heap};
 use crate::js::{Cx, Js, JsObject, JsResult};
@@ -214,7 +214,7 @@ impl Engine {
         // Reading the exception may run the game's code.
         self.budget.refill(budget::RUN_STEPS, self.heap.arena.allocated_bytes());
         let thrown = matches!(error, Error::Exception).then(|| self.cx.catch());
-        // The engine throws only errors, so anything else is the game's own.
+        // The engine throws only errors, so anything else is the game's own, whatever it says.
         let is_games = thrown.as_ref().is_some_and(|thrown| !thrown.is_error());
         let (message, stack) = thrown.map_or_else(|| (error.to_string(), None), describe);
         drop(self.cx.catch());
@@ -223,7 +223,7 @@ impl Engine {
         } else if let Some(vetted) = vetted.filter(|vetted| vetted.public == message) {
             vetted
         } else if is_games {
-            Failure::public(message)
+            Failure::withheld(message)
         } else if message == STACK_OVERFLOW {
             spent = Some(Spent::Stack);
             Failure::public(message)
@@ -232,13 +232,13 @@ impl Engine {
             Failure { public: STACK_OVERFLOW.into(), details: format!("{STACK_OVERFLOW}: {message}") }
         } else if message == "not a function" {
             let callees = stack.as_ref().and_then(|stack| self.program.callees(stack));
-            Failure::public(callees.map_or(message, |callees| format!("{callees} is not a function")))
+            Failure::withheld(callees.map_or(message, |callees| format!("{callees} is not a function")))
         } else {
             let is_frozen =
                 ["read-only", "not extensible", "not configurable"].iter().any(|end| message.ends_with(end));
             let advice =
                 if is_frozen { " (whatever outlives a call is frozen: keep state in a table)" } else { "" };
-            Failure { public: format!("{WITHHELD}{advice}"), details: message + advice }
+            Failure::withheld(message).map(|text| text + advice)
         };
         let failure = match stack.or(thrown_at).and_then(|stack| self.program.blame(&stack)) {
             Some(place) => failure.map(|message| format!("{place}: {}", shortened(message))),

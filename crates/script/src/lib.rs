@@ -191,11 +191,11 @@ pub fn load_within(game: &Game, time_limit: Option<TimeLimit>) -> Result<Box<dyn
 /// The same as [`load_within`], and tells `observer` of each run that fails in any way but `ctx.reject`.
 pub fn load_observed(
     game: &Game,
-    time_limit: TimeLimit,
+    time_limit: Option<TimeLimit>,
     observer: Observer,
 ) -> Result<Box<dyn Logic>, String> {
     let (engine, declared) = start(game)?;
-    let mut runtime = runtime::Runtime::new(engine, &declared, Some(time_limit))?;
+    let mut runtime = runtime::Runtime::new(engine, &declared, time_limit)?;
     runtime.observer = Some(observer);
     Ok(Box::new(runtime))
 }

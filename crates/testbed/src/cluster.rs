@@ -214,7 +214,7 @@ fn start_node(
         let exceptions = exceptions.clone();
         zonedb_script::load_observed(
             game,
-            time_limit,
+            Some(time_limit),
             Box::new(move |failure| exceptions.borrow_mut().push(failure.into())),
         )
     };

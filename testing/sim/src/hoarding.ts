@@ -23,7 +23,7 @@ export const fly = everyRow(dragon, 200, (ctx, { id, at, age }) => {
 export const plunder = request({}, () => {}).replied((ctx) => {
   const found = ctx.get(dragon, ctx.key);
   if (!found) return;
-  if (ctx.ownedBy(coin, ctx.key).length !== found.coins) throw new Error("it has not all its coins");
+  if (ctx.ownedBy(coin, ctx.key).length !== found.coins) ctx.reject("it has not all its coins");
   for (let count = 0; count < 4; count++) ctx.insert(coin, { at: { owner: ctx.key } });
   ctx.update(dragon, ctx.key, { coins: found.coins + 4 });
 });

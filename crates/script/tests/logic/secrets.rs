@@ -1,8 +1,8 @@
 //! A failed call tells its caller where it failed, and tells only the developer which values were involved.
 
 use crate::{World, assert_says};
-use zonedb_model::Cells;
 use zonedb_model::logic::{Entry, without_numbers};
+use zonedb_model::{Cells, Value};
 
 /// Runs `body` on line 3, as a call or as a handler. Returns the rejection, and the details that were logged.
 fn fail(entry: Entry, body: &str) -> (String, Option<String>) {
@@ -47,16 +47,42 @@ fn no_error_of_the_engine_shows_a_caller_a_value() {
 }
 
 #[test]
-fn a_caller_is_still_told_what_the_game_says_and_what_rule_was_broken() {
-    for (body, words) in [
-        ("ctx.reject(`not ${word}`)", "not sesame"),
-        ("throw new Error(`not ${word}`)", "index.ts:3: not sesame"),
-        ("throw new Error('half of ' + '🦀'.slice(0, 1))", "index.ts:3: half of "),
-        ("throw word", "index.ts:3: sesame"),
-        ("ctx.gte()", "`ctx.gte` is not a function"),
-        ("for (;;);", "endless loop"),
-        ("act(ctx)", "stack"),
+fn what_a_game_throws_is_logged_and_reaches_no_run_that_a_player_hears_of() {
+    for body in [
+        "throw new Error(`not ${word}`)",
+        "throw new Error(word + '🦀'.slice(0, 1))",
+        "throw word",
+        "throw pin",
+        "throw { toString: () => word }",
+        "throw new (class extends RangeError {})(word)",
+        "try { ctx.get(hero, 'x') } catch (error) { error.message += word; throw error }",
+        "ctx['sesame']()",
     ] {
+        let mut world = World::new(&format!(
+            "import {{ request, onAdmit }} from 'zonedb'; const pin = 54321, word = 'sesame';
+            const act = (ctx) => {{ {body} }};
+            export const f = call(hero, {{}}, act), door = onAdmit(hero, (ctx) => {{ act(ctx) }});
+            export const r = request({{}}, act).replied(act).returned(act), h = handler({{}}, act).returned(() => {{}});"
+        ));
+        world.zone.sender = Some(world.zone.row);
+        let (reply, failed) = (Entry::Replied("r", &Value::Null), Entry::Failed("r", ""));
+        for entry in [Entry::Call("f"), Entry::Admit, Entry::Request("r"), reply, failed, Entry::Handler("h")]
+        {
+            let reason = world.logic.run(entry, &Cells::default(), &mut world.zone).unwrap_err().reason;
+            assert_eq!(reason, "index.ts:3: the game's code failed, and the server's log says why", "{body}");
+            assert!(
+                world.zone.details.take().is_some_and(|it| has_secret(&it) || body.contains("toString")),
+                "{body}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_caller_is_still_told_what_the_game_says_and_what_rule_was_broken() {
+    for (body, words) in
+        [("ctx.reject(`not ${word}`)", "not sesame"), ("for (;;);", "endless loop"), ("act(ctx)", "stack")]
+    {
         let (rejection, details) = fail(Entry::Call("f"), body);
         let logged = (!body.starts_with("ctx.reject")).then(|| format!("the call `f` failed: {rejection}"));
         assert_says(Err::<(), _>(rejection), &[words]);

@@ -13,6 +13,7 @@ pub struct Zone {
     /// Who calls, if not player 1.
     pub caller: Option<Key>,
     pub row: RowId,
+    pub sender: Option<RowId>,
     pub sent: Vec<(RowId, String, Cells)>,
     pub timers: BTreeMap<(RowId, String), Duration>,
     pub events: Vec<(TableId, Cells)>,
@@ -48,7 +49,7 @@ impl Host for Zone {
     }
 
     fn sender(&self) -> Option<RowId> {
-        self.read(None)
+        self.read(self.sender)
     }
 
     fn now(&self) -> Timestamp {

@@ -62,6 +62,8 @@ pub struct Host {
 /// The sweep takes 20 ms to migrate a row, and any other run that migrates rows uses up its time.
 struct Timed {
     logic: Box<dyn Logic>,
+    /// What the last run has thrown, which a caller is not told.
+    thrown: Rc<Cell<Option<String>>>,
     last: Duration,
     total: Rc<Cell<Duration>>,
 }
@@ -69,6 +71,11 @@ struct Timed {
 impl Logic for Timed {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn logic::Host) -> Result<Value, RunError> {
         let mut result = self.logic.run(entry, args, host);
+        if let (Err(error), Some(thrown)) =
+            (&mut result, self.thrown.take().filter(|it| it.contains("took ")))
+        {
+            error.reason = thrown;
+        }
         if let Err(error) = &mut result
             && error.reason.contains("ran away and took")
         {
@@ -167,8 +174,14 @@ impl Host {
             if loads_to_fail.replace(loads_to_fail.get().saturating_sub(1)) > 0 {
                 return Err("loading took too long".into());
             }
-            let logic = zonedb_script::load(game)?;
-            Ok(Box::new(Timed { logic, last: Duration::ZERO, total: total.clone() }) as _)
+            let thrown = Rc::new(Cell::new(None));
+            let observed = thrown.clone();
+            let logic = zonedb_script::load_observed(
+                game,
+                None,
+                Box::new(move |line| observed.set(Some(line.into()))),
+            )?;
+            Ok(Box::new(Timed { logic, thrown, last: Duration::ZERO, total: total.clone() }) as _)
         });
         let (load_here, time_here, total) = (load.clone(), load_time.clone(), self.script_time.clone());
         let load_here = Box::new(move |game: &_| {
