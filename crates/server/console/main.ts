@@ -53,7 +53,7 @@ function showStatus(status: Status): void {
   const load = zones.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
   showHealth(trouble ?? "healthy", trouble ? "" : "up");
   find("#summary").textContent =
-    `${zones.length} zones · ${load} transactions a second · game version ${status.game_version}`;
+    `${zones.length} zones · ${load} transactions a second · ${status.game_version ? `game version ${status.game_version}` : "no game yet"}`;
   const nodeRow = ({ id, state, address, writers, replicas, load }: Status["nodes"][0]) => {
     const swatch = make("i");
     swatch.style.background = `hsl(${hueOf(status, id)} 60% 58%)`;

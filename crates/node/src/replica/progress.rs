@@ -5,7 +5,7 @@
 //!
 //! - Work was waiting, and the committed position did not move. Work is an uncommitted entry, a timer that is due, or
 //!   any state in which a call would be declined.
-//! - Requests kept arriving at the leader, and it answered none of them.
+//! - Requests kept arriving at the leader of a world that has a game, and it answered none of them.
 //!
 //! Only then is a cause looked for, to tell the operator. The clocks belong to the replica and not to the writer, so a
 //! writer that is deposed and elected again does not start them afresh.
@@ -68,8 +68,9 @@ impl Replica {
         };
         let has_committed = std::mem::replace(&mut progress.position, position) != position;
         progress.waiting_since = follow(progress.waiting_since, obstacle.is_some(), has_committed);
-        let (was_asked, has_answered) = (progress.was_asked, progress.has_answered);
-        progress.unanswered_since = follow(progress.unanswered_since, was_asked, has_answered);
+        // A world without a game answers nothing, though its gateways ask for their signing record.
+        let was_asked = progress.was_asked && node.map().game_version > 0;
+        progress.unanswered_since = follow(progress.unanswered_since, was_asked, progress.has_answered);
         (progress.was_asked, progress.has_answered) = (false, false);
         self.progress.log_stall(self.group, self.stall(node));
     }

@@ -81,6 +81,23 @@ fn requests_that_are_never_answered_are_reported_without_a_known_cause() {
     rig.until("it is over once the requests stop", ms(3000), |rig| causes(rig).is_empty());
 }
 
+/// Gateways ask shard 0 for their signing record as soon as they start.
+#[test]
+fn a_world_without_a_game_is_not_stalled_by_the_requests_that_it_declines() {
+    use zonedb_format::request::{Ask, Request};
+    let mut rig = Rig::unfounded(Shape { columns: 1, ..Shape::default() }, Default::default());
+    rig.audited = false;
+    rig.found_with(|map| map);
+    rig.run(ms(2000));
+    let writer = rig.nodes_that_are(Role::Writer)[0];
+    let request = Request { ticket: 0, shard: ZONE, awaiting: None, ask: Ask::Head(ZONE) };
+    for _ in 0..60 {
+        rig.hosts[writer].inbox.push((crate::rig::TEST, zonedb_format::Message::Request(request.clone())));
+        rig.run(ms(100));
+        assert_eq!(causes(&mut rig), []);
+    }
+}
+
 /// A zone's log may hold what six players add in `room` seconds, and they call for `seconds`. The rig fails if one is
 /// refused. Returns how many seconds of their calls the log then has.
 fn seconds_retained(retention: std::time::Duration, room: u64, seconds: u64) -> u64 {

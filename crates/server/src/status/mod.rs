@@ -186,9 +186,12 @@ impl Summary {
                 "The directory is DOWN: calls and streams go on, but nothing is repaired or measured.".into()
             }
         };
-        let mut parts = vec![format!(
-            "{columns}x{rows} zones, {replicas} replicas each, game version {game_version}. {directory}"
-        )];
+        let game = match game_version {
+            0 => "no game yet: `zonedb publish` gives it one".into(),
+            _ => format!("game version {game_version}"),
+        };
+        let mut parts =
+            vec![format!("{columns}x{rows} zones, {replicas} replicas each, {game}. {directory}")];
         parts.extend(self.shared.iter().map(|SharedShard { shard, version, .. }| {
             format!("The shared tables are in shard {shard}, at version {}.", or_dash(*version))
         }));

@@ -146,6 +146,10 @@ impl Rig {
     }
 
     pub fn found(&mut self, game: Arc<Game>) {
+        self.found_with(|map| Map { game_version: 1, game, ..map });
+    }
+
+    pub fn found_with(&mut self, change: impl FnOnce(Map) -> Map) {
         let (shape, grid) = (self.shape, self.grid);
         let member =
             |config: &Config| (config.id, Member::new(&config.address, &config.machine, config.holds));
@@ -153,7 +157,7 @@ impl Rig {
             World { history: HistoryId(7), grid, replicas: shape.replicas, retention: shape.retention };
         let map =
             zonedb_directory::found(world, self.hosts.iter().map(|host| member(&host.config)).collect());
-        let map = Map { game_version: 1, game, ..map.unwrap() };
+        let map = change(map.unwrap());
         assert_eq!(self.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });
     }
 
