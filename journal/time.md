@@ -74,7 +74,7 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 |---|---|
 | A follower refuses an entry that is dated far behind | Rejected by reasoning. Catching up needs old entries, and one replica has no follower |
 | Run at once, and hold the proposal until the echo | Not built. It takes the same round trip, and must undo transactions |
-| Hold a request until most of the jury have echoed a later header | Built. A header asks for an answer at once, at most once a millisecond |
+| Hold a request until most of the jury have echoed a later header | Built. A header asks for an answer at once, at most once a millisecond. A large jury is [not asked as a whole](echoes-from-a-quorum.md) |
 | Go on once the rest have been silent for a second | Built first. A machine that woke cut off then wrote by its old time |
 | Wait for that majority however long it takes | Rejected. A zone that has a majority of its replicas would stop whenever half of the nodes were stopped |
 | Count as unconfirmed while most machines are silent | Built and dropped. It failed three fault tests, in which links are seconds late or most machines are down |

@@ -62,8 +62,10 @@ impl Home {
                 None => machines.push(Juror { machine: machine.clone(), nodes: vec![*node] }),
             }
         }
-        let (mut jurors, others): (Vec<_>, Vec<_>) =
+        let (mut jurors, mut others): (Vec<_>, Vec<_>) =
             machines.into_iter().partition(|juror| juror.nodes.iter().any(|node| partners.contains(node)));
+        // Vacant seats go to the next machines in the ring of ids, so that none sits on every jury.
+        others.sort_by_key(|juror| juror.nodes[0].0.wrapping_sub(me.0));
         let vacant = JURY_SIZE.saturating_sub(jurors.len());
         jurors.extend(others.into_iter().take(vacant));
         jurors

@@ -21,6 +21,7 @@
 mod echoes;
 mod jury;
 mod own_clock;
+mod panel;
 #[cfg(test)]
 mod tests;
 mod undated;
@@ -31,6 +32,7 @@ pub use undated::Undated;
 use echoes::{Echoes, Serial};
 use jury::{Juror, Quorum, sits};
 use own_clock::{OwnClock, around};
+use panel::{Panel, bare_quorum};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Peer;
@@ -81,6 +83,7 @@ pub struct Time {
     echoes: Echoes,
     /// The last header whose echo a request has waited for.
     wanted: Serial,
+    panel: Panel,
     /// The jury's machines, and when the node first had a jury.
     jurors: Vec<Juror>,
     first_seated: Option<Moment>,
@@ -108,6 +111,7 @@ impl Time {
             own_at_discard: own,
             echoes: Echoes::new((wall.0.wrapping_sub(now.0) / 1000) as u32),
             wanted: Serial::default(),
+            panel: Panel::default(),
             jurors: Vec::new(),
             first_seated: None,
             waived: BTreeSet::new(),
@@ -182,14 +186,25 @@ impl Time {
 
     /// When [`Self::ask_for_echoes`] has something to do.
     pub fn ask_at(&self) -> Option<Moment> {
-        self.echoes.ask_at(self.wanted)
+        let ask_at = self.echoes.ask_at(self.wanted).map(|at| at.max(self.panel.paused_until()));
+        ask_at.into_iter().chain(self.panel.late_at()).min()
     }
 
-    /// Names the nodes to ask for an echo now, if a request has come since they were last asked.
+    /// Names the nodes to ask for an echo now, if a request has come since the last ask, or those who were asked are late.
     pub fn ask_for_echoes(&mut self, ask: impl FnMut(NodeId)) {
-        if self.echoes.ask(self.now, self.wanted) {
-            self.witnesses().filter(|node| !self.echoes.is_silent(*node)).for_each(ask);
+        let mut panel = std::mem::take(&mut self.panel);
+        let quorum_of =
+            |serial| bare_quorum(&self.jurors, self.home.node, |node| self.echoes.has_echoed(node, serial));
+        if panel.review(self.now, |serial| self.is_echoed(serial), quorum_of) {
+            self.want_echo();
         }
+        if panel.paused_until() <= self.now && self.echoes.ask(self.now, self.wanted) {
+            match panel.ask(self.now, self.wanted) {
+                Some(members) => members.iter().copied().for_each(ask),
+                None => self.witnesses().filter(|node| !self.echoes.is_silent(*node)).for_each(ask),
+            }
+        }
+        self.panel = panel;
     }
 
     /// That node's process has ended, so no request waits for it.
@@ -287,6 +302,7 @@ impl Time {
             self.readings
                 .retain(|node, reading| reading.agrees_with(self.own.offset()) || sits(&former, *node));
             self.first_seated.get_or_insert(self.now);
+            self.panel.seat(&self.jurors, self.home.node);
         }
         self.jurors.iter().flat_map(|juror| &juror.nodes).for_each(|node| self.echoes.tick(*node));
         self.review_reach();

@@ -295,6 +295,119 @@ fn a_jury_has_all_machines_that_share_a_group_and_is_filled_up_to_nine() {
     }
 }
 
+#[test]
+fn vacant_seats_are_shared_evenly() {
+    let (map, mut seats) = (map_of(40, 1, 40), [0; 40]);
+    for (node, member) in &map.nodes {
+        let jurors = Home::new(*node, member.machine.clone(), None).seat_jury(&map, &BTreeSet::new());
+        jurors.iter().for_each(|juror| seats[juror.nodes[0].0 as usize] += 1);
+    }
+    assert!(seats.iter().all(|count| *count <= 11), "{seats:?}");
+}
+
+/// Node 0 of some machines takes requests, and its jurors answer only when they are asked. No heartbeat helps it.
+struct Asker {
+    time: Time,
+    /// When each waiting request came.
+    requests: Undated<Moment>,
+    /// Each node's round trip in microseconds, or `None` if it is dead.
+    round_trips: Vec<Option<u64>>,
+    answers: BTreeMap<(Moment, NodeId), u32>,
+    asks: Vec<u32>,
+}
+
+impl Asker {
+    fn new(machines: u32, nodes_each: u32) -> Self {
+        let mut map = map_of(machines * nodes_each, 1, 200);
+        map.nodes.iter_mut().for_each(|(id, it)| it.machine = format!("machine{}", id.0 / nodes_each));
+        let home = Home::new(NodeId(0), "machine0".into(), None);
+        let mut time = Time::new(home, Moment(SECOND as u64), Timestamp(EPOCH as u64));
+        time.tick(&map, &BTreeSet::new());
+        let (round_trips, asks) = (vec![Some(500); map.nodes.len()], vec![0; map.nodes.len()]);
+        Self { time, requests: Undated::default(), round_trips, answers: BTreeMap::new(), asks }
+    }
+
+    /// Takes a request every 100 µs for so long, and runs until all are dated. Returns their waits in microseconds, sorted.
+    fn take_requests(&mut self, milliseconds: u64) -> Vec<u64> {
+        let (time, mut waits) = (&mut self.time, Vec::new());
+        let (start, end) = (time.now, time.now + Duration::from_millis(milliseconds));
+        self.asks.fill(0);
+        while time.now < end || self.requests.len() > 0 {
+            let now = time.now + Duration::from_micros(100);
+            assert!(now - start < Duration::from_millis(milliseconds + 100), "a request is still held");
+            time.advance(now);
+            let mut has_input = now <= end;
+            if has_input {
+                self.requests.push(time, now);
+            }
+            while let Some(answer) = self.answers.first_entry().filter(|it| it.key().0 <= now) {
+                let ((_, from), echo) = answer.remove_entry();
+                time.hear(from, time.signal(), echo);
+                has_input = true;
+            }
+            while let Some(came) = self.requests.pop(time) {
+                waits.push((now - came).as_micros() as u64);
+            }
+            let mut asked = Vec::new();
+            if has_input || time.ask_at().is_some_and(|at| at <= now) {
+                time.ask_for_echoes(|node| asked.push(node));
+            }
+            for node in asked {
+                self.asks[node.0 as usize] += 1;
+                let answered = self.round_trips[node.0 as usize].map(|it| now + Duration::from_micros(it));
+                self.answers.extend(answered.map(|at| ((at, node), time.sent())));
+            }
+        }
+        waits.sort_unstable();
+        waits
+    }
+
+    fn most_asked(&self) -> usize {
+        (0..self.asks.len()).max_by_key(|node| self.asks[*node]).unwrap()
+    }
+}
+
+#[test]
+fn a_busy_node_asks_about_4000_times_a_second_whatever_its_jury() {
+    for (machines, nodes_each) in [(3, 1), (5, 1), (9, 1), (3, 6), (9, 3), (20, 4)] {
+        let mut asker = Asker::new(machines, nodes_each);
+        let (waits, asks) = (asker.take_requests(1000), asker.asks.iter().sum::<u32>());
+        assert!(
+            asks <= 4200 && waits.last() <= Some(&4100),
+            "{machines}x{nodes_each}: {asks} {:?}",
+            waits.last()
+        );
+    }
+}
+
+#[test]
+fn a_panel_member_that_dies_or_slows_delays_a_few_requests_by_a_few_round_trips() {
+    // With one request there is no later one to bring on the next ask.
+    for (round_trip, milliseconds) in [(None, 1), (None, 200), (Some(20_000), 1), (Some(20_000), 200)] {
+        let mut asker = Asker::new(9, 3);
+        let usual = *asker.take_requests(20).last().unwrap();
+        for _ in 0..4 {
+            let member = asker.most_asked();
+            asker.round_trips[member] = round_trip;
+            let waits = asker.take_requests(milliseconds);
+            assert!(waits.last() <= Some(&(usual + 2500)), "{usual} {:?}", waits.last());
+            assert!(waits.iter().filter(|wait| **wait > usual).count() <= 50);
+            assert!(asker.take_requests(20).last() <= Some(&usual) && asker.asks[member] <= 1);
+        }
+    }
+}
+
+#[test]
+fn the_quickest_quorum_is_asked_and_no_smaller_one_dates_a_request() {
+    let mut asker = Asker::new(9, 3);
+    // Only four machines have a quick majority.
+    (3..18).filter(|node| node % 3 != 2).for_each(|node| asker.round_trips[node] = Some(9000));
+    asker.round_trips[3..5].fill(Some(3000));
+    let waits = asker.take_requests(200);
+    assert!(waits[0] >= 3000 && waits.last() <= Some(&5400), "{} {:?}", waits[0], waits.last());
+    assert!(asker.asks[6..18].iter().all(|count| *count <= 2), "{:?}", asker.asks);
+}
+
 /// Bug disks-3.
 #[test]
 fn no_restarts_or_emptied_disks_clear_a_step_of_all_clocks() {

@@ -835,6 +835,22 @@ fn a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes() {
     }
 }
 
+/// The first call leaves the node with a panel of the four nodes after it.
+#[test]
+fn a_node_that_asks_only_a_panel_waits_for_no_heartbeat_when_a_member_dies_and_still_notices_a_pause() {
+    let (mut rig, writer) =
+        queueing(Rig::new(Shape { nodes: 9, replicas: 1, columns: 18, ..Shape::default() }));
+    for next in 1..=3 {
+        let took = time_to_run_call(&mut rig, writer);
+        assert!(took.is_some_and(|it| it <= ms(4)), "{took:?}");
+        rig.hosts[(writer + next) % 9].crash();
+        let took = time_to_run_call(&mut rig, writer);
+        assert!(took.is_some_and(|it| it <= ms(8)), "{took:?}");
+    }
+    pause(&mut rig, &[writer], 12);
+    assert_eq!(time_to_run_call(&mut rig, writer), None);
+}
+
 /// The processes of the other two nodes end, and their machines refuse this one's connections.
 fn end_the_others(rig: &mut Rig, host: usize) {
     let (others, now) = ([1, 2].map(|next| (host + next) % 3), rig.now + ms(10));
