@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zonedb_format::log::DeadLetter;
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
-use zonedb_model::{NodeId, Position, ShardId, Value, codec};
+use zonedb_model::{NodeId, Position, ShardId, Stamp, Value, codec};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
@@ -30,6 +30,12 @@ impl Operator {
                 _ => None,
             };
         row_messages.ok_or_else(|| Error::Failed(format!("shard {shard}'s dead letters cannot be read")))
+    }
+
+    /// Closes a zone's time up to `stamp`. Its log then reaches that stamp, and all that it commits afterwards is later.
+    pub async fn close_time(&self, zone: ShardId, stamp: Stamp) -> Result<()> {
+        let mut writer = self.map().await?.placement(zone).writer;
+        self.ask_writer(zone, Ask::Close(zone, stamp), &mut writer).await.map(drop)
     }
 
     /// Asks until it is answered. `writer` is where to try first, and is left at where that was.

@@ -28,8 +28,13 @@ impl Latencies {
         Self::with_digits(2)
     }
 
+    /// Within 7%, and small enough to keep for each zone and slice of time.
+    pub fn rough() -> Self {
+        Self::with_digits(1)
+    }
+
     fn with_digits(digits: u8) -> Self {
-        let micros = Histogram::new(digits).expect("a histogram can have two or three digits");
+        let micros = Histogram::new(digits).expect("a histogram can have up to three digits");
         Self { micros, longest_us: 0, infinite_weight: 0, samples: 0, unfinished: 0 }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::Batch;
 use zonedb_model::schema::{Game, Schema};
-use zonedb_model::{Grid, Moment, Position, Row, ShardId, Timestamp, codec};
+use zonedb_model::{Grid, Moment, Position, Row, ShardId, Stamp, Timestamp, codec};
 
 const JOINED_AT_ONCE: usize = 128;
 
@@ -161,6 +161,30 @@ impl ShardLog {
                 ..Batch::default()
             };
             self.batches.splice(first.., [joined]);
+        }
+    }
+
+    /// Drops the transactions that are stamped after `cut`. Whatever a transaction takes from another shard was sent at an
+    /// earlier stamp. So logs that all reach one stamp, and are ended there, hold the sending of all that they take.
+    pub fn end_at(&mut self, cut: Stamp) {
+        let whole = self.batches.partition_point(|batch| batch.stamp <= cut);
+        let Some(last) = self.batches.drain(whole..).next() else { return };
+        let (mut kept, mut txns, mut stories) =
+            (Batch { first: last.first, ..Batch::default() }, vec![], vec![]);
+        for pair in last.txns().zip(last.stories()) {
+            let (Ok(txn), Ok(story)) = pair else {
+                // The audit reports a malformed batch.
+                return self.batches.push(last.clone());
+            };
+            if txn.stamp > cut {
+                break;
+            }
+            (kept.count, kept.stamp) = (kept.count + 1, txn.stamp);
+            codec::append(&txn, &mut txns);
+            codec::append(&story, &mut stories);
+        }
+        if kept.count > 0 {
+            self.batches.push(Batch { txns: txns.into(), stories: stories.into(), ..kept });
         }
     }
 }

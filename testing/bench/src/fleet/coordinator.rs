@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
-use zonedb_model::Moment;
+use zonedb_model::{Moment, Stamp};
 
 /// How long machines may take to be started, all together.
 pub const JOIN_LIMIT: Duration = Duration::from_secs(600);
@@ -39,6 +39,8 @@ pub enum Phase {
     Listening,
     /// Its bots have their results.
     Ready,
+    /// Its bots have stopped.
+    Played,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub struct Heartbeat {
     pub phase: Phase,
     /// How many of its bots are connected to each URL.
     pub clients: Vec<(String, u64)>,
+    /// The highest stamp in its logs, once they hold all that any bot has seen.
+    pub reached: Option<Stamp>,
     pub failure: Option<String>,
 }
 
@@ -59,6 +63,10 @@ pub struct Board {
     pub is_set_up: bool,
     pub zero: Option<Moment>,
     pub strikes: Vec<Strike>,
+    /// All bots have stopped.
+    pub is_played: bool,
+    /// The stamp at which every part ends its logs.
+    pub cut: Option<Stamp>,
     /// The report is written.
     pub is_finished: bool,
     pub failure: Option<String>,
@@ -110,10 +118,10 @@ impl Coordinator {
     /// Takes the run from its start to its report.
     pub async fn direct(&self, run: &Run<'_>, faults: &[OutsideFault], outputs: &Outputs) -> Result<Grade> {
         let Run { plan, operator, topology, progress, .. } = run;
-        let reached = |phase| {
-            move |state: &State, machine| state.heard.get(&machine).is_some_and(|it| it.0.phase >= phase)
+        let is_listening = |state: &State, machine| {
+            state.heard.get(&machine).is_some_and(|it| it.0.phase >= Phase::Listening)
         };
-        self.wait_for(run, "every machine's servers to start", reached(Phase::Listening)).await?;
+        self.wait_for(run, "every machine's servers to start", is_listening).await?;
         progress.step("founding the cluster");
         found_world(plan, operator, topology.gateway_threads()).await?;
         progress.step("loading the world");
@@ -121,10 +129,7 @@ impl Coordinator {
         await_stillness(operator, &Vec::from_iter(plan.grid.shards())).await?;
         self.state().board.is_set_up = true;
 
-        let is_ready = |state: &State, machine: usize| {
-            !run.hosts.machines[machine].has_bots || reached(Phase::Ready)(state, machine)
-        };
-        self.wait_for(run, "every machine's bots to connect", is_ready).await?;
+        self.wait_for_parts(run, "every machine's bots to connect", |it| it.phase >= Phase::Ready).await?;
         let (map, zero) = (operator.map().await?, now() + NOTICE);
         let end = zero + plan.duration();
         self.state().board.zero = Some(zero);
@@ -142,6 +147,12 @@ impl Coordinator {
             injuries.extend(fault.injuries(&map, topology, zero)?);
         }
         self.injuries.get_or_init(|| injuries);
+
+        self.wait_for_parts(run, "every machine's bots to stop", |it| it.phase >= Phase::Played).await?;
+        self.state().board.is_played = true;
+        self.wait_for_parts(run, "the ends of every machine's logs", |it| it.reached.is_some()).await?;
+        let cut = self.state().heard.values().filter_map(|(heartbeat, _)| heartbeat.reached).max();
+        self.state().board.cut = cut;
 
         let has_handed_in = |state: &State, machine: usize| {
             let is_down =
@@ -169,6 +180,14 @@ impl Coordinator {
             target: run.hosts.machines[machine].name.clone(),
         };
         during.map(fault).collect()
+    }
+
+    /// Waits for the machines that have bots.
+    async fn wait_for_parts(&self, run: &Run<'_>, what: &str, is_done: fn(&Heartbeat) -> bool) -> Result<()> {
+        let is_done = |state: &State, machine: usize| {
+            !run.hosts.machines[machine].has_bots || is_done(&state.heard[&machine].0)
+        };
+        self.wait_for(run, what, is_done).await
     }
 
     async fn wait_for(

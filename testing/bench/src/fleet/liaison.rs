@@ -10,7 +10,7 @@ use crate::host;
 use anyhow::{Error, Result, anyhow};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use zonedb_model::Moment;
+use zonedb_model::{Moment, Stamp};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 const REPLY_LIMIT: Duration = Duration::from_secs(5);
@@ -117,6 +117,18 @@ impl Liaison {
 
     pub fn set_phase(&self, phase: Phase) {
         self.state().heartbeat.phase = phase;
+    }
+
+    /// Says that this machine's bots have stopped, and waits until all have.
+    pub async fn await_all_bots(&self) {
+        self.set_phase(Phase::Played);
+        self.until(|board| board.is_played.then_some(())).await;
+    }
+
+    /// Takes the highest stamp in this part's logs, and returns the highest in any part's.
+    pub async fn agree_on_cut(&self, reached: Stamp) -> Stamp {
+        self.state().heartbeat.reached = Some(reached);
+        self.until(|board| board.cut).await
     }
 
     pub fn set_clients(&self, clients: Vec<(String, u64)>) {

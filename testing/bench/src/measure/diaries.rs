@@ -20,7 +20,11 @@ impl Survey<'_> {
                 second.calls += 1;
                 second.commits += u64::from(call.ending == Ending::Committed);
                 if !diary.was_away(call.scheduled, call.answered.unwrap_or(self.end)) {
-                    second.ack.record(call.answered.map(|answered| answered - call.scheduled), 1);
+                    let latency = call.answered.map(|answered| answered - call.scheduled);
+                    second.ack.record(latency, 1);
+                    if let Some(at) = self.after_warmup(call.scheduled) {
+                        sums.ack_by_zone.record(call.shard, at, latency, 1);
+                    }
                 }
             }
         });

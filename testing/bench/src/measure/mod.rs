@@ -5,9 +5,11 @@
 mod diaries;
 mod series;
 mod views;
+mod zones;
 
 pub use series::{Figure, SLICE, all_series};
 pub use views::{Lookup, Sending, sendings_of};
+pub use zones::{ByZone, Spell};
 
 use crate::bots::diary::{Diary, Tally};
 use crate::cluster::Injury;
@@ -35,7 +37,7 @@ pub struct Outcome {
     pub players: u64,
     pub faults: Vec<FaultMark>,
     pub footprints: Vec<Footprint>,
-    /// One for each machine of a run on separate machines.
+    /// One for each machine, unless the cluster was started by hand.
     pub hosts: Vec<MachineLoad>,
     /// Servers that ended by themselves.
     pub deaths: Vec<String>,
@@ -75,6 +77,9 @@ pub struct Sums {
     pub figures: Vec<Figure>,
     /// By the second in which a call was scheduled.
     pub timeline: Vec<Second>,
+    /// `view_ms` by the observer's zone, and `ack_ms` by the zone in which the call ran. Both begin at the warm-up's end.
+    pub view_by_zone: ByZone,
+    pub ack_by_zone: ByZone,
     /// Changes that an observer was owed and that were not timed, since this part could not learn when their calls were scheduled.
     pub untimed: u64,
 }
@@ -91,7 +96,8 @@ impl Sums {
     fn new(plan: &Plan, series: usize) -> Self {
         let second = Second { view: Latencies::coarse(), ack: Latencies::coarse(), calls: 0, commits: 0 };
         let timeline = vec![second; plan.workload.duration.ceil() as usize];
-        Self { figures: vec![Figure::default(); series], timeline, untimed: 0 }
+        let (view_by_zone, ack_by_zone) = Default::default();
+        Self { figures: vec![Figure::default(); series], timeline, view_by_zone, ack_by_zone, untimed: 0 }
     }
 
     fn merge(mut self, other: Self) -> Self {
@@ -102,6 +108,8 @@ impl Sums {
             mine.calls += theirs.calls;
             mine.commits += theirs.commits;
         }
+        self.view_by_zone.absorb(other.view_by_zone);
+        self.ack_by_zone.absorb(other.ack_by_zone);
         self.untimed += other.untimed;
         self
     }
@@ -151,6 +159,11 @@ impl Survey<'_> {
         &mut sums.timeline[((scheduled - self.recording.zero).as_secs()) as usize]
     }
 
+    /// The time from time 0, unless that falls in the warm-up.
+    fn after_warmup(&self, scheduled: Moment) -> Option<Duration> {
+        Some(scheduled - self.recording.zero).filter(|at| at.as_secs_f64() >= self.plan.workload.warmup)
+    }
+
     /// Adds up what `add` makes of each of `count` bots, on all cores.
     fn over_bots(&self, count: usize, add: impl Fn(usize, &mut Sums) + Sync) -> Sums {
         let (threads, empty) = (rayon::current_num_threads(), || Sums::new(self.plan, self.selectors.len()));
@@ -198,7 +211,7 @@ pub fn judge(recording: &Recording, lookup: Option<&Lookup>) -> Result<Outcome> 
         faults: injuries.iter().map(|injury| FaultMark::of(injury, *zero)).collect(),
         tally: recording.tally.clone(),
         footprints: recording.footprints.clone(),
-        hosts: Vec::new(),
+        hosts: recording.host.iter().cloned().collect(),
         deaths: recording.deaths.clone(),
     })
 }

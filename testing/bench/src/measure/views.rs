@@ -117,6 +117,7 @@ impl Survey<'_> {
             {
                 return;
             }
+            let zone = diary.zones_between(end, end).next();
             let hurt = if choosy == 0 { 0 } else { bits(batch, |one| !one.spares_shards(frontier.shards())) };
             for owed in owed {
                 let Some(&Some(Sending { scheduled, series })) = sendings.get(owed.deed as usize) else {
@@ -131,6 +132,9 @@ impl Survey<'_> {
                 let latency = applied.map(|applied| applied - scheduled);
                 if first {
                     self.second(sums, scheduled).view.record(latency, weight);
+                    if let Some((zone, at)) = zone.zip(self.after_warmup(scheduled)) {
+                        sums.view_by_zone.record(zone, at, latency, weight);
+                    }
                 }
                 let slice = ((scheduled - self.recording.zero).as_secs() / SLICE.as_secs()) as usize;
                 let mut left = series & of_group & !hurt;

@@ -53,9 +53,21 @@ pub struct Reading {
     pub links: Option<f64>,
     /// Those that a node serves, or that a gateway takes.
     pub feeds: Option<f64>,
+    /// A gateway's mirrors, added up over its threads.
+    pub mirrors: Option<f64>,
     /// The rest are totals since the process started.
     pub link_writes: Option<f64>,
     pub link_bytes: Option<f64>,
+    /// On all its links. A node's include the little that the bench itself sends.
+    pub link_bytes_received: Option<f64>,
+    /// The parts of those two that a gateway exchanges with nodes.
+    pub bytes_to_nodes: Option<f64>,
+    pub bytes_from_nodes: Option<f64>,
+    /// Those that a node's writers made, and those that a gateway's threads applied to mirrors.
+    pub transactions: Option<f64>,
+    pub mirrored_transactions: Option<f64>,
+    /// Clients that an edge moved to another gateway thread for any reason, or that a gateway handed over.
+    pub moves: Option<f64>,
     pub client_writes: Option<f64>,
     pub late_streams: Option<f64>,
     answers: Option<f64>,
@@ -83,11 +95,38 @@ impl Reading {
             link_bytes: sum(|name| {
                 name.ends_with("link_sent_bytes_total") || name == "peer_sent_bytes_total"
             }),
+            mirrors: sum(|name| name == "gateway_mirrors"),
+            link_bytes_received: sum(|name| {
+                name.ends_with("link_received_bytes_total") || name == "peer_received_bytes_total"
+            }),
+            bytes_to_nodes: sum(|name| name == "peer_sent_bytes_total"),
+            bytes_from_nodes: sum(|name| name == "peer_received_bytes_total"),
+            transactions: sum(|name| name == "transactions_total"),
+            mirrored_transactions: sum(|name| name == "gateway_mirrored_transactions_total"),
+            moves: sum(|name| name.ends_with("_hand_overs_total") || name == "edge_failovers_total"),
             client_writes: sum(|name| name == "gateway_writes_total" || name == "edge_writes_total"),
             late_streams: sum(|name| name == "gateway_late_streams_total"),
             answers: sum(|name| name == "answers_total"),
             answer_microseconds: sum(|name| name == "answer_microseconds_total"),
         }
+    }
+}
+
+/// Some of one server's readings, in order.
+#[derive(Clone, Copy)]
+pub struct Readings<'a>(pub &'a [Reading]);
+
+impl Readings<'_> {
+    /// How much a total rose, leaving out the times in which the server restarted.
+    pub fn growth(self, total: fn(&Reading) -> Option<f64>) -> Option<f64> {
+        let pairs = self.0.windows(2).filter(|pair| pair[0].pid == pair[1].pid);
+        pairs.filter_map(|pair| Some(total(&pair[1])? - total(&pair[0])?)).reduce(|a, b| a + b)
+    }
+
+    /// That growth for each second from the first reading to the last. Other servers do its work while it is down, so
+    /// these rates add up to the cluster's.
+    pub fn rate(self, total: fn(&Reading) -> Option<f64>) -> Option<f64> {
+        Some(self.growth(total)? / (self.0.last()?.at - self.0.first()?.at))
     }
 }
 
@@ -132,6 +171,11 @@ impl Footprint {
         self.readings.iter().filter_map(gauge).reduce(f64::max)
     }
 
+    /// Its readings up to that many seconds from time 0.
+    pub fn readings_until(&self, until: f64) -> Readings<'_> {
+        Readings(&self.readings[..self.readings.partition_point(|reading| reading.at <= until)])
+    }
+
     pub fn per_second(&self, total: fn(&Reading) -> Option<f64>) -> Option<f64> {
         Some(self.growth(total)? / self.growth(|reading| Some(reading.at))?)
     }
@@ -142,10 +186,8 @@ impl Footprint {
         Some(self.growth(|reading| reading.answer_microseconds)? / answers / 1000.0)
     }
 
-    /// How much a total rose, leaving out the times in which the server restarted.
     fn growth(&self, total: fn(&Reading) -> Option<f64>) -> Option<f64> {
-        let pairs = self.readings.windows(2).filter(|pair| pair[0].pid == pair[1].pid);
-        pairs.filter_map(|pair| Some(total(&pair[1])? - total(&pair[0])?)).reduce(|a, b| a + b)
+        Readings(&self.readings).growth(total)
     }
 
     /// `data` is a node's folder. It has a file for each shard, so it is measured only once a second.

@@ -1,7 +1,12 @@
 //! The shards' committed logs, followed while the bots play, since the nodes trim them.
+//!
+//! All logs are ended at one stamp. A world may still be committing at the end, and a log that went on for longer than
+//! another would take messages that the other had not been seen to send.
 
 use super::spool::Spool;
+use crate::fleet::Liaison;
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -9,7 +14,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use zonedb_checker::{FeedSnapshot, ShardLog};
-use zonedb_model::{Position, ShardId};
+use zonedb_model::{Position, ShardId, Stamp};
 use zonedb_operator::{Operator, Tail, TailFrom, Tailed};
 
 const FEED_SNAPSHOTS_LIMIT: Duration = Duration::from_secs(300);
@@ -20,19 +25,26 @@ type FeedSnapshots = BTreeMap<ShardId, FeedSnapshot>;
 
 struct Logs {
     /// Each shard's first feed snapshot, and how far its log has come.
-    shards: BTreeMap<ShardId, (FeedSnapshot, Position)>,
+    shards: BTreeMap<ShardId, (FeedSnapshot, End)>,
     spool: Spool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct End {
+    position: Position,
+    stamp: Stamp,
 }
 
 impl Logs {
     fn add(&mut self, tailed: Tailed) -> Result<()> {
         match tailed {
             Tailed::FeedSnapshot { shard, rows, outline } => {
-                let position = outline.position;
-                self.shards.insert(shard, (FeedSnapshot { rows, outline }, position));
+                let end = End { position: outline.position, stamp: outline.stamp };
+                self.shards.insert(shard, (FeedSnapshot { rows, outline }, end));
             }
             Tailed::Batch { shard, batch } => {
-                self.shards.get_mut(&shard).expect("a picture comes first").1 = batch.last();
+                let (_, end) = self.shards.get_mut(&shard).expect("a picture comes first");
+                *end = End { position: batch.last(), stamp: batch.stamp };
                 self.spool.push(shard, &batch)?;
             }
         }
@@ -80,9 +92,17 @@ impl Recorder {
         Self { operator: operator.clone(), logs, following }
     }
 
-    /// Takes a last feed snapshot of the `audited` shards, and waits until the logs reach all that is committed.
-    /// If they never do, they are returned as they are, for the checker to find what is missing.
-    pub async fn finish(mut self, audited: &[ShardId]) -> Result<(Vec<ShardLog>, bool)> {
+    /// Takes a last feed snapshot of the `audited` shards, and ends the logs at a stamp that covers all that is committed.
+    /// With a `liaison`, all parts choose the same stamp. Also returns whether every log has reached it. One that has not is
+    /// returned as it is, for the checker to find what is missing.
+    pub async fn finish(
+        mut self,
+        audited: &[ShardId],
+        liaison: Option<&Liaison>,
+    ) -> Result<(Vec<ShardLog>, bool)> {
+        if let Some(liaison) = liaison {
+            liaison.await_all_bots().await;
+        }
         let (mut tail, mut last) = (feed_snapshots_of(&self.operator, audited), FeedSnapshots::new());
         let mut whole = timeout(ENDS_LIMIT, async {
             while last.len() < audited.len()
@@ -97,22 +117,52 @@ impl Recorder {
         .is_ok();
         drop(tail);
         whole &= timeout(ENDS_LIMIT, self.catch_up(&last)).await.is_ok();
+        let reached = self.ends().into_values().map(|end| end.stamp).max().unwrap_or_default();
+        let cut = match liaison {
+            Some(liaison) => liaison.agree_on_cut(reached).await,
+            None => reached,
+        };
+        whole &= timeout(ENDS_LIMIT, self.reach(cut)).await.is_ok();
         if let Some(ended) = self.following.try_join_next() {
             ended??;
         }
         self.following.shutdown().await;
         let Logs { shards, spool } = &mut *self.logs.lock().expect("no holder panics");
-        let log = |(shard, (start, end))| {
-            let later = last.remove(&shard).filter(|feed_snapshot| feed_snapshot.outline.position <= end);
+        let log = |(shard, (start, end)): (_, (_, End))| {
+            let later =
+                last.remove(&shard).filter(|feed_snapshot| feed_snapshot.outline.position <= end.position);
             ShardLog { shard, start, later: later.into_iter().collect(), ..ShardLog::default() }
         };
         let mut logs: Vec<_> = std::mem::take(shards).into_iter().map(log).collect();
         spool.unwind(logs.iter_mut())?;
+        logs.iter_mut().for_each(|log| log.end_at(cut));
         Ok((logs, whole))
     }
 
+    fn ends(&self) -> BTreeMap<ShardId, End> {
+        self.logs.lock().expect("no holder panics").shards.iter().map(|(shard, it)| (*shard, it.1)).collect()
+    }
+
+    async fn until(&self, shard: ShardId, is_reached: impl Fn(End) -> bool) {
+        while !is_reached(self.logs.lock().expect("no holder panics").shards[&shard].1) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Has each zone that is short of `cut` close its time, since it could otherwise yet commit something earlier.
+    async fn reach(&self, cut: Stamp) {
+        let short = self.ends().into_iter().filter(|(_, end)| end.stamp < cut);
+        let reach = async |(shard, _)| {
+            while self.operator.close_time(shard, cut).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            self.until(shard, |end| end.stamp >= cut).await;
+        };
+        join_all(short.map(reach)).await;
+    }
+
     async fn catch_up(&self, feed_snapshots: &FeedSnapshots) {
-        let shards: Vec<_> = self.logs.lock().expect("no holder panics").shards.keys().copied().collect();
+        let shards: Vec<_> = self.ends().into_keys().collect();
         let status = loop {
             match self.operator.status().await {
                 Ok(status) if shards.iter().all(|shard| status.writer(*shard).is_some()) => break status,
@@ -122,9 +172,7 @@ impl Recorder {
         for shard in shards {
             let snapshotted = feed_snapshots.get(&shard).map(|feed_snapshot| feed_snapshot.outline.position);
             let wanted = status.position(shard).max(snapshotted).unwrap_or_default();
-            while self.logs.lock().expect("no holder panics").shards[&shard].1 < wanted {
-                sleep(Duration::from_millis(10)).await;
-            }
+            self.until(shard, |end| end.position >= wanted).await;
         }
     }
 }

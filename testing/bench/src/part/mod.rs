@@ -12,7 +12,7 @@ mod servers;
 mod spool;
 
 pub use crew::work;
-pub use footprint::Footprint;
+pub use footprint::{Footprint, Reading};
 pub use histograms::Histogram;
 pub use logs::{Recorder, await_stillness};
 pub use machine::{InterfaceLoad, MachineLoad, MachineWatch};
@@ -96,6 +96,8 @@ pub struct Recording {
     pub tally: Tally,
     pub injuries: Vec<Injury>,
     pub footprints: Vec<Footprint>,
+    /// This machine's load, if the whole cluster is here.
+    pub host: Option<MachineLoad>,
     pub deaths: Vec<String>,
 }
 
@@ -155,9 +157,14 @@ pub async fn play(
     };
 
     progress.step("fetching the ends of the logs");
-    let (logs, whole) = recorder.finish(&share.audited).await?;
+    let liaison = if let Servers::Coordinated(liaison) = stage.servers { Some(liaison) } else { None };
+    let (logs, whole) = recorder.finish(&share.audited, liaison).await?;
     watch.look_for_deaths();
-    let Watch { crew, servers, footprints, .. } = watch;
+    let Watch { crew, servers, footprints, machine, .. } = watch;
+    let host = servers.is_some().then(|| MachineLoad {
+        server_cores: plan.workload.cluster.machines as usize,
+        ..machine.load("this one", "all".into(), plan)
+    });
     let (of_servers, deaths) =
         servers.map(|(_, servers)| (servers.footprints, servers.deaths)).unwrap_or_default();
     let footprints = [of_servers, footprints].concat();
@@ -186,6 +193,7 @@ pub async fn play(
         tally: harvest.tally,
         injuries,
         footprints,
+        host,
         deaths,
     })
 }
@@ -200,6 +208,7 @@ struct Watch<'a> {
     servers: Option<(&'a RefCell<Cluster>, ServerWatch)>,
     /// The bots', and then this process's.
     footprints: Vec<Footprint>,
+    machine: MachineWatch,
 }
 
 impl<'a> Watch<'a> {
@@ -211,7 +220,7 @@ impl<'a> Watch<'a> {
         let bots =
             (1..=crew.pids().count()).map(|number| Footprint::new(format!("bots{number}"), Trade::Bots));
         let footprints = bots.chain([Footprint::new("recorder".to_owned(), Trade::Recorder)]).collect();
-        Ok(Self { plan, stage, scoreboard, crew, servers, footprints })
+        Ok(Self { plan, stage, scoreboard, crew, servers, footprints, machine: MachineWatch::default() })
     }
 
     /// Returns time 0.
@@ -268,6 +277,7 @@ impl<'a> Watch<'a> {
                 before = (now(), commits);
             }
             if let Some((cluster, servers)) = &mut self.servers {
+                self.machine.sample(elapsed.as_secs_f64());
                 servers.sample(cluster, elapsed.as_secs_f64()).await;
             }
             sleep(TICK).await;

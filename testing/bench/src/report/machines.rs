@@ -1,9 +1,30 @@
 //! The tables of a report that show what grows with a cluster: each machine's load, and each server's links.
 
 use super::{ProcessRow, Report};
-use crate::part::InterfaceLoad;
+use crate::part::{InterfaceLoad, MachineLoad};
 use crate::trade::Trade;
+use serde::Serialize;
 use std::fmt::{Formatter, Result};
+
+/// The share of their cores' time in which virtual machines waited for their hosts.
+#[derive(Serialize)]
+pub(super) struct Stolen {
+    percent: f64,
+    worst_host: String,
+    worst_percent: f64,
+}
+
+impl Stolen {
+    pub(super) fn of(hosts: &[MachineLoad]) -> Self {
+        let percent = |hosts: &[MachineLoad]| {
+            let cores: usize = hosts.iter().map(|host| host.cores).sum();
+            hosts.iter().map(|host| 100.0 * host.stolen_cores / cores.max(1) as f64).fold(0.0, |a, b| a + b)
+        };
+        let worst = hosts.chunks(1).max_by(|a, b| percent(a).total_cmp(&percent(b))).unwrap_or_default();
+        let worst_host = worst.first().map(|host| host.name.clone()).unwrap_or_default();
+        Self { percent: percent(hosts), worst_host, worst_percent: percent(worst) }
+    }
+}
 
 impl Report {
     /// The median and the highest of each kind of server. The JSON has every process.
@@ -58,6 +79,12 @@ impl Report {
             writeln!(f, " {:11.0} {:11.2}", loopback.packets_sent, host.clock_error_ms)?;
         }
         writeln!(f, "traffic is for each second; `servers` are the cores that count as server cores")?;
+        let Stolen { percent, worst_host, worst_percent } = &self.stolen;
+        write!(f, "stolen by the machines' hosts: {percent:.1}% of all processor time")?;
+        if self.hosts.len() == 1 {
+            return writeln!(f);
+        }
+        writeln!(f, ", and {worst_percent:.1}% of {worst_host}'s")?;
         writeln!(
             f,
             "a time from one machine of bots to another is wrong by at most {:.2} ms",

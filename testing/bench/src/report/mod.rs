@@ -3,6 +3,7 @@
 mod gateways;
 mod html;
 mod machines;
+mod spans;
 mod stages;
 mod text;
 
@@ -16,7 +17,9 @@ use crate::trade::Trade;
 use crate::workload::{Expect, Metric, Options};
 use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;
+use machines::Stolen;
 use serde::{Serialize, Serializer};
+use spans::Span;
 use stages::StageRow;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -59,12 +62,14 @@ pub struct Report {
     worst_five_seconds: Option<(usize, Amount)>,
     totals: BTreeMap<String, Amount>,
     per_second: Rates,
+    spans: Vec<Span>,
     groups: Vec<GroupRow>,
     by_gateway: Vec<GatewayRow>,
     stages: Vec<StageRow>,
     processes: Vec<ProcessRow>,
-    /// The machines of a run on separate machines.
+    /// Every machine, unless the cluster was started by hand.
     hosts: Vec<MachineLoad>,
+    stolen: Stolen,
     /// The most by which the clocks of any two machines of bots may have differed.
     clock_error_ms: f64,
     last_hop_was_loopback: bool,
@@ -264,6 +269,8 @@ impl Report {
                 .collect(),
             worst_five_seconds: worst_five_seconds(&outcome.sums.timeline, &window),
             per_second: Rates::of(&outcome, calls, &totals, &window),
+            spans: Span::all(&plan, &outcome),
+            stolen: Stolen::of(&outcome.hosts),
             groups: group_rows(&plan, &outcome, &totals),
             totals,
             stages: StageRow::all(&outcome.footprints),

@@ -1,6 +1,6 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
-use super::{Amount, Expectation, GatewayRow, Grade, Report, Spread, StageRow};
+use super::{Amount, Expectation, GatewayRow, Grade, Report, Span, Spread, StageRow};
 use crate::trade::Trade;
 use std::fmt::{Display, Formatter, Result};
 
@@ -51,6 +51,7 @@ impl Display for Report {
         }
         StageRow::write_all(&self.stages, f)?;
         self.write_load(f)?;
+        Span::write_all(&self.spans, f)?;
         self.write_processes(f)?;
         GatewayRow::write_all(if self.edges > 0 { "edge" } else { "gateway" }, &self.by_gateway, f)?;
         self.write_machines(f)?;
@@ -122,6 +123,11 @@ impl Report {
                 "{role:<8} {cores:5.2} {given:<6} cores, at most {peak:5.0} MiB each; % of a core each: {}",
                 each.join(" ")
             )?;
+            if all[0].role.is_server() {
+                let peaks: Vec<_> =
+                    all.iter().map(|process| format!("{:.0}", process.peak_memory_mib)).collect();
+                writeln!(f, "{:<8} peak MiB of each: {}", "", peaks.join(" "))?;
+            }
         }
         self.write_links(f)?;
         let busy: f64 = self.processes.iter().filter(|it| it.role.is_server()).map(|it| it.cores).sum();

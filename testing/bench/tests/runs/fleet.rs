@@ -1,6 +1,6 @@
 //! Runs on separate machines, each of which is a loopback address here.
 
-use crate::support::{Run, expect_exit, read_json, start, turn, wait_for, workload};
+use crate::support::{Run, expect_exit, last_stamps, read_json, start, turn, wait_for, workload};
 use serde_json::Value;
 use std::process::Child;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -30,7 +30,7 @@ impl Fleet {
         let (name, out) = (format!("--as={}", self.names[machine]), format!("--out=out{machine}"));
         let args =
             ["machine", &self.workload, "--hosts=hosts", "--secret=s", "--no-pin", "--cold", &name, &out];
-        start(self.folder.path(), &[&args, options].concat())
+        start(self.folder.path(), &[&args[..], &[&format!("--record=record{machine}")], options].concat())
     }
 
     /// The coordinator is started last.
@@ -67,6 +67,16 @@ fn machines_apply_the_workloads_events_and_the_parts_know_which_they_hit() {
         assert!(figures.iter().all(|figure| *figure > Some(0.0)), "{process}");
     }
     assert_eq!(list(&report, "hosts").filter(|host| host["busy_cores"].as_f64() > Some(0.0)).count(), 7);
+
+    let whole_run = list(&report, "spans").last().unwrap();
+    for figure in ["mirrors_a_thread", "copies_of_a_transaction", "nodes_send_kb_per_player_second"] {
+        assert!(whole_run[figure].as_f64() > Some(0.0), "{whole_run}");
+    }
+    assert!(whole_run["worst_zone_view"]["p99"].as_f64() > Some(0.0), "{whole_run}");
+    let [first, second] = ["record0", "record1"].map(|name| {
+        last_stamps(&zonedb_bench::load(&fleet.folder.path().join(name)).unwrap()).into_iter().max()
+    });
+    assert_eq!(first, second, "the parts end their logs at different stamps");
 }
 
 #[test]

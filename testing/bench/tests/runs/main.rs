@@ -3,6 +3,7 @@
 //! Nothing here judges speed: the bounds on time are lower ones, which a busy machine cannot break.
 
 mod command;
+mod cuts;
 mod fleet;
 mod habits;
 mod hosts;

@@ -9,7 +9,7 @@ use zonedb_bench::Recording;
 use zonedb_bench::diary::Diary;
 use zonedb_checker::{Event, Transcript};
 use zonedb_format::log::{Change, Story, Txn};
-use zonedb_model::{Cells, Moment, Point, RowId, Value};
+use zonedb_model::{Cells, Moment, Point, RowId, Stamp, Value};
 use zonedb_protocol::{Call, ClientMessage};
 
 const BENCH: &str = env!("CARGO_BIN_EXE_zonedb-bench");
@@ -73,6 +73,11 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 
 pub fn read_json(path: &Path) -> serde_json::Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// The stamp at which each log ends.
+pub fn last_stamps(recording: &Recording) -> Vec<Stamp> {
+    recording.record.logs.iter().map(|log| log.batches.last().unwrap().stamp).collect()
 }
 
 /// A run that exited with 0.
