@@ -38,7 +38,7 @@ WHEN_IDLE = ["chrt", "--idle", "0"]
 MEMORY_FOLDER, MEMORY_FOLDER_BYTES = Path("/dev/shm"), 8 << 30
 # A step that starts servers mostly waits for them, but needs cores at once when they wake up.
 CORES_A_STEP_WITH_SERVERS = 6
-# The Rust tests take ports from 10,000 to 19,999, the TypeScript tests those above, and the C# tests those from 9,000.
+# The C# tests take ports from 8,000, the Rust tests from 9,700, and the TypeScript tests from 22,000.
 AUDIT_PORTS, SHORT_AUDIT_PORT, KNOWN_BUGS_PORT = "2000-3999", "4000", "4200"
 
 

@@ -105,7 +105,7 @@ namespace ZoneDb.Tests
         {
             while (true)
             {
-                int port = random.Next(9000, 10000);
+                int port = random.Next(8000, 9000);
                 if (!ports.Add(port)) continue;
                 var probe = new TcpListener(IPAddress.Loopback, port);
                 try { probe.Start(); }

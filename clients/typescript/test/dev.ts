@@ -123,7 +123,7 @@ export class Dev {
  * hands out. Each test file holds the UDP port of the same number, so that no other takes them while a server is dead.
  */
 async function freePort(): Promise<number> {
-  const port = 20_000 + 10 * Math.floor(Math.random() * 1000);
+  const port = 22_000 + 10 * Math.floor(Math.random() * 1000);
   const held = createSocket("udp4").bind(port, "127.0.0.1").unref();
   const server = createServer().listen(port, "127.0.0.1");
   const results = await Promise.allSettled([once(held, "listening"), once(server, "listening")]);
