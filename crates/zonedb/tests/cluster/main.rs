@@ -34,6 +34,7 @@ mod monitoring;
 mod moves;
 mod odd_rows;
 mod old_folders;
+mod old_worlds;
 mod operating;
 mod peers;
 mod pitfalls;

@@ -15,15 +15,36 @@ use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 use zonedb_model::{Key, ShardId};
 use zonedb_operator::Operator;
 
-fn fixture(format: u32) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}"))
+#[derive(Clone, Copy)]
+pub struct Fixture {
+    pub folder: &'static str,
+    /// The port of the first node, by the stored map.
+    pub first_port: u16,
+    pub rows_a_zone: usize,
 }
+
+impl Fixture {
+    pub fn file(self, name: &str) -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(self.folder).join(name)
+    }
+
+    pub fn unpack(self, archive: &str, place: &Path) {
+        let mut tar = Command::new("tar");
+        tar.arg("-xzf").arg(self.file(archive)).arg("-C").arg(place);
+        assert!(tar.status().unwrap().success());
+    }
+}
+
+/// Props, players and swords.
+pub const ROWS_A_ZONE: usize = 500 + 2 + 2;
+pub const FORMAT_2: Fixture = Fixture { folder: "format-2", first_port: 9701, rows_a_zone: ROWS_A_ZONE };
+pub const FORMAT_3: Fixture = Fixture { folder: "format-3", first_port: 21701, rows_a_zone: ROWS_A_ZONE };
+pub const FORMAT_4: Fixture = Fixture { folder: "format-4", first_port: 21711, rows_a_zone: ROWS_A_ZONE };
 
 /// The stopped nodes of the fixture, at the addresses that their map has for them. The socket keeps other tests
 /// from using those addresses at the same time.
-pub async fn old_cluster(format: u32) -> (Cluster, UdpSocket) {
-    let first_port = [9701, 21701, 21711][format as usize - 2];
-    let address = |index: usize| SocketAddr::from(([127, 0, 0, 1], first_port + index as u16));
+pub async fn old_cluster(fixture: Fixture) -> (Cluster, UdpSocket) {
+    let address = |index: usize| SocketAddr::from(([127, 0, 0, 1], fixture.first_port + index as u16));
     let held = eventually("the fixture's ports", async || UdpSocket::bind(address(0)).ok()).await;
     let mut cluster = Cluster::unfounded(Shape { game: None, ..Shape::default() });
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
@@ -35,30 +56,23 @@ pub async fn old_cluster(format: u32) -> (Cluster, UdpSocket) {
     let join = cluster.join();
     cluster.nodes.iter_mut().for_each(|node| node.set("--join", &join));
     cluster.operator = Operator::new(join.split(',').map(Into::into).collect(), crate::harness::ADMIN_TOKEN);
-    unpack(format, cluster.folder());
+    fixture.unpack("folders.tar.gz", cluster.folder());
     (cluster, held)
-}
-
-/// Puts the fixture's three data folders into `place`.
-pub fn unpack(format: u32, place: &Path) {
-    let mut tar = Command::new("tar");
-    tar.arg("-xzf").arg(fixture(format).join("folders.tar.gz")).arg("-C").arg(place);
-    assert!(tar.status().unwrap().success());
 }
 
 #[tokio::test]
 async fn folders_of_format_2_open_with_their_rows_timers_call_records_and_game() {
-    open_in_place(2).await;
+    open_in_place(FORMAT_2).await;
 }
 
 #[tokio::test]
 async fn so_do_folders_of_format_3() {
-    open_in_place(3).await;
+    open_in_place(FORMAT_3).await;
 }
 
 #[tokio::test]
 async fn so_do_folders_of_format_4() {
-    open_in_place(4).await;
+    open_in_place(FORMAT_4).await;
 }
 
 /// The bug backup-27 is open: going back to release 0.2 needs copies of the folders, and loses everything since.
@@ -66,7 +80,7 @@ async fn so_do_folders_of_format_4() {
 #[should_panic(expected = "release 0.2 refuses this folder")]
 async fn a_folder_of_release_0_2_keeps_a_format_that_it_can_read() {
     let _turn = take_turn().await;
-    let (mut cluster, _ports) = old_cluster(4).await;
+    let (mut cluster, _ports) = old_cluster(FORMAT_4).await;
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.wait_ready().await;
     let identity = std::fs::read_to_string(cluster.nodes[0].data.join("identity.toml")).unwrap();
@@ -79,7 +93,7 @@ async fn a_folder_is_not_converted_while_a_node_of_its_release_is_running() {
     use tokio::io::AsyncWriteExt;
     use zonedb_format::handshake::{Hello, Refusal};
     let folder = tempfile::tempdir().unwrap();
-    unpack(4, folder.path());
+    FORMAT_4.unpack("folders.tar.gz", folder.path());
     let seed = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut node = crate::harness::Process::new("node", "node-1".into(), folder.path());
     let identity = node.data.join("identity.toml");
@@ -99,21 +113,21 @@ async fn a_folder_is_not_converted_while_a_node_of_its_release_is_running() {
     assert_eq!(std::fs::read(identity).unwrap(), before);
 }
 
-async fn open_in_place(format: u32) {
+async fn open_in_place(fixture: Fixture) {
     let _turn = take_turn().await;
-    let (mut cluster, _ports) = old_cluster(format).await;
+    let (mut cluster, _ports) = old_cluster(fixture).await;
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.add_gateway().start();
     cluster.wait_ready().await;
-    assert_holds_the_world(format, &cluster).await;
+    assert_holds_the_world(fixture, &cluster).await;
 
     // What this release has made of the folders opens too, and the game's source is still a valid successor.
-    let published = cluster.cli(&["publish", fixture(2).join("game").to_str().unwrap()]).await;
+    let published = cluster.cli(&["publish", FORMAT_2.file("game").to_str().unwrap()]).await;
     assert!(published.status.success(), "{}", String::from_utf8_lossy(&published.stderr));
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.wait_ready().await;
-    assert_holds_the_world(format, &cluster).await;
+    assert_holds_the_world(fixture, &cluster).await;
     let client = cluster.client(Key(2)).await;
     client.call("buy", json!({ "name": "shield", "price": 70 })).await.unwrap();
     assert!(client.call("buy", json!({ "name": "apple", "price": 1 })).await.is_err());
@@ -129,8 +143,8 @@ async fn open_in_place(format: u32) {
     assert_eq!(String::from_utf8_lossy(&dead_letters).matches("\"ring\"").count(), 4);
 }
 
-pub async fn assert_holds_the_world(format: u32, cluster: &Cluster) {
-    let calls = std::fs::read(fixture(format).join("calls.json")).unwrap();
+pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
+    let calls = std::fs::read(fixture.file("calls.json")).unwrap();
     let calls: Vec<Json> = serde_json::from_slice(&calls).unwrap();
     for player in 1..=4 {
         // Each call that is sent again gets its first answer, and so must not run again.
@@ -157,7 +171,7 @@ pub async fn assert_holds_the_world(format: u32, cluster: &Cluster) {
         assert_eq!((&item["name"], count), (&json!("sword"), 2));
     }
     for shard in [ShardId(0), ShardId(1)] {
-        assert_eq!(cluster.rows(shard).await.len(), 500 + 2 + 2, "props, players and swords");
+        assert_eq!(cluster.rows(shard).await.len(), fixture.rows_a_zone);
     }
 }
 

@@ -4,7 +4,7 @@ use super::games::{quotes, share_price};
 use super::{stderr_of_failure, stdout};
 use crate::disks::copy_folder;
 use crate::harness::{Cluster, GOLD, Process, Shape, eventually, node_index, take_turn};
-use crate::old_folders::{assert_holds_the_world, unpack};
+use crate::old_folders::{FORMAT_2, FORMAT_3, FORMAT_4, assert_holds_the_world};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -440,12 +440,12 @@ async fn a_log_that_has_lost_its_end_is_used_and_reported() {
 #[tokio::test]
 async fn folders_of_earlier_formats_are_restored_with_their_rows_timers_call_records_and_game() {
     let _turn = take_turn().await;
-    for format in 2..=4 {
+    for fixture in [FORMAT_2, FORMAT_3, FORMAT_4] {
         let place = tempfile::tempdir().unwrap();
-        unpack(format, place.path());
+        fixture.unpack("folders.tar.gz", place.path());
         let folders = Vec::from_iter(fs::read_dir(place.path()).unwrap().map(|entry| entry.unwrap().path()));
         let (new, warnings) = restored(Shape { game: None, ..Shape::default() }, &folders, &[]).await;
         assert_eq!(warnings, "");
-        assert_holds_the_world(format, &new).await;
+        assert_holds_the_world(fixture, &new).await;
     }
 }

@@ -1,0 +1,155 @@
+//! The data folders and backups of releases 0.3 and 0.4 must open whole.
+//!
+//! Their servers were killed while rows crossed a border, messages and replies were on their way, timers were set and a
+//! migration was pending. `tests/fixtures/format-5/make.mjs` made them. Each journey has a fixed length and counts its
+//! legs, so a step that is lost or repeated shows in the totals.
+
+use crate::adopting::adopt;
+use crate::harness::{Cluster, Shape, eventually, take_turn};
+use crate::old_folders::{Fixture, ROWS_A_ZONE, assert_holds_the_world, old_cluster};
+use serde_json::{Value as Json, json};
+use zonedb_model::{Key, Value};
+
+const LEGS: u64 = 300;
+
+const fn fixture(folder: &'static str, first_port: u16) -> Fixture {
+    // A zone also has its well, 50 relics, 5 posts, and 5 couriers with their parcels.
+    Fixture { folder, first_port, rows_a_zone: ROWS_A_ZONE + 1 + 50 + 5 + 5 + 5 }
+}
+
+const RELEASE_0_3: Fixture = fixture("format-5/release-0.3", 21721);
+const RELEASE_0_4: Fixture = fixture("format-5/release-0.4", 21731);
+const NEVER_FINALIZED: Fixture = fixture("format-5/never-finalized", 21741);
+const NAMED_MACHINE: Fixture = fixture("format-5/named-machine", 21751);
+
+#[tokio::test]
+async fn folders_of_release_0_3_open_whole() {
+    open_in_place(RELEASE_0_3, 3).await;
+}
+
+#[tokio::test]
+async fn folders_of_release_0_4_open_whole() {
+    open_in_place(RELEASE_0_4, 3).await;
+}
+
+#[tokio::test]
+async fn folders_whose_upgrade_to_0_4_was_never_finalized_open_whole() {
+    open_in_place(NEVER_FINALIZED, 3).await;
+}
+
+#[tokio::test]
+async fn folders_of_a_world_that_had_stopped_waiting_for_a_dead_machine_open_without_it() {
+    open_in_place(NAMED_MACHINE, 2).await;
+}
+
+#[tokio::test]
+async fn backups_of_releases_0_3_and_0_4_are_restored_whole() {
+    for fixture in [RELEASE_0_3, RELEASE_0_4, NEVER_FINALIZED, NAMED_MACHINE] {
+        restore(fixture, "backup.tar.gz", &["--from", "backup"]).await;
+    }
+}
+
+#[tokio::test]
+async fn folders_of_releases_0_3_and_0_4_are_restored_whole() {
+    for fixture in [RELEASE_0_3, RELEASE_0_4, NEVER_FINALIZED, NAMED_MACHINE] {
+        restore(fixture, "folders.tar.gz", &["--from-folders", "node-1", "node-2", "node-3"]).await;
+    }
+}
+
+async fn open_in_place(fixture: Fixture, live_nodes: usize) {
+    let _turn = take_turn().await;
+    let (mut cluster, _ports) = old_cluster(fixture).await;
+    // An unpacked folder is a copy, and its world has been off for days.
+    cluster.nodes[..live_nodes].iter().for_each(adopt);
+    cluster.nodes[..live_nodes].iter_mut().for_each(|node| node.start());
+    let accept = async || cluster.cli(&["accept-time"]).await.status.success().then_some(());
+    eventually("the world to accept the time", accept).await;
+    give_up_dead_nodes(&cluster, live_nodes).await;
+    cluster.add_gateway().start();
+    assert_whole(fixture, &cluster).await;
+
+    // What this release has made of the folders opens too.
+    cluster.nodes[..live_nodes].iter_mut().for_each(|node| node.kill());
+    cluster.nodes[..live_nodes].iter_mut().for_each(|node| node.start());
+    give_up_dead_nodes(&cluster, live_nodes).await;
+    assert_whole(fixture, &cluster).await;
+    for node in &cluster.nodes[..live_nodes] {
+        assert!(!node.log().contains("damaged") && !node.data.join("corrupt").exists(), "{}", node.log());
+    }
+}
+
+async fn give_up_dead_nodes(cluster: &Cluster, live_nodes: usize) {
+    for node in live_nodes..cluster.nodes.len() {
+        let command = ["stop-waiting", &cluster.machine(node), "--no-disk-was-restored"];
+        eventually("the shards to go on", async || {
+            cluster.cli(&command).await.status.success().then_some(())
+        })
+        .await;
+    }
+}
+
+async fn restore(fixture: Fixture, archive: &str, source: &[&str]) {
+    let _turn = take_turn().await;
+    let mut cluster = Cluster::unfounded(Shape { game: None, ..Shape::default() });
+    let place = cluster.folder().join("old");
+    std::fs::create_dir(&place).unwrap();
+    fixture.unpack(archive, &place);
+    let paths = Vec::from_iter(source[1..].iter().map(|name| place.join(name).display().to_string()));
+    let arguments = ["restore", source[0]].into_iter().chain(paths.iter().map(String::as_str));
+    succeed(&cluster, &Vec::from_iter(arguments)).await;
+    cluster.add_gateway().start();
+    assert_whole(fixture, &cluster).await;
+}
+
+async fn assert_whole(fixture: Fixture, cluster: &Cluster) {
+    cluster.gateways[0].wait_ready().await;
+    let total = |rows: &[Json], column: &str| rows.iter().filter_map(|row| row[column].as_u64()).sum::<u64>();
+    let ended = async || {
+        let rows = result_of(cluster, "journeys").await;
+        let legs = ["legs", "letters", "orders", "receipts"].map(|column| total(&rows, column));
+        (legs.iter().sum::<u64>() >= 30 * LEGS).then_some(rows)
+    };
+    let before = eventually("the journeys to end", ended).await;
+    let has_run_again = async || {
+        let rows = result_of(cluster, "journeys").await;
+        let is_later = |(new, old): (&Json, &Json)| {
+            ["ticks", "chimes"]
+                .iter()
+                .all(|column| old[column].is_null() || new[column].as_u64() > old[column].as_u64())
+        };
+        rows.iter().zip(&before).all(is_later).then_some(rows)
+    };
+    let rows = eventually("every tick and repeating timer to run", has_run_again).await;
+    let values = |column: &str| Vec::from_iter(rows.iter().filter_map(|row| row[column].as_u64()));
+    assert_eq!(values("ticks").len(), 2, "each zone has started once");
+    for (column, count) in [("legs", LEGS), ("letters", LEGS), ("orders", LEGS / 2), ("receipts", LEGS / 2)] {
+        assert_eq!(values(column), [count; 10], "{column} in {}", fixture.folder);
+    }
+
+    assert_holds_the_world(fixture, cluster).await;
+    assert_eq!(succeed(cluster, &["dead-letters"]).await.matches("\"ring\"").count(), 4);
+    let price = cluster.client(Key(1)).await.call("price", json!({ "id": 1 })).await.unwrap();
+    assert_eq!(price.value, Value::Int(7));
+
+    // The stored migration throws for ten rows. Its correction must reach just those.
+    succeed(cluster, &["publish", fixture.file("../game/mended.ts").to_str().unwrap()]).await;
+    let relics = result_of(cluster, "relics").await;
+    let worths = Vec::from_iter(relics.iter().map(|row| row["worth"].as_u64().unwrap()));
+    assert_eq!(worths, Vec::from_iter((1..=100).map(|id| id * 100)));
+}
+
+/// Returns the rows of a query, by their keys.
+async fn result_of(cluster: &Cluster, query: &str) -> Vec<Json> {
+    let subscribe = async || {
+        let output = cluster.cli(&["subscribe", "--as", "1", "--once", query]).await;
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    let text = eventually("the gateway to reach the zones", subscribe).await;
+    let mut lines = Vec::from_iter(text.lines().map(|line| line.parse::<Json>().unwrap()));
+    lines.sort_by_key(|line| (line["table"].to_string(), line["row"]["id"].as_u64()));
+    lines.into_iter().map(|mut line| line["row"].take()).collect()
+}
+
+async fn succeed(cluster: &Cluster, arguments: &[&str]) -> String {
+    crate::backup::stdout(cluster.cli(arguments).await)
+}
