@@ -162,7 +162,6 @@ impl Consensus {
         }
         match message {
             ReplicaMessage::Inquiry { nonce, doubt, .. } => self.on_inquiry(host, from, nonce, doubt),
-            ReplicaMessage::Stopped { .. } | ReplicaMessage::Witnessed { .. } => {}
             ReplicaMessage::TailWanted { after } => self.on_tail_wanted(host, from, after),
             _ if host.health() == Health::Gone => {}
             ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {

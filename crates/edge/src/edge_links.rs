@@ -1,6 +1,7 @@
 //! A gateway's end of its channels to edges.
 
 use crate::ConnectionTable;
+use crate::Dismissal;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
     Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN,
@@ -411,6 +412,11 @@ impl EdgeLinks {
         let link = self.links.get_mut(&edge).expect("its channel has just been read");
         match record {
             Up::Message(..) => unreachable!("`read` takes the messages"),
+            Up::Unrunnable(route, mut call) => {
+                call.name = zonedb_protocol::CallName::Unrunnable(call.name.into_text());
+                self.inputs
+                    .extend(link.routes.get(&route).map(|id| Input::Message(*id, ClientMessage::Call(call))))
+            }
             Up::Inquire(route, call) => {
                 self.inputs.extend(link.routes.get(&route).map(|id| Input::Inquire(*id, call)))
             }
@@ -573,7 +579,7 @@ impl EdgeLinks {
     pub fn hand_over(
         &mut self,
         id: ConnectionId,
-        to: Result<GatewayId, Error>,
+        to: Result<GatewayId, Dismissal>,
         last_call: u64,
         has_belonged: bool,
     ) {

@@ -16,6 +16,7 @@
 #![deny(missing_docs)]
 
 mod connections;
+mod dismissal;
 mod edge;
 mod edge_links;
 mod gateways;
@@ -25,6 +26,7 @@ mod memory;
 mod session;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
+pub use dismissal::Dismissal;
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, Limits};
@@ -33,4 +35,4 @@ pub use link::Reach;
 #[doc(hidden)]
 pub use link::{Down, Receiver, Up, packed_frame};
 pub use memory::{CLIENT_BYTES_MAX, Holding, choose_to_drop};
-pub use session::{gateway_overloaded, household, is_first, is_move, key_unconfirmed};
+pub use session::{household, is_first, is_move};

@@ -65,7 +65,7 @@ pub enum FeedEvent {
         game_version: u64,
     },
     /// Without `system_state`, and without `stories` unless they were asked for. Behind a feed filter, its `txns` are
-    /// [`steps`](crate::sifting::steps).
+    /// [sifted](crate::sifting).
     Batch {
         feed: FeedId,
         batch: Batch,

@@ -86,8 +86,7 @@ impl<'a> LoneUpdate<'a> {
             CellsRef::take(&mut bytes).ok().filter(|_| bytes.is_empty())
         };
         let mut rest = *txns;
-        // No transaction is stamped 0. That begins a run of blanks.
-        let stamp = Stamp(take_varint(&mut rest).ok().filter(|stamp| *stamp != 0)?);
+        let stamp = Stamp(take_varint(&mut rest).ok()?);
         rest = rest.strip_prefix(ONE_UPDATE)?;
         let id = RowId::from(take_varint(&mut rest).ok()?);
         let (old, new) = (cells(&mut rest)?, cells(&mut rest)?);

@@ -43,7 +43,7 @@ pub struct Header {
     pub time: ClockSignal,
     /// The last `ClockSignal::sent` that the sender had from the receiver. So `time` is no older than that.
     pub echo: u32,
-    /// Requests wait for the echo of this header. Cluster version 1 ignores that, and answers with its next heartbeat.
+    /// Requests wait for the echo of this header.
     pub wants_echo: bool,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
@@ -80,7 +80,6 @@ impl Header {
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        // Cluster version 1 ignores the higher bits, and so takes only a steady clock for a witness too.
         let standing = match self.time.standing {
             Standing::Steady => 0,
             Standing::Stepped => 4,
@@ -314,9 +313,9 @@ pub enum Item {
     Preloading,
     Clock(ClockMessage),
     /// Goes before the answer to an inquiry if the header has only a stand-in's version of the receiver's disk. It is the last
-    /// other version that the sender has heard. It takes cluster version 2.
+    /// other version that the sender has heard.
     WholeDiskHeard(DiskVersion),
-    /// The sender runs on a stand-in with this version, which has caught up in these groups. It takes cluster version 2.
+    /// The sender runs on a stand-in with this version, which has caught up in these groups.
     CaughtUp(DiskVersion, Vec<GroupId>),
     /// Says that back, before the answer to an inquiry in this group.
     CaughtUpHeard(DiskVersion, GroupId),
@@ -335,20 +334,15 @@ pub enum ClockMessage {
         reading: Reading,
     },
     /// The sender has lacked the clock throughout this `life`. No stamp in its logs is above `logged`.
+    /// `ends` has the highest stamp in the log of each of its replicas.
     Lacking {
-        nonce: u64,
-        life: u64,
-        logged: Stamp,
-    },
-    /// The same, with the highest stamp in the log of each of its replicas. It takes cluster version 2.
-    LackingWithEnds {
         nonce: u64,
         life: u64,
         logged: Stamp,
         ends: Vec<(GroupId, Stamp)>,
     },
     /// Comes before that answer. An operator has named these nodes, and no other process can have started a clock since.
-    /// The `vector` shows which nodes have run since the receiver was told of them. It takes cluster version 2.
+    /// The `vector` shows which nodes have run since the receiver was told of them.
     Named {
         nonce: u64,
         nodes: Vec<NodeId>,
@@ -457,15 +451,6 @@ pub enum ReplicaMessage {
     PiecesSent {
         asked: Moment,
     },
-
-    /// Only release 0.3 sends these two, at an orderly stop. They are ignored.
-    Stopped {
-        life: u64,
-    },
-    Witnessed {
-        life: u64,
-        token: u64,
-    },
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".
@@ -481,15 +466,13 @@ pub struct RecoveryResponse {
     pub disk: DiskState,
 }
 
-/// Whether a replica has cause to doubt its disk. Release 0.3 sends the default also when it has none.
+/// Whether a replica has cause to doubt its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskState {
     #[default]
     DoubtedUnlessSound,
     Undoubted,
-    /// Only release 0.3 sends this, and the number is ignored.
-    UndoubtedWitness(u64),
-    /// It is undoubted, and its first inquiry has ended. It takes cluster version 2.
+    /// It is undoubted, and its first inquiry has ended.
     Started,
 }
 

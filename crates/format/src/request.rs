@@ -218,7 +218,7 @@ impl Presence {
         Self { needs_admission: false, is_last: true, ..self }
     }
 
-    /// Such news only keeps the lease open, and leaves `onConnect` to the verdict. Release 0.3 takes it for any renewal.
+    /// Such news only keeps the lease open, and leaves `onConnect` to the verdict.
     pub fn is_beside_verdict(&self) -> bool {
         self.online && self.is_last
     }
@@ -316,9 +316,6 @@ impl Load {
 pub enum AroundLoad {
     /// Whether this load would be taken. It is rejected, or its outcome says how many rows it would make. It makes none.
     Try(Load),
-    /// Never to mint this key or an earlier one, because some shard is about to be given a row that has it. The outcome's
-    /// bytes are the list of the shard's [`KeySpan`](crate::minting::KeySpan)s.
-    SkipKey(Option<Key>),
     /// The outcome's value is false if the shard holds this job with other rows.
     CheckJob(HeldJob),
     /// The same, and from then on the shard remembers how far the job has come, however many others follow it.
@@ -326,8 +323,8 @@ pub enum AroundLoad {
     /// [`Ask::Load`] for a job that is not held. The shard had reached `after` before this part was first sent, so it can
     /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that.
     Make { load: Load, after: Position },
-    /// To record who has minted these counts, where that is not known yet, and never to mint them. It is answered like
-    /// `SkipKey`.
+    /// To record who has minted these counts, where that is not known yet, and never to mint them. The outcome's bytes are the
+    /// list of the shard's earlier [`KeySpan`](crate::minting::KeySpan)s.
     ClaimKeys(Vec<crate::minting::KeySpan>),
     /// The outcome's value is the digest with which the shard holds this job, or null.
     ReadJob(u64),

@@ -2,59 +2,11 @@
 //!
 //! A batch is read once, into a [`Digest`], however many readers sift it. A transaction of which nothing is left
 //! is a *blank*. It keeps its stamp, by which a reader tells whether it belongs to a frame.
-//!
-//! Nodes of release 0.3 send a run of blanks as one number, without their stamps. A reader gives each of those the
-//! lowest that it could have had. The last transaction of a batch always has its own stamp.
 
 use crate::FeedFilter;
 use crate::log::{Change, LoneUpdate, Txn};
-use zonedb_model::codec::{self, Malformed, take_varint};
+use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{RowId, Stamp};
-
-/// A run begins with this, where a transaction would have its stamp, which is never 0.
-const RUN: u8 = 0;
-
-/// What the `txns` of a batch on a feed are made of. The log's own have no runs.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Step {
-    Txn(Txn),
-    Blanks(u32),
-}
-
-impl Step {
-    /// How many positions it takes.
-    pub fn count(&self) -> u64 {
-        if let Self::Blanks(count) = *self { count.into() } else { 1 }
-    }
-}
-
-/// It ends after the first error.
-pub fn steps(mut txns: &[u8]) -> impl Iterator<Item = Result<Step, Malformed>> {
-    std::iter::from_fn(move || {
-        let step = match take_blanks(&mut txns) {
-            None if txns.is_empty() => return None,
-            Some(count) => Ok(Step::Blanks(count)),
-            None => codec::take(&mut txns).map(Step::Txn),
-        };
-        Some(step.inspect_err(|_| txns = &[]))
-    })
-}
-
-/// Takes a run off `txns`, if one is next. A transaction always follows it.
-#[inline]
-pub fn take_blanks(txns: &mut &[u8]) -> Option<u32> {
-    let mut rest = txns.strip_prefix(&[RUN])?;
-    let count = take_varint(&mut rest).ok()?.try_into().ok()?;
-    *txns = rest;
-    Some(count)
-}
-
-/// The steps of `count` blanks, of which the last has this stamp.
-pub fn blanks(count: u32, stamp: Stamp) -> Vec<u8> {
-    let mut bytes = if count > 1 { codec::encode(&(RUN, count - 1)) } else { Vec::new() };
-    codec::append(&Txn { stamp, ..Txn::default() }, &mut bytes);
-    bytes
-}
 
 /// A batch's transactions, each with its bytes.
 pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
@@ -62,8 +14,6 @@ pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
 enum Shape {
     LoneUpdate(RowId, Stamp),
     Other(Box<Txn>),
-    /// A run that an earlier feed filter has left.
-    Blanks,
 }
 
 impl<'a> Digest<'a> {
@@ -73,8 +23,6 @@ impl<'a> Digest<'a> {
             let start = txns;
             let shape = if let Some(update) = LoneUpdate::take(&mut txns) {
                 Shape::LoneUpdate(update.id, update.stamp)
-            } else if take_blanks(&mut txns).is_some() {
-                Shape::Blanks
             } else {
                 Shape::Other(codec::take(&mut txns)?)
             };
@@ -105,7 +53,6 @@ impl Sifted {
                 Shape::LoneUpdate(_, stamp) => {
                     codec::append(&Txn { stamp: *stamp, ..Txn::default() }, &mut self.bytes)
                 }
-                Shape::Blanks => self.bytes.extend_from_slice(bytes),
                 Shape::Other(txn) => self.add_part_of(txn, feed_filter),
             }
         }
@@ -177,14 +124,13 @@ mod tests {
             sifted.add(&Digest::of(&bytes, batch.len() as u32).unwrap(), FeedFilter::of([TableId(2)]));
             assert_eq!(sifted.has_news(), has_news);
         }
-        let got: Result<Vec<_>, _> = steps(&sifted.finish()).collect();
-        let bare =
-            |stamp, dependencies| Step::Txn(Txn { stamp: Stamp(stamp), dependencies, ..Txn::default() });
+        let got: Result<Vec<_>, _> = codec::each::<Txn>(&sifted.finish()).collect();
+        let bare = |stamp, dependencies| Txn { stamp: Stamp(stamp), dependencies, ..Txn::default() };
         let wanted = [
             bare(10, vec![]),
             bare(20, vec![]),
             bare(30, vec![]),
-            Step::Txn(update(40, 2)),
+            update(40, 2),
             bare(50, dependencies),
             bare(60, vec![]),
             bare(70, vec![]),

@@ -1,12 +1,13 @@
 //! What a gateway asks of its driver.
 
 use std::sync::Arc;
+use zonedb_edge::Dismissal;
 use zonedb_format::registry::{Account, Claimant, Fingerprint};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, GatewayId, Key, NodeId};
 pub use zonedb_protocol::ConnectionId;
-use zonedb_protocol::{Error, ServerMessage};
+use zonedb_protocol::ServerMessage;
 
 /// Who the driver found a client to be.
 #[derive(Clone, Debug)]
@@ -46,7 +47,7 @@ pub enum Effect {
     /// any other.
     HandOver {
         id: ConnectionId,
-        to: Result<GatewayId, Error>,
+        to: Result<GatewayId, Dismissal>,
         /// The core has not started, and never will start, any call with a higher number.
         last_call: u64,
         /// Whether the client has ever stood in this gateway's region.

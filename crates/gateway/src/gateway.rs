@@ -20,6 +20,7 @@ use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_edge::Dismissal;
 use zonedb_edge::{EdgeLinks, Input};
 use zonedb_format::map::{GatewayReport, Map, MapUpdate};
 use zonedb_format::request::{Ask, Relay, Relayed};
@@ -324,28 +325,28 @@ impl Gateway {
                 (Caller::Service(ticket, call), Ok(caller)) => {
                     self.start_service_call(ticket, ServiceCall { caller, ..*call })
                 }
-                (Caller::Service(ticket, _), Err(error)) => {
-                    self.service_calls.answer(&mut self.cx, ticket, Answer::Refused(error))
+                (Caller::Service(ticket, _), Err(why)) => {
+                    self.service_calls.answer(&mut self.cx, ticket, Answer::Refused(why.into_error()))
                 }
                 (Caller::Client(client), Ok(caller)) => {
                     let key_claims::Client { id, admitted, hello, inputs, .. } = *client;
                     self.open(id, Admitted { caller, ..admitted }, hello, waited);
                     inputs.into_iter().for_each(|input| self.on_edge_input(self.cx.now, input));
                 }
-                (Caller::Client(client), Err(error)) => self.turn_away(*client, error),
+                (Caller::Client(client), Err(why)) => self.turn_away(*client, why),
             }
             self.services.as_mut().expect("it has a map").router.count_wait(before, waited);
         }
     }
 
-    fn turn_away(&mut self, client: key_claims::Client, error: Error) {
+    fn turn_away(&mut self, client: key_claims::Client, why: Dismissal) {
         for input in client.inputs {
             if let Input::Message(id, ClientMessage::Call(call)) = input {
-                let answer = Answer::Refused(error.clone());
+                let answer = Answer::Refused(why.clone().into_error());
                 self.cx.effects.tell(id, ServerMessage::Answer { number: call.number, answer });
             }
         }
-        self.close(client.id, farewell(error));
+        self.close(client.id, farewell(why));
     }
 
     /// Makes the connection of a client whose key is its own. It has `waited` so long for that to be known.
@@ -355,10 +356,10 @@ impl Gateway {
         }
         if self.presences.is_full(self.cx.config.presences_owed) {
             let why = "this gateway has too many players' leaving still to record";
-            return self.close(id, Farewell::HandOver(Err(Error::new(ErrorCode::Overloaded, why))));
+            return self.close(id, Farewell::HandOver(Err(Error::new(ErrorCode::Overloaded, why).into())));
         }
         if self.cx.edges.is_shedding(self.cx.now, admitted.edge, admitted.is_guest) {
-            return self.close(id, Farewell::HandOver(Err(zonedb_edge::gateway_overloaded())));
+            return self.close(id, Farewell::HandOver(Err(Dismissal::Overloaded)));
         }
         // With an older game it would fail, for good, subscriptions and calls that are in fact right.
         let map = self.cx.map();
@@ -822,10 +823,13 @@ impl Gateway {
 }
 
 /// What is only unavailable here may be had at another gateway.
-fn farewell(error: Error) -> Farewell {
-    if error.code == ErrorCode::Unavailable { Farewell::HandOver(Err(error)) } else { error.into() }
+fn farewell(why: impl Into<Dismissal>) -> Farewell {
+    match why.into() {
+        Dismissal::Other(error) if error.code != ErrorCode::Unavailable => error.into(),
+        why => Farewell::HandOver(Err(why)),
+    }
 }
 
 fn unavailable(why: &str) -> Farewell {
-    Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why)))
+    Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into()))
 }

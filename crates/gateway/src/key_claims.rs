@@ -13,7 +13,7 @@ use crate::router::{Finished, Router};
 use crate::service_calls::ServiceCall;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_edge::{Input, key_unconfirmed};
+use zonedb_edge::{Dismissal, Input};
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_format::registry::{Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_format::request::{Answer, Ask, Outcome};
@@ -48,7 +48,7 @@ pub struct Client {
 
 pub struct Settled {
     pub caller: Caller,
-    pub key: Result<Key, Error>,
+    pub key: Result<Key, Dismissal>,
     pub waited: Duration,
 }
 
@@ -177,7 +177,7 @@ impl KeyClaims {
     ) {
         let Some(&ticket) = self.tickets.get(&id) else { return };
         if let Err(error) = verdict {
-            return self.settle(cx, ticket, Err(error));
+            return self.settle(cx, ticket, Err(error.into()));
         }
         let waiting = self.waiting.get_mut(&ticket).expect("a ticket is of one that waits");
         waiting.is_held = false;
@@ -203,7 +203,9 @@ impl KeyClaims {
             unreachable!("only a client has a connection")
         };
         let verdict = match &input {
-            Input::Message(_, message) => client.input_bytes.add(message).err().map(Err),
+            Input::Message(_, message) => {
+                client.input_bytes.add(message).err().map(|error| Err(error.into()))
+            }
             Input::Admitted(_, admission) => {
                 let (subject, session) = (client.admitted.subject(), client.hello.session);
                 keys.find(|key| !waiting.is_guest && is_attested(cx, (*key, subject, session), *admission))
@@ -260,7 +262,7 @@ impl KeyClaims {
             }
         }
         for ticket in late {
-            self.settle(cx, ticket, Err(key_unconfirmed()));
+            self.settle(cx, ticket, Err(Dismissal::KeyUnconfirmed));
         }
     }
 
@@ -296,7 +298,7 @@ impl KeyClaims {
                 }
                 None => {
                     let error = waiting.refusal();
-                    self.settle(cx, ticket, Err(error));
+                    self.settle(cx, ticket, Err(error.into()));
                 }
             },
         }
@@ -327,7 +329,7 @@ impl KeyClaims {
         self.settled.pop_front()
     }
 
-    fn settle(&mut self, cx: &Context, ticket: u32, key: Result<Key, Error>) {
+    fn settle(&mut self, cx: &Context, ticket: u32, key: Result<Key, Dismissal>) {
         let Waiting { caller, since, .. } = self.waiting.remove(&ticket).expect("it is waiting");
         if let Caller::Client(client) = &caller {
             self.tickets.remove(&client.id);

@@ -34,7 +34,7 @@ pub struct ServiceCall {
     /// When the service first sent the call.
     pub born: Timestamp,
     /// The name of the game's call.
-    pub name: String,
+    pub name: zonedb_protocol::CallName,
     /// Its arguments.
     pub args: Cells,
 }
@@ -89,7 +89,7 @@ impl ServiceCalls {
             may_judge?;
         }
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
-        let mut call = Call { number: 1, name: name.into(), args, settled_below: 1, born };
+        let mut call = Call { number: 1, name, args, settled_below: 1, born };
         let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };
         cx.scheduler.charge_identity(cx.now, caller, cost);
         let (row, objection) =
@@ -101,7 +101,11 @@ impl ServiceCalls {
         let call = request::Call {
             id: CallId { caller, session, number },
             row,
-            name: if objection.is_some() { request::Function::Inquiry } else { name.into() },
+            name: if objection.is_some() {
+                request::Function::Inquiry
+            } else {
+                request::Function::Named(name.into_text())
+            },
             args,
             after: None,
             arrival: None,

@@ -100,7 +100,8 @@ impl Operator {
         keys.check(
             map,
             self.ask_all(
-                Vec::from_iter(asked.map(|(shard, _)| (*shard, AroundLoad::SkipKey(None)))).into_iter(),
+                Vec::from_iter(asked.map(|(shard, _)| (*shard, AroundLoad::ClaimKeys(Vec::new()))))
+                    .into_iter(),
             )
             .await?,
         )

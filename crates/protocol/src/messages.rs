@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_model::SmolStr;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, ShardId, Timestamp, Value};
 
@@ -164,8 +165,7 @@ pub struct Subscription {
 pub struct Call {
     /// Rises with each call of the session, from 1.
     pub number: u64,
-    /// A short name takes no allocation.
-    pub name: zonedb_model::SmolStr,
+    pub name: CallName,
     pub args: Cells,
     /// The lowest number of any call to this call's row that the client may still send again: at most `number`.
     pub settled_below: u64,
@@ -174,19 +174,53 @@ pub struct Call {
     pub born: Timestamp,
 }
 
-impl Call {
-    /// No game can export a name that begins like this.
-    const UNRUNNABLE: &str = "?:";
+/// The name that a caller gave. A short one takes no allocation.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "SmolStr")]
+pub enum CallName {
+    Runnable(SmolStr),
+    /// That of a JSON call whose arguments do not fit the game. No gateway runs it, but it looks for an earlier answer.
+    /// Only the name is encoded, so an edge passes such a call on in a record of its own.
+    Unrunnable(SmolStr),
+}
 
-    /// The name under which a JSON call is passed on if its arguments do not fit the game. No gateway runs such a call, but it
-    /// looks for an earlier answer.
-    pub(crate) fn unrunnable_name(name: &str) -> String {
-        [Self::UNRUNNABLE, name].concat()
+impl CallName {
+    pub fn into_text(self) -> SmolStr {
+        let (Self::Runnable(text) | Self::Unrunnable(text)) = self;
+        text
     }
+}
 
-    /// The name that the caller gave, even if the call was passed on as one that cannot run.
-    pub fn given_name(&self) -> &str {
-        self.name.strip_prefix(Self::UNRUNNABLE).unwrap_or(&self.name)
+impl<T: Into<SmolStr>> From<T> for CallName {
+    fn from(text: T) -> Self {
+        Self::Runnable(text.into())
+    }
+}
+
+impl Default for CallName {
+    fn default() -> Self {
+        "".into()
+    }
+}
+
+impl std::ops::Deref for CallName {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        let (Self::Runnable(text) | Self::Unrunnable(text)) = self;
+        text
+    }
+}
+
+impl std::fmt::Display for CallName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(self)
+    }
+}
+
+impl Serialize for CallName {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self)
     }
 }
 

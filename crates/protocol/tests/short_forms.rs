@@ -140,7 +140,7 @@ proptest! {
     ) {
         let (mut client, mut server) = connect();
         for (number, name_bytes, settled_below, born) in calls {
-            let (name, args) = (std::iter::repeat_n('n', name_bytes).collect(), Cells::numbered([Value::Int(7)]));
+            let (name, args) = (std::iter::repeat_n('n', name_bytes).collect::<String>().into(), Cells::numbered([Value::Int(7)]));
             let call = ClientMessage::Call(Call { number, name, args, settled_below, born: Timestamp(born) });
             let mut bytes = Vec::new();
             client.encode(&call, &mut bytes);

@@ -177,7 +177,7 @@ impl Cluster {
                 Effect::Tell(id, message) => self.to_clients.push_back((id, message)),
                 Effect::HandOver { id, to, .. } => {
                     let why = to.expect_err("there is no other gateway to hand a client to");
-                    self.to_clients.push_back((id, ServerMessage::Goodbye(why)));
+                    self.to_clients.push_back((id, ServerMessage::Goodbye(why.into_error())));
                 }
                 Effect::VouchForToken(_) | Effect::Attest(..) => {}
             }

@@ -26,9 +26,9 @@ use zonedb_protocol::{Error, ErrorCode, Subscription};
 #[derive(Clone)]
 pub struct Plan {
     pub selections: Vec<Selection>,
-    /// As release 0.3 has it.
-    pub definition: Definition,
-    /// The same without defaults, the types of numbers and the order of filters. A publish that keeps it redefines nothing.
+    /// The fingerprint of its exact definition.
+    exact: u64,
+    /// Its definition without defaults, the types of numbers and the order of filters. A publish that keeps it redefines nothing.
     pub meaning: Definition,
     /// It is equal for plans with equal definitions and requirements. Clients cannot compute it.
     pub hash: u64,
@@ -56,10 +56,9 @@ impl Plan {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
 
-    /// The memory that grows with its arguments. It has its filters' values as they are, and in each definition.
+    /// The memory that grows with its arguments. It has its filters' values as they are, and in its meaning.
     pub fn held_bytes(&self) -> usize {
-        let is_shared = Arc::ptr_eq(&self.definition.bytes, &self.meaning.bytes);
-        2 * self.definition.bytes.len() + if is_shared { 0 } else { self.meaning.bytes.len() }
+        2 * self.meaning.bytes.len()
     }
 
     pub fn most_zones(&self, grid: &Grid) -> usize {
@@ -314,7 +313,7 @@ impl Planner<'_> {
         selections.iter_mut().for_each(Selection::forget_types);
         let define =
             |selections: &[Selection]| Definition::new(selections, query, self.schema, self.seal_key);
-        let definition = define(&selections);
+        let exact = define(&selections).fingerprint;
         let meaning = define(&Vec::from_iter(selections.iter().map(definition::normalized)));
         let is_fixed = selections.iter().all(|selection| {
             !matches!(selection.scope, Scope::Shared(_))
@@ -332,8 +331,8 @@ impl Planner<'_> {
             }),
             requirements: Vec::new(),
             selections,
-            meaning: if meaning.bytes == definition.bytes { definition.clone() } else { meaning },
-            definition,
+            meaning,
+            exact,
             hash: 0,
             is_fixed,
             has_references,
@@ -553,7 +552,7 @@ mod tests {
         assert_eq!(std::collections::BTreeSet::from(orders.map(fingerprint)).len(), orders.len());
     }
 
-    /// Bug cuts-1. That is how release 0.3 has it.
+    /// Bug cuts-1.
     #[test]
     fn a_fingerprint_does_not_tell_whether_a_column_came_with_a_migration() {
         let first = compile("export const hero = table({ id: t.key(), gold: t.u32() });", None);
@@ -565,6 +564,6 @@ mod tests {
                 plan(&compile(&format!("{game}{migration}"), Some(&first)))
             });
         assert_eq!((with.requirements.len(), without.requirements.len()), (2, 0));
-        assert_eq!(with.definition.fingerprint, without.definition.fingerprint);
+        assert_eq!(with.meaning.fingerprint, without.meaning.fingerprint);
     }
 }

@@ -123,8 +123,10 @@ fn token_state(input: &[u8]) -> bool {
     let Ok(frontier) = codec::take::<Frontier>(&mut &*input) else { return false };
     let keys = TokenKeys::new(&[1; 16], &[1; 16]);
     let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1) };
-    let (token, grid) =
-        (sealer.open(&frontier, &sealer.forge(input)), Grid { columns: 2, rows: 1, zone_mm: 100_000 });
+    let (token, grid) = (
+        sealer.open(&frontier, &sealer.forge(&frontier, input)),
+        Grid { columns: 2, rows: 1, zone_mm: 100_000 },
+    );
     Stream::default().resume(token, &grid, &[SubscriptionId(1)], vec![sealed_query()], |_, _| true)
         == Resumed::Yes
 }
@@ -135,9 +137,23 @@ fn token_states() -> Vec<Vec<u8>> {
     let held_by_shard_0 = [0_u8; 2];
     let anchor = (plan.anchors().next().unwrap(), held_by_shard_0, [1_u8; 8]);
     let no_keys_and_no_cutoff = codec::encode(&(zonedb_views::plan::Resolved::default(), None::<()>));
-    let query =
-        (subscription.id, [0_u8; 4], plan.definition.fingerprint.to_le_bytes(), no_keys_and_no_cutoff);
-    vec![codec::encode(&(frontier, Stamp(9), vec![anchor], vec![query], vec![true]))]
+    let (no_requirements, none_forgotten) = (0_u8, 0_u8);
+    let query = (
+        subscription.id,
+        [0_u8; 8],
+        plan.meaning.fingerprint.to_le_bytes(),
+        no_requirements,
+        no_keys_and_no_cutoff,
+    );
+    vec![codec::encode(&(
+        frontier,
+        [Stamp(9); 2],
+        true,
+        vec![anchor],
+        vec![query],
+        vec![true],
+        none_forgotten,
+    ))]
 }
 
 /// Reads the parts of a message that are only decoded when a gateway uses them.

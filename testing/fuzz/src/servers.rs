@@ -15,8 +15,8 @@ pub const TARGETS: &[Target] = &[
         parse: handshake_note,
         seeds: || golden(&["handshake/hello", "handshake/versions", "handshake/refusal"]),
     },
-    Target { name: "server-message", parse: server_message, seeds: || golden(&["messages-1/message"]) },
-    Target { name: "replication", parse: replication_items, seeds: || golden(&["messages-1/item"]) },
+    Target { name: "server-message", parse: server_message, seeds: || golden(&["messages-3/message"]) },
+    Target { name: "replication", parse: replication_items, seeds: || golden(&["messages-3/item"]) },
     Target { name: "edge-packet", parse: edge_packets, seeds: edge_records },
 ];
 
@@ -65,7 +65,7 @@ fn edge_packets(input: &[u8]) -> bool {
 
 fn edge_records() -> Vec<Vec<u8>> {
     let (whole, frames) =
-        (golden(&["messages-1/edge-up", "messages-1/edge-down"]), golden(&["messages-1/edge-frame"]));
+        (golden(&["messages-3/edge-up", "messages-3/edge-down"]), golden(&["messages-3/edge-frame"]));
     let frames = frames.iter().map(|frame| zonedb_edge::packed_frame(&codec::decode(frame).unwrap()));
     whole.iter().map(|record| [&[0], &record[..]].concat()).chain(frames).collect()
 }

@@ -105,7 +105,7 @@ fn shard_checkpoint(input: &[u8]) -> bool {
 
 fn shard_checkpoints() -> Vec<Vec<u8>> {
     let stored = |bytes: &Vec<u8>| codec::decode::<Checkpoint>(bytes).unwrap().encode();
-    in_folder(&["checkpoint"]).iter().map(stored).collect()
+    in_folder(&["checkpoint"]).iter().map(stored).chain(golden(&["folder-5/whole-checkpoint"])).collect()
 }
 
 /// The directory's checkpoint, and the small values of a node.

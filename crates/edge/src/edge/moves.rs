@@ -5,10 +5,11 @@
 
 use super::Edge;
 use super::table::Slot;
+use crate::Dismissal;
 use crate::gateways::Gateway;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Route;
-use crate::session::{another_world, gateway_overloaded, key_unconfirmed};
+use crate::session::another_world;
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -240,7 +241,7 @@ impl Edge {
     pub(super) fn hand_over(
         &mut self,
         slot: Slot,
-        to: Result<GatewayId, Error>,
+        to: Result<GatewayId, Dismissal>,
         last_call: u64,
         has_belonged: bool,
     ) {
@@ -277,12 +278,13 @@ impl Edge {
                 }
                 None => self.attach_anywhere(slot),
             },
-            Err(error) => {
+            Err(dismissal) => {
                 session.note_declined(from);
-                session.lacks_key |= error == key_unconfirmed();
+                session.lacks_key |= dismissal == Dismissal::KeyUnconfirmed;
                 let forwards = !self.config.redirects && !Bug::EdgeDropsDeclinedClient.is_planted();
                 let with_room =
-                    (error == gateway_overloaded()).then(|| self.pick_among(slot, Gateway::has_room));
+                    (dismissal == Dismissal::Overloaded).then(|| self.pick_among(slot, Gateway::has_room));
+                let error = dismissal.into_error();
                 let other = with_room.flatten().or_else(|| self.pick_gateway(slot));
                 let other = other.or_else(|| self.pick_again(slot)).filter(|_| forwards);
                 match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {

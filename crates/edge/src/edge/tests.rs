@@ -11,7 +11,7 @@ use std::net::Ipv4Addr;
 use zonedb_model::{
     Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, ShardId, TableId, Timestamp, Value,
 };
-use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Token, Welcome};
+use zonedb_protocol::{Answer, CallName, Frame, Known, Subscription, SubscriptionId, Token, Welcome};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OTHER_HISTORY: Option<Known> = Some(Known { history: HistoryId(2), game_version: 1 });
@@ -36,6 +36,7 @@ struct Rig {
     abandoned: Vec<SubscriptionId>,
     /// The calls whose first answers gateways were asked for.
     inquiries: Vec<u64>,
+    call_names: Vec<CallName>,
     /// The game that the gateways welcome the client to.
     schema: Option<Arc<Schema>>,
     /// The subscriptions that gateways were told to end.
@@ -85,6 +86,7 @@ impl Rig {
             subscribed: Vec::new(),
             abandoned: Vec::new(),
             inquiries: Vec::new(),
+            call_names: Vec::new(),
             unsubscribed: Vec::new(),
             known,
             schema: None,
@@ -180,6 +182,7 @@ impl Rig {
                         }
                         Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
+                        Input::Message(_, ClientMessage::Call(call)) => self.call_names.push(call.name),
                         Input::Inquire(_, call) => self.inquiries.push(call.number),
                         Input::Abandoned(_, ids) => self.abandoned.extend(ids),
                         Input::Drained(id) => self.drained.push(id),
@@ -203,7 +206,7 @@ impl Rig {
     }
 
     /// Has the client's gateway hand it over, and returns where it goes and whether it was sent there.
-    fn hand_over(&mut self, to: Result<usize, Error>) -> (usize, bool) {
+    fn hand_over(&mut self, to: Result<usize, crate::Dismissal>) -> (usize, bool) {
         let (from, id, _) = *self.hellos.last().unwrap();
         self.links[from].hand_over(id, to.map(|to| GatewayId(to as u64)), u64::MAX, true);
         self.run(Duration::from_millis(5));
@@ -251,7 +254,7 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
     for credential in [None, Some("renewed".to_owned())] {
         let mut rig = Rig::new(2);
         rig.welcome();
-        rig.hand_over(Err(unavailable("it is stopping")));
+        rig.hand_over(Err(unavailable("it is stopping").into()));
         rig.welcome_with(credential.clone());
         rig.run(Duration::from_secs(4));
         assert_eq!(rig.closed, None);
@@ -326,7 +329,7 @@ fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
     rig.welcome();
     ask(&mut rig, 2);
     rig.subscribed.clear();
-    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.hand_over(Err(unavailable("it is stopping").into()));
     rig.welcome();
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
     ask(&mut rig, 3);
@@ -428,7 +431,7 @@ fn a_client_whose_frame_waits_for_the_link_gets_no_other_until_it_has_gone() {
 fn a_client_is_not_sent_back_to_a_gateway_that_has_turned_it_away() {
     let mut rig = Rig::new(2);
     let (outdated, other) = (rig.hellos[0].0, 1 - rig.hellos[0].0);
-    assert_eq!(rig.hand_over(Err(unavailable("it has yet to hear of the game"))), (other, false));
+    assert_eq!(rig.hand_over(Err(unavailable("it has yet to hear of the game").into())), (other, false));
     // A gateway keeps a client that was sent to it, even one of another region.
     assert_eq!(rig.hand_over(Ok(outdated)), (other, true));
 }
@@ -438,9 +441,9 @@ fn a_client_that_every_gateway_has_turned_away_goes_back_to_one_that_was_not_jus
     let mut rig = Rig::new(1);
     rig.welcome();
     rig.run(Duration::from_secs(10));
-    rig.hand_over(Err(unavailable("it is behind the client")));
+    rig.hand_over(Err(unavailable("it is behind the client").into()));
     assert_eq!((rig.hellos.len(), &rig.closed), (2, &None));
-    rig.hand_over(Err(unavailable("it turns the client away at once")));
+    rig.hand_over(Err(unavailable("it turns the client away at once").into()));
     assert!(rig.hellos.len() == 2 && rig.closed.is_some());
 }
 
@@ -501,7 +504,7 @@ fn a_call_that_may_have_run_outlasts_a_gateway_that_refuses_it_without_a_welcome
     for number in [1, 2] {
         rig.links[second].tell(id, ServerMessage::Answer { number, answer: refusal.clone() });
     }
-    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    rig.hand_over(Err(unavailable("it cannot welcome the client").into()));
     assert_eq!(rig.answers, std::slice::from_ref(&refusal), "only the new call is answered");
     rig.welcome();
     let (third, id, _) = *rig.hellos.last().unwrap();
@@ -524,7 +527,7 @@ fn turned_away_unadmitted() -> (Rig, Answer) {
     let ((gateway, id, _), answer) =
         (rig.hellos[0], Answer::Refused(unavailable("the player's zone has stopped")));
     rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
-    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    rig.hand_over(Err(unavailable("it cannot welcome the client").into()));
     (rig, answer)
 }
 
@@ -538,11 +541,25 @@ fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
 }
 
 #[test]
+fn a_call_that_must_not_run_reaches_each_gateway_as_such_and_in_order() {
+    let mut rig = Rig::new(2);
+    let names = ["a".into(), CallName::Unrunnable("b".into()), "c".into()];
+    for (number, name) in (1..).zip(names.clone()) {
+        let (args, born) = Default::default();
+        let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
+    }
+    rig.run(Duration::from_millis(5));
+    rig.hand_over(Ok(1 - rig.hellos[0].0));
+    assert_eq!(rig.call_names, [names.clone(), names].concat());
+}
+
+#[test]
 fn refusals_do_not_wait_while_a_second_gateway_tries_to_claim_the_key() {
-    let (mut rig, error) = (Rig::new(2), crate::key_unconfirmed());
+    let (mut rig, error) = (Rig::new(2), crate::Dismissal::KeyUnconfirmed);
     rig.call(1, Cells::default());
     rig.run(zonedb_format::map::WELCOME_WAIT_MAX);
-    let ((gateway, id, _), answer) = (rig.hellos[0], Answer::Refused(error.clone()));
+    let ((gateway, id, _), answer) = (rig.hellos[0], Answer::Refused(error.clone().into_error()));
     rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
     rig.hand_over(Err(error));
     assert_eq!(rig.hellos.len(), 2, "no other gateway was tried");
@@ -567,7 +584,7 @@ fn a_client_that_is_closed_without_a_welcome_still_gets_its_refusals() {
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
     let answer = Answer::Refused(unavailable("the player's zone has stopped"));
     rig.links[0].tell(rig.hellos[0].1, ServerMessage::Answer { number: 1, answer: answer.clone() });
-    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    rig.hand_over(Err(unavailable("it cannot welcome the client").into()));
     assert!(rig.closed.is_some());
     assert_eq!(rig.answers, [answer]);
 }
@@ -584,7 +601,7 @@ fn a_move_does_not_repeat_the_subscriptions_that_ended_before_they_had_a_result(
     ids[..2].iter().for_each(|id| rig.edge.on_client(rig.now, CLIENT, ClientMessage::Unsubscribe(*id)));
     rig.run(Duration::from_millis(5));
     rig.subscribed.clear();
-    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.hand_over(Err(unavailable("it is stopping").into()));
     assert_eq!((&rig.abandoned[..], &rig.subscribed[..]), ids.split_at(2));
 }
 
@@ -594,7 +611,7 @@ fn a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls() {
         let mut rig = Rig::with_hooks(2);
         rig.links.iter_mut().for_each(|links| links.set_may_delay(true));
         rig.run(Duration::from_millis(phase));
-        let (gateway, _) = rig.hand_over(Err(unavailable("it is stopping")));
+        let (gateway, _) = rig.hand_over(Err(unavailable("it is stopping").into()));
         let (name, args, born) = Default::default();
         let call = zonedb_protocol::Call { number: 1, name, args, settled_below: 1, born };
         rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
@@ -629,7 +646,7 @@ fn an_overloaded_edge_does_not_serve_a_player_on_the_strength_of_old_packets() {
 #[test]
 fn a_gateway_that_answers_but_has_not_welcomed_a_player_does_not_keep_it_connected() {
     let mut rig = Rig::with_hooks(2);
-    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.hand_over(Err(unavailable("it is stopping").into()));
     rig.run(Duration::from_millis(1500));
     assert_eq!(rig.closed, None);
     rig.run(Duration::from_millis(1000));
@@ -639,7 +656,7 @@ fn a_gateway_that_answers_but_has_not_welcomed_a_player_does_not_keep_it_connect
 #[test]
 fn a_gateway_learns_when_the_edge_has_released_a_connection_and_whether_its_client_has_left() {
     let mut rig = Rig::new(2);
-    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.hand_over(Err(unavailable("it is stopping").into()));
     assert_eq!(rig.released, [(rig.hellos[0].1, false)]);
     rig.edge.on_disconnect(CLIENT);
     rig.run(Duration::from_millis(5));
@@ -655,14 +672,14 @@ fn an_edge_finds_a_new_gateway_that_its_only_gateway_has_never_heard_of() {
     rig.links[1].set_state(None, true);
     rig.run(Duration::from_millis(500));
     rig.links[0].set_state(None, false);
-    assert_eq!((rig.hand_over(Err(unavailable("it is cut off"))).0, rig.closed), (1, None));
+    assert_eq!((rig.hand_over(Err(unavailable("it is cut off").into())).0, rig.closed), (1, None));
 }
 
 #[test]
 fn a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_is_closed() {
     let mut rig = Rig::with_hooks(3);
     rig.links.iter_mut().for_each(|links| links.set_may_delay(true));
-    let (slow, _) = rig.hand_over(Err(unavailable("it is stopping")));
+    let (slow, _) = rig.hand_over(Err(unavailable("it is stopping").into()));
     rig.run(Duration::from_millis(1700));
     assert_eq!((rig.hellos.len(), rig.hellos.last().unwrap().0 == slow), (3, false));
     rig.welcome();
@@ -797,7 +814,7 @@ fn a_move_carries_the_floors_of_the_shards_that_have_left_the_frontier() {
     };
     rig.links[rig.hellos[0].0].tell(rig.hellos[0].1, ServerMessage::Frame(frame));
     rig.run(Duration::from_millis(5));
-    rig.hand_over(Err(unavailable("it is stopping")));
+    rig.hand_over(Err(unavailable("it is stopping").into()));
     assert_eq!((rig.hellos.len(), rig.floors.get(ShardId(1))), (2, Some(Position(9))));
 }
 
@@ -822,9 +839,9 @@ fn a_new_client_goes_back_to_a_gateway_that_has_turned_it_away_if_that_one_welco
         let first = rig.hellos[0].0;
         rig.links[first].set_may_delay(may_delay);
         rig.links[1 - first].set_may_delay(true);
-        rig.hand_over(Err(unavailable("it has yet to hear of the game")));
+        rig.hand_over(Err(unavailable("it has yet to hear of the game").into()));
         rig.run(zonedb_format::map::WELCOME_WAIT_MAX);
-        let (last, _) = rig.hand_over(Err(unavailable("it cannot confirm the player")));
+        let (last, _) = rig.hand_over(Err(unavailable("it cannot confirm the player").into()));
         assert_eq!((last == first, rig.closed.is_none()), (!may_delay, !may_delay));
     }
 }

@@ -1,6 +1,7 @@
 //! What edges and gateways tell each other on a channel. The golden files of `zonedb-format` pin these records.
 
 use super::tag;
+use crate::Dismissal;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -10,9 +11,8 @@ use zonedb_format::edge::GatewayList;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, GatewayId, HistoryId, Stamp, TableId, Timestamp};
-use zonedb_protocol::{
-    ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
-};
+use zonedb_protocol::CallName;
+use zonedb_protocol::{ClientMessage, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary};
 
 /// About what a frame takes besides its ops.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -67,6 +67,18 @@ pub enum Up {
     Laden(bool),
     /// Whether every other gateway to which the edge could move a client is full. It is sent only to a full gateway.
     OthersFull(bool),
+    /// A `Message` with a call whose name is `CallName::Unrunnable`.
+    Unrunnable(Route, zonedb_protocol::Call),
+}
+
+impl Up {
+    /// The record that passes a client's call on.
+    pub fn call(route: Route, call: zonedb_protocol::Call) -> Self {
+        match call.name {
+            CallName::Runnable(_) => Self::Message(route, ClientMessage::Call(call)),
+            CallName::Unrunnable(_) => Self::Unrunnable(route, call),
+        }
+    }
 }
 
 /// The load of an edge thread that takes new clients.
@@ -143,7 +155,7 @@ pub enum Down {
     /// Ends the route. The client should resume on the named gateway, or on any other if there is an error instead.
     HandOver {
         route: Route,
-        to: Result<GatewayId, Error>,
+        to: Result<GatewayId, Dismissal>,
         /// The gateway has not started, and never will start, any call with a higher number.
         last_call: u64,
         /// Whether the client has ever stood in this gateway's region.

@@ -48,16 +48,6 @@ pub fn another_world() -> Error {
     Error::new(ErrorCode::Unavailable, "this edge now serves another world")
 }
 
-/// Why a gateway hands a client over whose key it could not claim in time. Any other would make it wait for the same zone.
-pub fn key_unconfirmed() -> Error {
-    Error::new(ErrorCode::Unavailable, "this gateway cannot reach the zone that says whose this key is")
-}
-
-/// Why a gateway sheds a client whose stream it cannot keep up with, and turns newcomers away meanwhile.
-pub fn gateway_overloaded() -> Error {
-    Error::new(ErrorCode::Overloaded, "this gateway cannot keep up with its clients' streams")
-}
-
 /// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
 pub fn household(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -115,7 +105,7 @@ pub struct Session {
     pub is_credential_stale: bool,
     /// Whom its `Welcome` has named.
     pub player: Option<Key>,
-    /// A gateway has turned it away with [`key_unconfirmed`].
+    /// A gateway has turned it away with [`Dismissal::KeyUnconfirmed`](crate::Dismissal::KeyUnconfirmed).
     pub lacks_key: bool,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
@@ -559,7 +549,7 @@ impl Session {
         };
         if (!self.credential.is_empty() || self.welcomed.is_some()) && self.last_try.is_none() {
             for call in self.calls.take_unsent() {
-                sender.send_in_turn(*route, &Up::Message(*route, ClientMessage::Call(call.clone())));
+                sender.send_in_turn(*route, &Up::call(*route, call.clone()));
             }
         }
     }

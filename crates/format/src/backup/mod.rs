@@ -41,7 +41,7 @@ pub enum BackupOrder {
     Claim(HistoryId),
     /// The same as `Order::Found`, but it fails unless this restore still has the node, and has staged its replicas.
     Found(Box<crate::map::Map>),
-    /// `Survey` for an agent that is starting. Answered with `SurveyWithEnds`. It takes cluster version 2.
+    /// `Survey` for an agent that is starting. Answered with `SurveyWithEnds`.
     SurveyWithEnds(Option<BackupStatus>),
 }
 

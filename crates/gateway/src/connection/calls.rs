@@ -10,6 +10,7 @@ use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, preload, schema};
+use zonedb_protocol::CallName;
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -135,7 +136,7 @@ impl Connection {
         request::Call {
             id,
             row,
-            name: if is_inquiry { Function::Inquiry } else { Function::Named(name) },
+            name: if is_inquiry { Function::Inquiry } else { Function::Named(name.into_text()) },
             args,
             after: None,
             arrival,
@@ -315,10 +316,11 @@ pub fn check_call(
 pub fn fit_call<'a>(
     cx: &'a Context,
     claims: &Claims,
-    name: &str,
+    name: &CallName,
     args: &Cells,
 ) -> Result<&'a schema::CallDef, Error> {
     let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", name));
+    let CallName::Runnable(name) = name else { return Err(unknown()) };
     let declared = cx.map().game.schema.call_named(name).ok_or_else(unknown)?;
     let allowed = cx.schema.access().check_call(name, claims);
     allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
@@ -347,7 +349,7 @@ pub fn inquire(
 
 /// Drops the arguments that an inquiry does not need, and returns the call's row, if any version of the game gives it one.
 fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
-    let name = call.given_name();
+    let name = &*call.name;
     let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
     call.args = Cells::default();
     Some(row)

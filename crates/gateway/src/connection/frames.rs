@@ -458,7 +458,7 @@ impl Connection {
                 return Some(via);
             }
             Wait::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
-            Wait::Past(..) | Wait::UnevenToken => {
+            Wait::Past(..) => {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
@@ -612,7 +612,7 @@ impl Connection {
                 && self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default())
             {
                 let why = format!("this gateway is behind the client in shard {shard}");
-                return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why))));
+                return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into())));
             }
             stalled.extend((now - since > STALLED_AFTER && mirrored == head).then_some(shard));
             if mirrored != head && !self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default()) {

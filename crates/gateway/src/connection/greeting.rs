@@ -127,7 +127,7 @@ impl Connection {
             };
             let error = Error::new(ErrorCode::Unavailable, why);
             self.refuse_early_calls(cx, &error);
-            return Err(Farewell::HandOver(Err(error)));
+            return Err(Farewell::HandOver(Err(error.into())));
         }
         Ok(())
     }
@@ -147,7 +147,7 @@ impl Connection {
         if self.is_expiring(cx) && (!self.has_unanswered_calls() || cx.now >= self.expiry(cx)) {
             rare!("gateway: neither the directory nor a player's shard confirms its connection");
             let why = "this gateway can reach neither the directory nor this player's zone";
-            return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why))));
+            return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into())));
         }
         if self.arrival.is_none() && cx.now - self.announced_at >= RENEW_EVERY {
             self.announce_again(cx, services);

@@ -84,7 +84,7 @@ impl Connection {
             // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
             rare!("gateway: a late client is shed");
             cx.metrics.late_streams += 1;
-            return Err(Farewell::HandOver(Err(zonedb_edge::gateway_overloaded())));
+            return Err(Farewell::HandOver(Err(zonedb_edge::Dismissal::Overloaded)));
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use crate::scheduler::Standing;
 use smallvec::SmallVec;
 use std::mem::offset_of;
 use std::ops::Range;
+use zonedb_edge::Dismissal;
 use zonedb_format::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
@@ -35,7 +36,7 @@ pub enum Farewell {
     /// The client's own connection ends too.
     Goodbye(Error),
     /// The client goes on with this gateway, or after an error with any other.
-    HandOver(Result<GatewayId, Error>),
+    HandOver(Result<GatewayId, Dismissal>),
 }
 
 impl From<Error> for Farewell {

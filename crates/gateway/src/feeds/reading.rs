@@ -161,8 +161,7 @@ impl Reading {
     pub fn is_contradicted_by(&self, later: &Mirror) -> bool {
         self.tip.is_some_and(|(position, stamp)| {
             (later.history.oldest().next()..=later.head()).contains(&position)
-                && !(later.history.stamp_at(position)..=later.history.highest_stamp_at(position))
-                    .contains(&stamp)
+                && later.history.stamp_at(position) != stamp
         })
     }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
 use zonedb_format::log::{Batch, Change, Txn};
 use zonedb_format::request::{Ask, Decline, Reply, Request};
-use zonedb_format::sifting::{Step, steps};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::{Cells, Key, Moment, NodeId, Position, RowId, ShardId, Stamp, TableId, Value, codec};
 
@@ -95,8 +94,11 @@ impl Rig {
 
     /// The positions at which the thread was given a change.
     fn changes(&self, thread: usize) -> Vec<u64> {
-        let has_change = |step| matches!(step, Ok(Step::Txn(Txn { changes, .. })) if !changes.is_empty());
-        self.batches(thread).filter(|batch| steps(&batch.txns).any(has_change)).map(|it| it.first.0).collect()
+        let has_change = |txn| matches!(txn, Ok(Txn { changes, .. }) if !changes.is_empty());
+        self.batches(thread)
+            .filter(|batch| codec::each(&batch.txns).any(has_change))
+            .map(|it| it.first.0)
+            .collect()
     }
 }
 

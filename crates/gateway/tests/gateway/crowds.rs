@@ -6,6 +6,7 @@ mod overload;
 use crate::isolation::row;
 use crate::rig::{EDGE, Rig};
 use std::time::Duration;
+use zonedb_edge::Dismissal;
 use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_format::log::{Batch, Change, Txn};
@@ -103,7 +104,7 @@ struct Crowd {
     /// How often streams were reset, in a test that allows it.
     resets: Option<u64>,
     /// The clients that were sent elsewhere.
-    handed_over: Vec<(ConnectionId, Result<GatewayId, zonedb_protocol::Error>)>,
+    handed_over: Vec<(ConnectionId, Result<GatewayId, Dismissal>)>,
 }
 
 impl Crowd {

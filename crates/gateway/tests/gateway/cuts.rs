@@ -391,38 +391,6 @@ fn a_token_whose_lost_position_a_closing_has_filled_gets_a_reset() {
     assert_eq!(resets(&world), [Reset::BadToken]);
 }
 
-/// Release 0.3 has sent the client a sign in the east, ahead of its own step and two shouts in the west and the middle.
-fn with_an_uneven_token() -> (World, Token) {
-    let mut world = watching(WEST, None, &[]);
-    let west = world.head(WEST);
-    world.pace = Duration::from_millis(100);
-    step(&mut world, 500);
-    shout(&mut world, 500, "in the west");
-    shout(&mut world, 520, "in the middle");
-    put_up(&mut world, EAST, 7, "seen already");
-    let (frontier, seal) = ([west, world.head(EAST)], include_bytes!("release-0.3/both-ends.seal"));
-    put_up(&mut world, EAST, 8, "in the east");
-    let (frontier, seal) = (frontier.into_iter().collect(), seal[..].into());
-    (world, Token { frontier, seal, ..watching_both_ends().token() })
-}
-
-#[test]
-fn a_token_of_the_last_release_that_ends_at_several_times_resumes_without_a_reset() {
-    let (mut world, token) = with_an_uneven_token();
-    world.resume(token, Frontier::default());
-    world.pass(2);
-    assert_eq!(resets(&world), []);
-    assert_eq!(world.heard(), ["in the west", "in the middle", "in the east"]);
-}
-
-#[test]
-fn such_a_token_is_reset_if_its_client_has_passed_a_change_that_it_may_never_have_had() {
-    let (mut world, token) = with_an_uneven_token();
-    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
-    world.pass(2);
-    assert_eq!(resets(&world), [Reset::Expired]);
-}
-
 /// Open bug queries-3001. The west has stamped the crossing before its outage, and commits it only afterwards.
 #[test]
 #[should_panic(expected = "all that it has missed is recent")]
@@ -530,10 +498,9 @@ fn a_snapshot_follows_its_mirrors_and_its_closing_without_waiting_for_the_sweep(
     assert!(world.rig.now - began < Duration::from_millis(15), "it took {:?}", world.rig.now - began);
 }
 
-/// The part of x-manual-limits that concerns S1 is open. Release 0.3 leaves out the stamps of what a filter hides.
+/// Bug x-manual-limits.
 #[test]
-#[should_panic(expected = "the frame stops short")]
-fn a_frame_ends_at_one_time_although_a_feed_lacks_some_stamps() {
+fn a_frame_ends_at_one_time_although_a_feed_filter_hides_some_changes() {
     let mut world = watching(WEST, None, &[]);
     world.log(WEST).is_sifted = true;
     [WEST, EAST].into_iter().for_each(|zone| world.subscribe("near", [at(middle(zone))]));

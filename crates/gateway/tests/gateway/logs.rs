@@ -29,7 +29,7 @@ pub struct Log {
     pub extra_past: usize,
     /// How far its writer's clock is ahead of the others.
     pub ahead: Duration,
-    /// Whether feeds get runs of blanks, as from release 0.3, for the transactions that their feed filters do not ask for.
+    /// Whether feeds get blanks for the transactions that their feed filters do not ask for.
     pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
     condemned: Vec<Row>,
@@ -423,7 +423,7 @@ impl Log {
         if self.is_sifted && feed_filter != FeedFilter::ALL {
             let mut sifted = Sifted::default();
             sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), feed_filter);
-            bytes = with_runs(&sifted.finish());
+            bytes = sifted.finish();
         }
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
     }
@@ -475,22 +475,6 @@ impl Log {
         let parts = lulls.chain(parts);
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
-}
-
-/// Leaves out the stamps of all blanks but the last.
-fn with_runs(txns: &[u8]) -> Vec<u8> {
-    let (mut txns, mut bytes, mut blanks) = (codec::each::<Txn>(txns).flatten().peekable(), Vec::new(), 0u64);
-    while let Some(txn) = txns.next() {
-        if txn == (Txn { stamp: txn.stamp, ..Txn::default() }) && txns.peek().is_some() {
-            blanks += 1;
-            continue;
-        }
-        if blanks > 0 {
-            codec::append(&(0u64, std::mem::take(&mut blanks)), &mut bytes);
-        }
-        codec::append(&txn, &mut bytes);
-    }
-    bytes
 }
 
 /// The token of a client that has had these frames, from the first of a connection on.

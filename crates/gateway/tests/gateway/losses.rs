@@ -163,9 +163,9 @@ fn a_token_from_before_a_restart_that_has_lost_nothing_passes_the_lulls_on_both_
     assert_eq!(heard, ["since"]);
 }
 
-/// Bug streams-3. The filtered feeds of release 0.3 leave out the stamps of blanks.
+/// Bug streams-3.
 #[test]
-fn a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset() {
+fn a_token_whose_lost_position_is_a_blank_gets_a_reset() {
     let mut world = after_a_loss();
     (0..2).for_each(|step| _ = world.log(WEST).close(WEST, Stamp(60_000_000 + step)));
     (world.log(WEST).is_sifted, world.log(WEST).extra_past) = (true, 1);
@@ -173,7 +173,7 @@ fn a_token_whose_lost_position_is_a_blank_without_a_stamp_gets_a_reset() {
 }
 
 #[test]
-fn an_honest_token_whose_position_is_a_blank_without_a_stamp_goes_on() {
+fn an_honest_token_whose_position_is_a_blank_goes_on() {
     let mut world = watching(WEST, None, &[]);
     world.subscribe("near", [at(500)]);
     world.pass(1);

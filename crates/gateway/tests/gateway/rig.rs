@@ -245,7 +245,9 @@ impl Rig {
                     Effect::HandOver { to: Ok(to), .. } => {
                         told.push(ServerMessage::Redirect { url: to.to_string() })
                     }
-                    Effect::HandOver { to: Err(error), .. } => told.push(ServerMessage::Goodbye(error)),
+                    Effect::HandOver { to: Err(why), .. } => {
+                        told.push(ServerMessage::Goodbye(why.into_error()))
+                    }
                     _ => {}
                 }
             }

@@ -9,7 +9,7 @@ use zonedb_protocol::{ClientMessage, FRONTIER_TAG_BYTES, Reset, SubscriptionId, 
 const OLD: [u8; 16] = [0; 16];
 const NEW: [u8; 16] = [1; 16];
 /// What release 0.3 seals for a player who stands in the west, and watches `around`.
-const UNTAGGED_SEAL: &[u8] = include_bytes!("release-0.3/around.seal");
+const EARLIER_SEAL: &[u8] = include_bytes!("release-0.3/around.seal");
 
 /// Whether a client that brings this token to a gateway with these keys goes on without a reset.
 fn goes_on(world: &mut World, token: Token, keys: &[[u8; 16]]) -> bool {
@@ -107,26 +107,34 @@ fn a_resume_needs_no_history_from_between_its_seal_and_its_frontier() {
     assert_eq!(heard, ["where it is"]);
 }
 
-/// Bug x-token-positions. Only a token of release 0.3 may have a frontier that merely could have followed its seal.
+/// Bug x-token-positions.
 #[test]
 fn a_frontier_that_the_seal_cannot_have_led_to_gets_a_reset() {
     type Story = fn(&mut World);
-    let stories: [(bool, Story); 4] = [
-        (false, |world| step(world, 100)),
-        (true, |world| (0..11).for_each(|_| shout(world, 256, "beyond the horizon"))),
+    let stories: [Story; 4] = [
+        |world| step(world, 100),
+        |world| (0..11).for_each(|_| shout(world, 256, "beyond the horizon")),
         // The view reaches into another zone.
-        (true, |world| step(world, 500)),
-        (true, |world| world.delete(world.row("player", 1, &[]).id)),
+        |world| step(world, 500),
+        |world| world.delete(world.row("player", 1, &[]).id),
     ];
-    for (index, (is_false, story)) in stories.into_iter().enumerate() {
+    for (index, story) in stories.into_iter().enumerate() {
         let mut world = watching(WEST, None, &["around"]);
         let mut token = world.token();
         seal_after(&mut world, story);
         token.frontier.set(WEST, world.head(WEST).1);
-        assert!(is_refused(&mut world, token.clone()), "story {index}");
-        token.seal = UNTAGGED_SEAL.into();
-        assert_eq!(is_refused(&mut world, token), is_false, "story {index}");
+        assert!(is_refused(&mut world, token), "story {index}");
     }
+}
+
+#[test]
+fn a_token_of_an_earlier_release_gets_a_reset() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = Token { seal: EARLIER_SEAL.into(), ..world.token() };
+    assert!(is_refused(&mut world, token));
+    shout(&mut world, 256, "since");
+    world.pass(1);
+    assert_eq!(world.heard(), ["since"]);
 }
 
 /// The rows that would leave its result at the expulsion would tell it what has been written since.

@@ -200,7 +200,7 @@ impl ClockSeeker<'_> {
                         let life = self.roll_call.life;
                         let ends = log_ends(self.context, self.replicas);
                         self.pass_on_names(from, nonce);
-                        ClockMessage::LackingWithEnds { nonce, life, logged, ends }
+                        ClockMessage::Lacking { nonce, life, logged, ends }
                     }
                     None => return,
                 };
@@ -208,7 +208,6 @@ impl ClockSeeker<'_> {
             }
             ClockMessage::Running { nonce, .. }
             | ClockMessage::Lacking { nonce, .. }
-            | ClockMessage::LackingWithEnds { nonce, .. }
             | ClockMessage::Named { nonce, .. }
                 if nonce != self.roll_call.nonce
                     || self.replicas.iter().next().is_none()
@@ -216,15 +215,7 @@ impl ClockSeeker<'_> {
             ClockMessage::Running { reading, .. }
                 if Some(reading.timeline) <= self.context.peers.clock.timeline() => {}
             ClockMessage::Running { reading, .. } => self.run_clock(reading),
-            ClockMessage::Lacking { life, logged, .. } => {
-                // Any of its logs may be the one that has this stamp.
-                let held = self.context.map().groups().filter(|(_, it)| it.nodes().any(|node| node == from));
-                let ends = held.map(|(group, _)| (group.into(), logged)).collect();
-                self.on_answer(from, life, logged, ends);
-            }
-            ClockMessage::LackingWithEnds { life, logged, ends, .. } => {
-                self.on_answer(from, life, logged, ends)
-            }
+            ClockMessage::Lacking { life, logged, ends, .. } => self.on_answer(from, life, logged, ends),
             ClockMessage::Named { nodes, .. } => self.roll_call.stop_waiting_for(&nodes),
         }
     }

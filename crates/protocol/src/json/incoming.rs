@@ -4,8 +4,8 @@ use super::unambiguous::unambiguous;
 use super::whole::whole;
 use super::{Bookmark, Translator, arguments};
 use crate::{
-    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, Error, ErrorCode, Hello, Known, ServerMessage,
-    Subscription, SubscriptionId,
+    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, CallName, ClientMessage, Error, ErrorCode, Hello, Known,
+    ServerMessage, Subscription, SubscriptionId,
 };
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -82,7 +82,7 @@ impl Translator {
             Incoming::Hello(hello) => ClientMessage::Hello(Box::new(self.hello(hello)?)),
             Incoming::Call { number, name, args, settled_below, born } => {
                 let (name, args) = match call_arguments(schema, &name, &args) {
-                    Ok(args) => (name, args),
+                    Ok(args) => (name.into(), args),
                     Err(error) => self.inquire(schema, (number, &name, &args), error)?,
                 };
                 // The order of calls needs births that do not go back, even if the clock does.
@@ -91,7 +91,7 @@ impl Translator {
                 let lowest = *self.unanswered.first().expect("it has this call");
                 let (settled_below, born) =
                     (settled_below.unwrap_or(lowest), born.unwrap_or(self.latest_time));
-                ClientMessage::Call(Call { number, name: name.into(), args, settled_below, born })
+                ClientMessage::Call(Call { number, name, args, settled_below, born })
             }
             Incoming::Subscribe { id, .. } if self.subscriptions.contains_key(&id) => {
                 return Err(goodbye("that subscription's id is in use"));
@@ -117,7 +117,7 @@ impl Translator {
         schema: Option<&Schema>,
         (number, name, args): (u64, &str, &Json),
         error: Error,
-    ) -> Result<(String, Cells), Box<ServerMessage>> {
+    ) -> Result<(CallName, Cells), Box<ServerMessage>> {
         let Some(inquiry) = inquiry(schema, name, args).filter(|_| self.may_resend) else {
             return Err(Box::new(ServerMessage::Answer { number, answer: Answer::Refused(error) }));
         };
@@ -172,12 +172,12 @@ pub fn call_arguments(schema: Option<&Schema>, name: &str, args: &Json) -> Resul
 }
 
 /// The name and the arguments of an inquiry about this call, if any version of the game gives it a row.
-pub fn inquiry(schema: Option<&Schema>, name: &str, args: &Json) -> Option<(String, Cells)> {
+pub fn inquiry(schema: Option<&Schema>, name: &str, args: &Json) -> Option<(CallName, Cells)> {
     let declared = schema?.calls_ever().find(|call| call.name == name)?;
     let key: Vec<_> =
         declared.params.iter().filter(|param| Some(param.id) == declared.key).cloned().collect();
     let given = key.iter().filter_map(|param| Some((param.name.clone(), args.get(&param.name)?.clone())));
-    Some((Call::unrunnable_name(name), arguments(schema?, &key, &Json::Object(given.collect())).ok()?))
+    Some((CallName::Unrunnable(name.into()), arguments(schema?, &key, &Json::Object(given.collect())).ok()?))
 }
 
 /// What to answer in place of `answer`, which is that of an inquiry. A gateway refuses one as an unknown name.

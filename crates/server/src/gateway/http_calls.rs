@@ -108,7 +108,16 @@ fn read(
         args.map_err(|error| Error::new(ErrorCode::BadArguments, format!("the body is not JSON: {error}")))?;
     let claims = std::sync::Arc::unwrap_or_clone(claims);
     Ok((
-        ServiceCall { caller, claimant, account, claims, session, born, name, args: Cells::default() },
+        ServiceCall {
+            caller,
+            claimant,
+            account,
+            claims,
+            session,
+            born,
+            name: name.into(),
+            args: Cells::default(),
+        },
         args,
         validity,
     ))

@@ -91,15 +91,6 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
             }
             Ok(Value::Bytes(spans))
         }
-        AroundLoad::SkipKey(key) => {
-            let spans = codec::encode(&system_state.key_history.spans(system_state.minted));
-            let skipped = system_state.minted..key.map_or(0, |key| count_after(&tx, key));
-            if !skipped.is_empty() {
-                tx.note(SystemChange::KeyHistory(system_state.key_history.skipping(skipped.clone())));
-                tx.note(SystemChange::Minted(skipped.end));
-            }
-            Ok(Value::Bytes(spans))
-        }
     };
     tx.answer(Cause::Upkeep, outcome.map_or_else(|why| Outcome::Rejected(shorten(why)), Outcome::Committed))
 }

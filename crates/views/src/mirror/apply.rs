@@ -4,7 +4,6 @@ use super::{
     Buckets, Event, Kind, Mirror, NEVER, Packed, Placed, Stored, Version, class_of, key_of, owner_of,
 };
 use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
-use zonedb_format::sifting::take_blanks;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{CellsBuf, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, prefetch, rare};
 use zonedb_protocol::{At, prepare_update};
@@ -14,17 +13,10 @@ impl Mirror {
     pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
         let (mut txns, mut next) = (&batch.txns[..], batch.first);
         while self.head() >= next && !txns.is_empty() {
-            next.0 += match take_blanks(&mut txns) {
-                Some(count) => count.into(),
-                None => codec::take::<Txn>(&mut txns).map(|_| 1)?,
-            };
+            codec::take::<Txn>(&mut txns)?;
+            next = next.next();
         }
-        // The last of those may have been a run that goes beyond the head.
-        self.history.end_blanks(next.0.saturating_sub(self.head().next().0), now);
         while !txns.is_empty() {
-            if let Some(count) = take_blanks(&mut txns) {
-                self.history.end_blanks(count.into(), now);
-            }
             let updates: smallvec::SmallVec<[_; 16]> =
                 std::iter::from_fn(|| LoneUpdate::take(&mut txns)).take(16).collect();
             if updates.is_empty() {

@@ -162,8 +162,6 @@ struct Boundary {
     /// How many events there had been, trimmed ones included.
     events: usize,
     mirrored: Moment,
-    /// The last position up to this one that is in no run of blanks.
-    stamped: Position,
 }
 
 /// A pass over those of some changes that may fit a clue.
@@ -365,7 +363,7 @@ pub struct History {
 impl History {
     pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
         let mut boundaries = Reel::new();
-        let first = Boundary { stamp, events: 0, mirrored: Moment(0), stamped: position };
+        let first = Boundary { stamp, events: 0, mirrored: Moment(0) };
         boundaries.push_back(first);
         Self {
             oldest: position,
@@ -435,21 +433,9 @@ impl History {
         if events == self.head.1.events + 1 {
             self.blocks.back_mut().expect("a block is open").lone |= 1 << ((events - 1) % BLOCK);
         }
-        self.push_boundary(Boundary { stamp, events, mirrored, stamped: self.head().next() });
-    }
-
-    #[inline]
-    fn push_boundary(&mut self, boundary: Boundary) {
+        let boundary = Boundary { stamp, events, mirrored };
         self.boundaries.push_back(boundary);
         self.head = (self.head().next(), boundary);
-    }
-
-    /// Passes over a run of blanks, giving each the lowest stamp that it could have had.
-    pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
-        let last = *self.boundary(self.head());
-        for step in 1..=count {
-            self.push_boundary(Boundary { stamp: Stamp(last.stamp.0 + step), mirrored, ..last });
-        }
     }
 
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
@@ -719,23 +705,6 @@ impl History {
             if self.stamp_at(middle.next()) <= stamp { low = middle.next() } else { high = middle }
         }
         high
-    }
-
-    /// The last position up to this one whose stamp is certain. One in a run of blanks has the lowest that it could have had.
-    pub fn before_blanks(&self, position: Position) -> Position {
-        self.boundary(position).stamped.max(self.oldest)
-    }
-
-    /// The highest stamp that a position can have. A blank is earlier than the transaction that ends its run.
-    pub fn highest_stamp_at(&self, position: Position) -> Stamp {
-        if self.before_blanks(position) == position {
-            return self.stamp_at(position);
-        }
-        // A feed ends each batch with a stamp, so the head is no blank.
-        match self.last_where(|boundary| boundary.stamped < position) {
-            last if last == self.head() => self.stamp_at(last),
-            last => Stamp(self.stamp_at(last.next()).0 - 1),
-        }
     }
 
     /// The last position that was mirrored before `moment`, or the oldest.

@@ -212,8 +212,6 @@ impl Mirror {
 
     /// Forgets the transactions up to and including `position`.
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
-        // The stamp of the oldest position is taken as certain.
-        let position = self.history.before_blanks(position);
         self.history.trim(position, litter);
         self.expected.retain(|(_, span)| span.end > position);
         self.row_transfers.trim(position);

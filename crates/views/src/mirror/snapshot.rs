@@ -11,9 +11,8 @@ use std::mem::take;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::{Outline, Part};
-use zonedb_format::log::{Batch, Change};
-use zonedb_format::sifting::{Step, steps};
-use zonedb_model::codec::Malformed;
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_model::codec::{self, Malformed};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, FastMap, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Stamp};
 
@@ -141,8 +140,7 @@ impl Replay {
     }
 
     fn undo_batch(&mut self, batch: &Batch) -> Result<(), Malformed> {
-        for step in steps(&batch.txns).collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
-            let Step::Txn(txn) = step else { continue };
+        for txn in codec::each::<Txn>(&batch.txns).collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
             txn.dependencies
                 .iter()
                 .for_each(|dependency| self.dependencies.set(dependency.shard, dependency.was));
@@ -153,16 +151,12 @@ impl Replay {
     }
 
     fn redo_batch(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
-        for step in steps(&batch.txns) {
-            match step? {
-                Step::Txn(mut txn) => {
-                    if Bug::ForgetEventsInNewMirror.is_planted() {
-                        txn.changes.retain(|change| !matches!(change, Change::Emit(_)));
-                    }
-                    self.mirror.apply(now, txn)
-                }
-                Step::Blanks(count) => self.mirror.history.end_blanks(count.into(), now),
+        for txn in codec::each::<Txn>(&batch.txns) {
+            let mut txn = txn?;
+            if Bug::ForgetEventsInNewMirror.is_planted() {
+                txn.changes.retain(|change| !matches!(change, Change::Emit(_)));
             }
+            self.mirror.apply(now, txn);
         }
         Ok(())
     }

@@ -57,8 +57,7 @@ impl Plan {
             }
             projection.derive(selection.limit.is_some(), secret);
         }
-        self.hash = SipHasher13::new_with_key(secret)
-            .hash(&codec::encode(&(self.definition.fingerprint, &requirements)));
+        self.hash = SipHasher13::new_with_key(secret).hash(&codec::encode(&(self.exact, &requirements)));
         self.requirements = requirements;
     }
 }

@@ -54,7 +54,7 @@ impl<'a> Cut<'a> {
         // The shared shard sorts last.
         let shared = mirrors.last().copied().filter(|it| it.shard == all.grid().shared_shard());
         let zones = &mirrors[..mirrors.len() - usize::from(shared.is_some())];
-        let bounds = zones.iter().zip(frontier.iter()).map(|(it, (_, low))| it.history.highest_stamp_at(low));
+        let bounds = zones.iter().zip(frontier.iter()).map(|(it, (_, low))| it.history.stamp_at(low));
         let least = bounds.max().unwrap_or_default();
         let closed = zones.iter().filter(|it| is_awaited(it.shard)).map(|it| it.head_stamp()).min();
         let closed = closed.or_else(|| zones.iter().map(|it| it.head_stamp()).max()).unwrap_or_default();
@@ -62,7 +62,7 @@ impl<'a> Cut<'a> {
         let latest = unheard.map_or(closed, |it| closed.min(Stamp(it.0.saturating_sub(1))));
         let held_by = shared.filter(|_| latest < closed).map(|it| it.shard);
         if least <= latest {
-            raise_to(cap.map_or(latest, |cap| cap.clamp(least, latest)), zones, &mut frontier, work);
+            raise_to(cap.map_or(latest, |cap| cap.clamp(least, latest)), zones, &mut frontier);
         } else if !frontier.iter().take(zones.len()).eq(start.iter().take(zones.len())) {
             // A frame in which no zone moves needs nothing closed. It may be the one that drops a stopped zone (L3).
             let closing = Closing::of(all, lowest, least);
@@ -190,20 +190,9 @@ impl<'a> Cut<'a> {
 }
 
 /// Takes each zone of a frontier to its last transaction up to `time`.
-fn raise_to(time: Stamp, zones: &[&Mirror], frontier: &mut Frontier, work: &Work) {
-    let mut uncertain = SmallVec::<[ShardId; 4]>::new();
+fn raise_to(time: Stamp, zones: &[&Mirror], frontier: &mut Frontier) {
     for (zone, end) in zones.iter().zip(frontier.positions_mut()) {
-        let last = zone.history.position_by_stamp_from(*end, time);
-        // A blank without its stamp may be later than `time`, and may hold a change that a query's next binding must see.
-        *end = zone.history.before_blanks(last).max(*end);
-        uncertain.extend((*end < last).then_some(zone.shard));
-    }
-    // One that another zone needs is not.
-    for shard in uncertain {
-        work.add(Step::Change, zones.len());
-        let needs =
-            zones.iter().zip(frontier.iter()).map(|(other, (_, end))| other.dependency_at(end, shard));
-        frontier.raise(shard, needs.max().unwrap_or_default());
+        *end = zone.history.position_by_stamp_from(*end, time);
     }
 }
 

@@ -145,8 +145,6 @@ pub struct Stream {
 pub struct Query {
     pub subscription: Subscription,
     pub plan: Plan,
-    /// Of the query's name and arguments. It tells a query that the game has changed from one that a client has.
-    checksum: [u8; 4],
     /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
@@ -163,7 +161,6 @@ pub struct Query {
 impl Query {
     fn new(subscription: Subscription, plan: Plan, bindings: Vec<Binding>) -> Self {
         Self {
-            checksum: token::checksum(&subscription),
             subscription,
             plan,
             bindings,

@@ -172,17 +172,7 @@ impl<'a> Reader<'_, 'a> {
         if Time::at(mirror, mirror.history.oldest()) >= time {
             return Err(Wait::Past(shard, time.since()));
         }
-        if self.has_overtaken(shard, time) { Err(Wait::UnevenToken) } else { Ok(()) }
-    }
-
-    /// Whether a zone of the frame's start is later than `time`, and the client has seen more of `shard` than it had then, or
-    /// what needs more. Rows could then show twice. Only a token of release 0.3 has a zone that is later than a change to come.
-    fn has_overtaken(&self, shard: ShardId, time: Time) -> bool {
-        let shared = self.request.mirrors.grid().shared_shard();
-        let zones = self.start.iter().filter(|(it, _)| *it != shared).map(|(it, at)| (self.end.at(it).0, at));
-        let later = zones.filter(|(zone, position)| Time::at(zone, *position) > time);
-        let needed = later.map(|(zone, position)| zone.dependency_at(position, shard)).max();
-        needed.is_some() && needed.max(self.stream.floors.get(shard)) > Some(self.position(shard, time))
+        Ok(())
     }
 
     /// Makes sure that the frame can read a followed row's next change after `time`. Returns the shard of that change,

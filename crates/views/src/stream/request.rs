@@ -61,8 +61,6 @@ pub enum Wait {
     UnknownAim(SubscriptionId),
     /// The token that the stream began with is of transactions that the logs do not have.
     FalseToken,
-    /// That token ends at several times, and the client has been shown what follows a change that it is still owed.
-    UnevenToken,
 }
 
 /// Why work on a draft has stopped.

@@ -7,12 +7,11 @@
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
-use super::sealer::{DATED, Sealer, TokenKeys, seal_id};
+use super::sealer::{Sealer, TokenKeys, seal_id};
 use super::{Query, Request, Stream, Workbench};
 use crate::plan::{Plan, Requirement, Resolved};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Grid, Point, RowId, ShardId, Stamp, codec, rare};
@@ -45,6 +44,12 @@ impl Horizons {
         *horizon = to.max(*horizon);
     }
 
+    /// A seal that has only one horizon has it for both sides.
+    fn completed(self) -> Self {
+        let latest = self.latest();
+        if self.zones.min(self.shared) > Stamp(0) { self } else { Self { zones: latest, shared: latest } }
+    }
+
     fn union(self, other: Self) -> Self {
         Self { zones: self.zones.max(other.zones), shared: self.shared.max(other.shared) }
     }
@@ -55,73 +60,66 @@ impl Horizons {
 struct TokenState {
     /// That of the sealed frame. A token's has the same shards, and is nowhere earlier.
     frontier: Frontier,
-    /// The later of its horizons.
-    horizon: Stamp,
+    horizons: Horizons,
+    /// The frontier's latest transaction is exactly `SEAL_LASTS` before the later horizon.
+    is_dated: bool,
     anchors: SmallVec<[SealedAnchor; 1]>,
     /// Each query has its own entry, so that the others can go on if one is no longer in the game.
     queries: SmallVec<[SealedQuery; 4]>,
     /// For each shard of the frontier, whether it is entangled.
     entangled: SmallVec<[bool; 8]>,
+    /// The subscriptions that the token may lack.
+    maybe_forgotten: Vec<SubscriptionId>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SealedQuery {
     id: SubscriptionId,
-    checksum: [u8; 4],
+    checksum: [u8; 8],
     fingerprint: [u8; 8],
-    /// What its bindings have beyond what follows from its plan and the mirrors, and then any `Addendum`.
+    requirements: Vec<Requirement>,
+    /// What its bindings have beyond what follows from its plan and the mirrors.
     bindings: SmallVec<[u8; 24]>,
 }
 
-/// What release 0.3 neither writes nor reads of a query. An empty one is left out.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Addendum {
-    /// The fingerprint of the plan's meaning, unless that is its definition.
-    meaning: Option<[u8; 8]>,
-    requirements: Vec<Requirement>,
-    /// The seal's, if it has two. Release 0.3 allows the token state no more fields, and any query may go on alone.
-    horizons: Option<Horizons>,
-}
-
 impl SealedQuery {
-    fn new(query: &Query, horizons: Option<Horizons>, keys: &TokenKeys, scratch: &mut Vec<u8>) -> Self {
-        let Query { subscription, plan, checksum, .. } = query;
-        let [fingerprint, meaning] = keys.fingerprints(plan);
-        let meaning = (meaning != fingerprint).then_some(meaning);
-        let addendum = Addendum { meaning, requirements: plan.requirements.clone(), horizons };
+    fn new(query: &Query, keys: &TokenKeys, scratch: &mut Vec<u8>) -> Self {
+        let Query { subscription, plan, .. } = query;
+        let checksum = keys.checksum(subscription, scratch);
         scratch.clear();
         append_bindings(query, scratch);
-        if addendum != Addendum::default() {
-            codec::append(&addendum, scratch);
+        Self {
+            id: subscription.id,
+            checksum,
+            fingerprint: keys.fingerprint(plan),
+            requirements: plan.requirements.clone(),
+            bindings: scratch[..].into(),
         }
-        Self { id: subscription.id, checksum: *checksum, fingerprint, bindings: scratch[..].into() }
+    }
+
+    fn is_for(&self, subscription: &Subscription, keys: &TokenKeys) -> bool {
+        self.id == subscription.id && self.checksum == keys.checksum(subscription, &mut Vec::new())
     }
 
     /// Returns the query's bindings and gives `plan` its requirements, unless that plan means something else.
-    /// It also sets `horizons`, if it has them.
     fn resume(
         &self,
         plan: &mut Plan,
         keys: &TokenKeys,
         anchors: &[Anchor],
         grid: &Grid,
-        horizons: &mut Horizons,
     ) -> Option<Vec<Binding>> {
         let mut bytes = &self.bindings[..];
         let bindings = take_bindings(plan, &mut bytes, anchors, grid)?;
-        let addendum = if bytes.is_empty() { Addendum::default() } else { codec::decode(bytes).ok()? };
-        *horizons = addendum.horizons.unwrap_or(*horizons);
-        let [fingerprint, meaning] = keys.fingerprints(plan);
-        (self.fingerprint == fingerprint || addendum.meaning.unwrap_or(self.fingerprint) == meaning).then(
-            || {
-                let sealed = Some(addendum.requirements).filter(|it| !it.is_empty());
-                let requirements = sealed.unwrap_or_else(|| plan.least_requirements.clone());
-                if requirements != plan.requirements {
-                    plan.require(requirements, &keys.secret);
-                }
-                bindings
-            },
-        )
+        if !bytes.is_empty() || self.fingerprint != keys.fingerprint(plan) {
+            return None;
+        }
+        let requirements =
+            if self.requirements.is_empty() { &plan.least_requirements } else { &self.requirements };
+        if *requirements != plan.requirements {
+            plan.require(requirements.clone(), &keys.secret);
+        }
+        Some(bindings)
     }
 }
 
@@ -153,10 +151,6 @@ impl From<&SealedAnchor> for Anchor {
 /// A token whose seal some gateway made for this caller, and whose frontier may follow from that seal.
 pub struct OpenedToken<'a> {
     state: TokenState,
-    /// The subscriptions that the token may lack. If there are any, they follow the token state. Release 0.3 could not read
-    /// that, but no result is dropped while it runs.
-    maybe_forgotten: Vec<SubscriptionId>,
-    is_dated: bool,
     frontier: Frontier,
     keys: &'a TokenKeys,
 }
@@ -164,32 +158,19 @@ pub struct OpenedToken<'a> {
 impl OpenedToken<'_> {
     /// Whether it was sealed for this subscription, with this query and these arguments.
     pub fn is_for(&self, subscription: &Subscription) -> bool {
-        self.state.queries.iter().any(|it| it.id == subscription.id && it.checksum == checksum(subscription))
+        self.state.queries.iter().any(|it| it.is_for(subscription, self.keys))
     }
-}
-
-/// It needs no key, since a client that finds a collision only gets a snapshot.
-pub(super) fn checksum(subscription: &Subscription) -> [u8; 4] {
-    (SipHasher13::new().hash(&codec::encode(subscription)) as u32).to_le_bytes()
 }
 
 impl<'a> Sealer<'a> {
     pub fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<OpenedToken<'a>> {
-        let mut rest = &self.decrypt(frontier, seal)?[..];
-        let state: TokenState = codec::take(&mut rest).ok()?;
-        let maybe_forgotten = if rest.is_empty() { Vec::new() } else { codec::decode(rest).ok()? };
+        let state: TokenState = codec::decode(&self.decrypt(frontier, seal)?).ok()?;
         let follows = frontier.shards().eq(state.frontier.shards())
             && frontier
                 .iter()
                 .zip(state.frontier.iter())
                 .all(|((_, claimed), (_, sealed))| (sealed.0..sealed.0 + CLAIM_MAX).contains(&claimed.0));
-        follows.then(|| OpenedToken {
-            state,
-            maybe_forgotten,
-            is_dated: seal[0] == DATED,
-            frontier: frontier.clone(),
-            keys: self.keys,
-        })
+        follows.then(|| OpenedToken { state, frontier: frontier.clone(), keys: self.keys })
     }
 }
 
@@ -237,11 +218,11 @@ impl Stream {
             let history =
                 mirrors.mirror(shard).filter(|_| !self.unchecked.contains(&shard)).map(|it| &it.history);
             let history = history.filter(|it| (it.oldest()..=it.head()).contains(&position));
-            if let Some(stamp) = history.map(|it| it.highest_stamp_at(position)) {
+            if let Some(stamp) = history.map(|it| it.stamp_at(position)) {
                 renewed.get_or_insert_default().raise(shard, grid, Stamp(stamp.0 + SEAL_LASTS));
                 has_passed |= stamp > self.horizons.of(shard, grid);
             }
-            is_certain &= history.is_some_and(|it| it.before_blanks(position) == position);
+            is_certain &= history.is_some();
         }
         if renewed.is_some() {
             self.find_entangled(*mirrors);
@@ -252,10 +233,10 @@ impl Stream {
             let renewed = renewed.unwrap_or_default();
             self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
             let state = self.token_state(sealer.keys, out);
-            match Vec::from_iter(self.maybe_forgotten.iter().filter(|id| self.is_live(**id))) {
-                none if none.is_empty() => sealer.encrypt(&state, self.is_dated, out),
-                maybe_forgotten => sealer.encrypt(&(state, maybe_forgotten), self.is_dated, out),
-            }
+            out.clear();
+            codec::append(&state, out);
+            let ciphertext = sealer.encrypt(out);
+            out.clone_from(&ciphertext);
             self.sealed_with = Some(sealer.keys.id);
             self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
         }
@@ -269,14 +250,15 @@ impl Stream {
     }
 
     fn token_state(&self, keys: &TokenKeys, scratch: &mut Vec<u8>) -> TokenState {
-        let horizons = Some(self.horizons).filter(|it| it.zones.min(it.shared) > Stamp(0));
-        let queries = self.live.iter().map(|query| SealedQuery::new(query, horizons, keys, scratch));
+        let queries = self.live.iter().map(|query| SealedQuery::new(query, keys, scratch));
         TokenState {
             frontier: self.frontier.clone(),
-            horizon: self.horizons.latest(),
+            horizons: self.horizons,
+            is_dated: self.is_dated,
             anchors: self.anchors.iter().map(SealedAnchor::from).collect(),
             queries: queries.collect(),
             entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
+            maybe_forgotten: self.maybe_forgotten.iter().copied().filter(|id| self.is_live(*id)).collect(),
         }
     }
 
@@ -293,17 +275,18 @@ impl Stream {
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let is_authentic = token.is_some();
-        let taken = token.and_then(|OpenedToken { state, maybe_forgotten, is_dated, frontier, keys }| {
-            (self.frontier, self.is_dated, self.maybe_forgotten) = (frontier, is_dated, maybe_forgotten);
-            self.horizons = Horizons { zones: state.horizon, shared: state.horizon };
+        let taken = token.and_then(|OpenedToken { mut state, frontier, keys }| {
+            (self.frontier, self.is_dated) = (frontier, state.is_dated);
+            (self.horizons, self.maybe_forgotten) =
+                (state.horizons.completed(), std::mem::take(&mut state.maybe_forgotten));
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_accounted_for = |id| ids.contains(&id) || self.maybe_forgotten.contains(&id);
             let is_for_these = state.queries.iter().all(|query| is_accounted_for(query.id))
                 && (ids.is_empty() || !state.queries.is_empty());
             let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
-                let bindings = sealed.resume(plan, keys, &anchors, grid, &mut self.horizons);
-                let may_be_replaced = self.takes_partial_resets && sealed.checksum == checksum(subscription);
+                let bindings = sealed.resume(plan, keys, &anchors, grid);
+                let may_be_replaced = self.takes_partial_resets && sealed.is_for(subscription, keys);
                 (bindings.is_some() || may_be_replaced).then_some(bindings)
             });
             let bindings = bindings.collect::<Option<Vec<_>>>().filter(|_| is_for_these)?;

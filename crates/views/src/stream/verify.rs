@@ -16,11 +16,9 @@ use super::nearest::Nearest;
 use super::request::Stop;
 use super::token::SEAL_LASTS;
 use super::{Request, Stream, Wait};
+use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
-use crate::{Mirrors, Want};
-use zonedb_format::FeedFilter;
-use zonedb_format::feed::Since;
 use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, rare};
 use zonedb_protocol::{Reset, SubscriptionId};
 
@@ -94,7 +92,6 @@ impl Stream {
     fn check_stamps(&mut self, start: &Frontier, mirrors: &dyn Mirrors) -> Result<(), Wait> {
         let mut due = start.clone();
         due.retain(|shard| self.unchecked.binary_search(&shard).is_ok());
-        let mut unstamped = Vec::new();
         for (mirror @ &Mirror { shard, .. }, position) in self.readable_cut(&due, mirrors)?.iter() {
             let horizon = self.horizons.of(shard, mirrors.grid());
             let least_stamp = match self.lulled.get(shard) {
@@ -104,18 +101,9 @@ impl Stream {
             if least_stamp.is_none_or(|it| it > horizon) {
                 return Err(Wait::FalseToken);
             }
-            // Release 0.3 leaves out the stamps of what a feed filter hides.
-            let whole = Want { shard, since: Some(Since::Position(position)), feed_filter: FeedFilter::ALL };
-            if !self.lulled.contains(shard)
-                && mirror.history.highest_stamp_at(position) > horizon
-                && !mirrors.has(&whole)
-            {
-                unstamped.push(whole);
-            }
         }
-        self.unchecked
-            .retain(|shard| !due.contains(*shard) || unstamped.iter().any(|want| want.shard == *shard));
-        if unstamped.is_empty() { Ok(()) } else { Err(Wait::Mirrors(unstamped)) }
+        self.unchecked.retain(|shard| !due.contains(*shard));
+        Ok(())
     }
 
     fn bind_at(&mut self, start: &Frontier, request: &Request) -> Result<(), Stop> {
@@ -213,7 +201,7 @@ impl Stream {
     /// Whether a frame could have ended at `start` without a new seal.
     fn could_be_at(&self, start: &Cut, grid: &Grid) -> bool {
         let reaches_seal = |(mirror, position): (&Mirror, _)| {
-            mirror.history.highest_stamp_at(position).0 + SEAL_LASTS >= self.horizons.latest().0
+            mirror.history.stamp_at(position).0 + SEAL_LASTS >= self.horizons.latest().0
         };
         let is_too_early =
             self.is_dated && start.frontier.len() == self.frontier.len() && !start.iter().any(reaches_seal);

@@ -75,18 +75,6 @@ async fn so_do_folders_of_format_4() {
     open_in_place(FORMAT_4).await;
 }
 
-/// The bug backup-27 is open: going back to release 0.2 needs copies of the folders, and loses everything since.
-#[tokio::test]
-#[should_panic(expected = "release 0.2 refuses this folder")]
-async fn a_folder_of_release_0_2_keeps_a_format_that_it_can_read() {
-    let _turn = take_turn().await;
-    let (mut cluster, _ports) = old_cluster(FORMAT_4).await;
-    cluster.nodes.iter_mut().for_each(|node| node.start());
-    cluster.wait_ready().await;
-    let identity = std::fs::read_to_string(cluster.nodes[0].data.join("identity.toml")).unwrap();
-    assert!(identity.lines().any(|line| line == "format = 4"), "release 0.2 refuses this folder");
-}
-
 /// The seed stands for a node of release 0.2. It greets as that does, and refuses the version of whoever has dialled.
 #[tokio::test]
 async fn a_folder_is_not_converted_while_a_node_of_its_release_is_running() {

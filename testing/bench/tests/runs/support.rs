@@ -180,7 +180,7 @@ impl Bot<'_> {
                 |(_, message)| if let ClientMessage::Call(call) = message { Some(call) } else { None },
             );
         let scheduled = |call: &Call| self.run.time(self.diary.calls[call.number as usize - 1].scheduled);
-        calls.filter(|call| call.name == name).map(|call| (scheduled(&call), call)).collect()
+        calls.filter(|call| &*call.name == name).map(|call| (scheduled(&call), call)).collect()
     }
 
     /// One argument of each call of this name, with when the call was scheduled.

@@ -85,7 +85,7 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     rig.edge.restart_channels(&rig.edge.gateways.given_up(), false);
     rig.run(Duration::from_millis(5));
     assert_eq!(rig.gateway_in_use(), 1 - slow);
-    rig.hand_over(Err(unavailable("it lacks the newest game")));
+    rig.hand_over(Err(unavailable("it lacks the newest game").into()));
     rig.paused.clear();
     rig.run(Duration::from_millis(5));
     assert_eq!((rig.gateway_in_use(), rig.closed), (slow, None));
@@ -154,6 +154,6 @@ fn a_client_that_is_shed_goes_to_the_gateway_that_has_room() {
             rig.links[gateway].set_full(gateway != with_room);
         }
         rig.run(SECOND / 4);
-        assert_eq!(rig.hand_over(Err(crate::gateway_overloaded())).0, with_room);
+        assert_eq!(rig.hand_over(Err(crate::Dismissal::Overloaded)).0, with_room);
     }
 }

@@ -72,7 +72,7 @@ fn a_client_in_a_quiet_zone_outlasts_any_number_of_outages() {
     rig.tell_frame(1);
     for _ in 0..10 {
         rig.run(Duration::from_secs(2));
-        rig.hand_over(Err(unavailable("it is cut off")));
+        rig.hand_over(Err(unavailable("it is cut off").into()));
         assert_eq!(rig.closed, None);
         rig.welcome();
         rig.tell_frame(0);

@@ -3,7 +3,7 @@
 use super::{Crowd, Kind, PLAYERS, TREES};
 use crate::rig::EDGE;
 use std::time::Duration;
-use zonedb_edge::{Input, gateway_overloaded};
+use zonedb_edge::{Dismissal, Input};
 use zonedb_gateway::ConnectionId;
 use zonedb_model::GatewayId;
 
@@ -85,7 +85,7 @@ fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
     assert!((0..10).any(sheds));
     assert!(!crowd.admits_newcomer(false));
     crowd.watch(40, 100, 1000);
-    assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(gateway_overloaded())));
+    assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(Dismissal::Overloaded)));
     let kept = crowd.rig.gateway.metrics().connections;
     assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
 }
@@ -120,7 +120,7 @@ fn a_wait_for_an_edge_makes_a_client_late_and_a_wait_for_its_own_socket_does_not
     crowd.play(Duration::from_millis(4800), 1);
     assert_eq!(crowd.handed_over, []);
     crowd.play(Duration::from_millis(800), 1);
-    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(gateway_overloaded()))]);
+    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(Dismissal::Overloaded))]);
     assert!(crowd.admits_newcomer(false) && !crowd.admits_newcomer(true), "a guest keeps out only guests");
 }
 
@@ -134,7 +134,7 @@ fn a_stream_has_time_to_catch_up_after_its_socket_was_briefly_full() {
     crowd.hear_from_edge(Input::Blocked(ConnectionId(1)));
     crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(1)));
     crowd.watch(4, 10, 1);
-    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(gateway_overloaded()))]);
+    assert_eq!(crowd.handed_over, [(ConnectionId(2), Err(Dismissal::Overloaded))]);
     crowd.watch(25, 10, 1);
     assert_eq!(crowd.handed_over.len(), 2, "it is still cut in the end");
 }
@@ -150,7 +150,7 @@ fn no_stream_is_cut_while_its_edge_is_silent() {
     assert!(crowd.handed_over.is_empty() && !crowd.rig.gateway.is_full());
     crowd.hear_from_edge(Input::Silent(EDGE, false));
     crowd.watch(1, 10, 1);
-    assert_eq!(crowd.handed_over, [(ConnectionId(1), Err(gateway_overloaded()))]);
+    assert_eq!(crowd.handed_over, [(ConnectionId(1), Err(Dismissal::Overloaded))]);
 }
 
 #[test]

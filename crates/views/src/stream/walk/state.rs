@@ -77,7 +77,7 @@ impl Walk {
         self.keys.binary_search_by_key(&id, |it| it.anchor.row).ok()
     }
 
-    /// Takes an event if it is the next in the life of a named row. After a token of release 0.3, a shard may show an earlier one.
+    /// Takes an event if it is the next in the life of a named row.
     fn follow_key(
         &mut self,
         time: Time,

@@ -1,0 +1,37 @@
+//! Why a gateway hands a client back to its edge, which then tries another gateway.
+
+use serde::{Deserialize, Serialize};
+use zonedb_protocol::{Error, ErrorCode};
+
+/// The reason for a hand-over that names no gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Dismissal {
+    /// The gateway cannot keep up with its clients' streams. It sheds some, and turns newcomers away meanwhile.
+    Overloaded,
+    /// The gateway could not claim the client's key in time. Any other would make it wait for the same zone.
+    KeyUnconfirmed,
+    /// A reason that makes no difference to the edge.
+    Other(Error),
+}
+
+impl Dismissal {
+    /// What the client is told if no other gateway takes it.
+    pub fn into_error(self) -> Error {
+        match self {
+            Self::Overloaded => {
+                Error::new(ErrorCode::Overloaded, "this gateway cannot keep up with its clients' streams")
+            }
+            Self::KeyUnconfirmed => Error::new(
+                ErrorCode::Unavailable,
+                "this gateway cannot reach the zone that says whose this key is",
+            ),
+            Self::Other(error) => error,
+        }
+    }
+}
+
+impl From<Error> for Dismissal {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
