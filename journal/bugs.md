@@ -470,7 +470,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
 | [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` runs later timers, and fails tests that had passed | open |
 | [brake-1, brake-2](bugs/brake-1-hurried-tests-are-misjudged.md) | `zonedb test` misjudged what a finished test had left running | fixed |
-| [wires-1](bugs/wires-1-unsubscribe-crosses-a-drop.md) | An `Unsubscribe` that crossed a dropped result reset the client's other queries | partly fixed |
+| [wires-1](bugs/wires-1-unsubscribe-crosses-a-drop.md) | An `Unsubscribe` that crossed a dropped result reset the client's other queries | withdrawn |
 | [plugs-16](bugs/plugs-16-refused-react-query-stays-failed.md) | A refused `useQuery` stayed failed after the player changed | fixed |
 | [plugs-15](bugs/plugs-15-dev-writes-the-bindings-of-a-refused-game.md) | `zonedb dev` wrote the bindings of a game that it then refused | fixed |
 | [knots-10](bugs/knots-10-functions-lose-their-names.md) | Some functions and classes lost their `name` | fixed |
@@ -610,7 +610,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
 | [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
 | [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | fixed |
-| [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | open |
+| [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | fixed |
 | [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | partly fixed |
 | [x-slow-seconds](bugs/x-slow-seconds.md) | Large runs have slow seconds that nobody has traced | open |
 | [gates-2](bugs/gates-2-kicked-reader-keeps-its-socket.md) | A kicked player's connection stays open for as long as it reads | fixed |

@@ -56,3 +56,7 @@ and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` 
 ## Cost
 
 A zone can hold 512 MiB set aside, not 256. In a crowded zone an honest run cannot send over 256 KiB either, and a request or ordered message whose handler does so is sent back. By reading, a player whose `onConnect` does so is kept out until the crowd has thinned. Two more kinds of news between nodes, from cluster version 2 on.
+
+## Release 0.5
+
+No cluster runs at version 1 any more, so what is said above of release 0.3 and of the time before a finalizing no longer applies.

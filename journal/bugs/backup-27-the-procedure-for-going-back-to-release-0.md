@@ -16,7 +16,7 @@ The procedure now stops all servers and puts back the folders that were copied b
 
 ## Test
 
-`old_folders::a_folder_of_release_0_2_keeps_a_format_that_it_can_read` is expected to fail. A script followed the old advice with a build of release 0.1, and was deleted with that build. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
+A script followed the old advice with a build of release 0.1, and was deleted with that build. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
 
 ## Cost
 
@@ -39,3 +39,7 @@ Going back loses what was written since the upgrade. These attempts to keep it f
 | Have it read this release's backup | It refuses format 3 |
 
 Those releases cannot be changed. All that remains is for this one to write their folders and speak their protocol, and so to run without the records on which the later fixes of lost data rest. That would bring back worse bugs than this one, so no fix is left to try.
+
+## Release 0.5
+
+Every upgrade to this release converts the folders, so the way back is the same for all earlier releases: the copies from the stop. The manual says what that loses. The way by an export, and the test that was expected to fail, are deleted.

@@ -31,3 +31,7 @@ By reading, the mark is also lost in a world at cluster version 1, whose nodes l
 ## Cost
 
 Cluster version 2 has one more request and one more status of a lease. An export of a world in play prints a warning.
+
+## Release 0.5
+
+No cluster runs at version 1 any more, so what is said above of release 0.3 and of the time before a finalizing no longer applies.

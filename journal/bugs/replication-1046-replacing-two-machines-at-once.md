@@ -87,3 +87,7 @@ After two machines have really been lost, their replacements at new addresses ne
 An independent tester reran the first case on real processes, and it held. Returning one former folder under load lost nothing with three replicas, with five, and on a world that was upgraded from release 0.1. The override ended the wait in clusters of 3, 5 and 6 nodes. No needless wait came after an upgrade or on a site that had moved. The tester found one regression, [replication-1480](replication-1480-one-override-undoes-another.md), which is fixed, and one more case that remains, [replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md).
 
 After the fixes of replication-1482, replication-1483 and replication-1600, an independent tester ran their first cases, which failed before and held after. All 28 scripts for replication and storage held. The tester also ran 125 random rounds under load with 1, 3 and 5 replicas, which had kills, moves, lost disks, drains and double replacements. Those rounds, six upgrades from release 0.1 and five restores lost nothing, and never waited without end. Two new waits were seen, both within the recorded cost of [replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md).
+
+## Release 0.5
+
+No cluster runs at version 1 any more, so the cases from before a finalizing are gone, with their two tests. A folder that release 0.3 has written lacks the whole versions until its node has heard its peers once.

@@ -1,6 +1,6 @@
 # wires-1: An `Unsubscribe` that crossed a dropped result reset the client's other queries
 
-**Status:** partly fixed
+**Status:** withdrawn
 
 ## How it showed
 
@@ -23,8 +23,12 @@ By reading, the list is also lost if an edge moves the client between the drop a
 
 ## Test
 
-`a_token_may_lack_a_subscription_only_if_its_result_has_been_dropped`, in `crates/gateway/tests/gateway/migrations.rs`. For what is left, `testing/known-bugs/run wires-1` is expected to fail.
+`a_token_may_lack_a_subscription_only_if_its_result_has_been_dropped`, in `crates/gateway/tests/gateway/migrations.rs`.
 
 ## Cost
 
 A few more bytes in the seals of such a stream.
+
+## Release 0.5
+
+The libraries of release 0.3 are no longer supported, and the changelog says so. A server cannot refuse them: they offer the same subprotocol and the same features as those of 0.4, and a `Hello` names no library. So such a client still has this bug. Its script is deleted.

@@ -49,3 +49,7 @@ In `names.rs` beside it, `a_named_node_that_was_only_frozen_commits_nothing_unti
 ## Cost
 
 If all of a shard's remaining nodes restart together, the absent one must be named again. A named node that wakes waits for every voter, like one that has restarted.
+
+## Release 0.5
+
+No cluster runs at version 1 any more, so what is said above of release 0.3 and of the time before a finalizing no longer applies.

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import signal
 import sys
 import threading
@@ -151,8 +150,3 @@ class World(launcher.World):
             self.restart(port)
             require(eventually(lambda: launcher.is_listening(port), 20), self.stage.said(port)[-400:])  # noqa: B023
             self.becomes_whole()
-
-
-def last_release():
-    require(os.access(binary := os.environ.get("ZONEDB_FF2859FF", ""), os.X_OK), "ZONEDB_FF2859FF names no binary")
-    return binary

@@ -105,3 +105,17 @@ impl Welcome {
         Ok(())
     }
 }
+
+#[test]
+fn no_folder_is_converted_beside_a_node_of_release_0_4_although_another_seed_is_upgraded() {
+    use zonedb_format::versions::{ClusterVersion, Unsupported};
+    let earlier =
+        Release { number: [0, 4, 0], oldest: ClusterVersion::FIRST, newest: ClusterVersion::SECOND };
+    let ours = Unsupported { release: Release::BUILT, cluster: ClusterVersion::SECOND };
+    let theirs = Unsupported { release: earlier, cluster: ClusterVersion::THIRD };
+    for refusal in [Refusal::Unsupported(ours), Refusal::PeerUnsupported(theirs)] {
+        let error = check_conversion(vec![Ok(()), Err(refusal)]).unwrap_err();
+        assert!(error.to_string().contains("stop every server first"), "{error}");
+    }
+    assert!(check_conversion(vec![Ok(()), Err(Refusal::Secret)]).is_ok());
+}
