@@ -56,11 +56,12 @@ units=$root/usr/lib/systemd/system
 services=$(cd "$units" && ls zonedb-*.service)
 # A unit is valid only beside the targets that it depends on, and the programs that it runs.
 cp "$(dirname "$(find /usr/lib/systemd/system /lib/systemd/system -name sysinit.target -print -quit)")"/*.target "$units"
-touch "$root/usr/bin/kill" && chmod +x "$root/usr/bin/kill"
+touch "$root"/usr/bin/{kill,timeout} && chmod +x "$root"/usr/bin/{kill,timeout}
 mkdir -p "$root/etc/zonedb" && touch "$root"/etc/zonedb/{zonedb,edge}.toml
 for service in $services; do
   # It reports a misspelt key and still succeeds, so it must also be silent.
   said=$(systemd-analyze verify --man=no --root="$root" "${service/@/@7500}" 2>&1) && [ -z "$said" ] || fail "$service: $said"
+  [ "$service" != zonedb-clock.service ] || continue
   grep -qx StartLimitIntervalSec=0 "$units/$service" || fail "systemd would give up restarting $service"
   [[ $service != zonedb-node* ]] || grep -qx TimeoutStopSec=infinity "$units/$service" ||
     fail "systemd would kill a node that is saving its files"
@@ -69,6 +70,7 @@ for service in $services; do
   command=$(sed "s|\${ADDRESS}|127.0.0.1|g; s|\${BACKUP_TO}|$work/backup|; s|%i|7500|g; s| /etc/| $root/etc/|g" <<<"$command")
   "$root"/usr/bin/$command --help >/dev/null || fail "zonedb does not take the flags of $service"
 done
+"$here/test-clock.sh" "$units"
 
 echo "Running \`zonedb dev\` from it."
 zonedb=$root/usr/bin/zonedb

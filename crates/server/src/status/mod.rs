@@ -26,6 +26,9 @@ const SILENT: &str = "is silent";
 const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those. If one is gone for good, and no \
     other node's disk has been put back to an earlier state, run `zonedb stop-waiting NODE --no-disk-was-restored`.";
 const DAMAGED: &str = "DAMAGED";
+/// What a world with `--replicas 1` risks.
+pub const ONE_REPLICA: &str = "Each shard has ONE REPLICA. Its zones stop while its machine is down, and committed calls are \
+    lost if its disk fails or is put back to an earlier state. Keep `zonedb backup run` going.";
 
 /// Loads and clients are known only while the directory is up.
 #[derive(Serialize)]
@@ -192,6 +195,7 @@ impl Summary {
         };
         let mut parts =
             vec![format!("{columns}x{rows} zones, {replicas} replicas each, {game}. {directory}")];
+        parts.extend((*replicas == 1).then(|| ONE_REPLICA.into()));
         parts.extend(self.shared.iter().map(|SharedShard { shard, version, .. }| {
             format!("The shared tables are in shard {shard}, at version {}.", or_dash(*version))
         }));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use zonedb_format::map::World;
 use zonedb_model::{Grid, HistoryId, Key, Point};
 use zonedb_server::access::Access;
+use zonedb_server::status::ONE_REPLICA;
 
 const READY_WITHIN: Duration = Duration::from_secs(120);
 
@@ -17,7 +18,7 @@ pub struct Args {
     /// The side of a zone.
     #[arg(long, default_value = "512", value_name = "METRES")]
     zone_size: f64,
-    /// How many machines hold each shard.
+    /// How many machines hold each shard. With 1, committed calls are lost with their disk.
     #[arg(long, default_value = "3")]
     replicas: u8,
     /// How long a client may be away and still resume without a snapshot. Beyond 60 s, that holds only until one of its
@@ -63,6 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
     )
     .await;
     println!("Founded a world of {} zones on {} nodes.", map.placements.len(), map.nodes.len());
+    if args.replicas == 1 {
+        eprintln!("warning: {ONE_REPLICA}");
+    }
     println!("Give it a game with `zonedb publish`.");
     Ok(())
 }
