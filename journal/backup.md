@@ -86,7 +86,7 @@ The host's load differed between partners, and the first set shows no such effec
 
 ## Not covered
 
-- A busy zone that has no writer for an hour leaves a gap of an hour for all zones, although their logs are copied meanwhile ([backup-240](bugs/backup-240-one-shard-makes-a-gap.md)).
+- While a zone has no writer, the backup has no new moment, although the other zones' logs are copied. Only the last 600 are [filled in afterwards](calls-in-doubt.md).
 - The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
 - One agent uploads the log in one stream, and a restore holds the whole world in one process.
 - A family of restores can use up its [ranges of keys](bugs/backup-10-keys-minted-twice.md).

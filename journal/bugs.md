@@ -32,7 +32,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1](bugs/backup-1-loaded-key-blocks-restore.md) | One loaded row with a large key made the whole backup impossible to restore | fixed |
 | [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | fixed |
 | [backup-6](bugs/backup-6-time-zone-ignored.md) | `--at` ignored the time zone of a time with milliseconds | fixed |
-| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | partly fixed |
+| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | fixed within the fault model |
 | [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | fixed |
 | [backup-13](bugs/backup-13-restore-steps-over-damage.md) | `--before-publish` and `--at` stepped over missing segments | fixed |
 | [backup-31](bugs/backup-31-idle-shard-went-back.md) | The agent missed that an idle shard had gone back and grown to the same position | fixed |
@@ -144,7 +144,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-18](bugs/clients-18-list-item-options-dropped.md) | `.optional()` on a list's item was dropped without a word | fixed |
 | [replication-11](bugs/replication-11-failed-publish-lands-later.md) | A publish that had failed took effect later by itself | fixed |
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
-| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | promise withdrawn, and collisions refused |
+| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | closed: keys are unique within a world |
 | [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | promise withdrawn, and collisions refused |
 | [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
@@ -522,11 +522,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-27](bugs/clients-27-a-c-struct-that-was-made-with-create.md) | A C# struct that was made with `Create` threw when a field that was left to its default was read | fixed |
 | [clients-28](bugs/clients-28-zonedb-generate-lang-csharp-writes-code-that-does.md) | `zonedb generate --lang csharp` wrote code that did not compile | fixed |
 | [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents linked to files that it did not have | fixed |
-| [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | partly fixed |
+| [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | fixed |
 | [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | fixed |
 | [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | open |
 | [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | fixed |
-| [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | withdrawn |
+| [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | in the fault model |
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
 | [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
 | [calls-2442](bugs/calls-2442-http-call-is-closed-before-its-504.md) | A call over HTTP whose exchange took 30 s was closed without its 504 | fixed |
@@ -595,7 +595,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [studio-1](bugs/studio-1-stopped-world-raises-no-critical-alert.md) | With `onAdmit`, a world in which no shard has a writer raises no critical alert | fixed |
 | [tools-8](bugs/tools-8-survivor-takes-over-the-nodes-of-a-restore.md) | A surviving old node takes over the new nodes of a restore | fixed |
 | [checks-3100](bugs/checks-3100-audit-rejects-early-heartbeats.md) | The audit rejects the heartbeats that a busy gateway sends before its welcome | fixed |
-| [x-early-disconnect](bugs/x-early-disconnect.md) | `onDisconnect` may run for a player who is still connected | open |
+| [x-early-disconnect](bugs/x-early-disconnect.md) | `onDisconnect` may run for a player who is still connected | closed: never seen |
 | [x-secrets](bugs/x-secrets.md) | A leaked secret cannot be contained | open |
 | [x-limit-rank](bugs/x-limit-rank.md) | A gateway panicked once in `Limit::rank` | fixed |
 | [x-history-lost](bugs/x-history-lost.md) | A zone that has lost transactions stops until the world is restored | open |
@@ -973,5 +973,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | fixed |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
-| [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | open |
+| [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |
 | [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | open |

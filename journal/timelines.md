@@ -64,6 +64,8 @@ A timeline **continues** an earlier one if it descends from it, began with every
 
 ## Whose timeline it is
 
+This rule has been deleted. [An agent now deletes only from the timeline that it writes](pruning.md).
+
 Reading as one backup does not give the right to delete. Each timeline records the data folders of its running nodes, each by its inode, its time of birth and the address that the node itself gives. Those are the facts by which a node knows that it needs `zonedb adopt`.
 An agent deletes from an earlier timeline only if that has a folder in common with its own, directly or through the timelines between them. A record that is missing, lost or late leaves the timeline alone.
 

@@ -469,6 +469,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zonedb_backup_cannot_expire', values: 1x40 }
+    alert_rule_test:
+      - alertname: ZonedbBackupCannotExpire
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The backup agent cannot delete what has expired, so the backup keeps growing."
+              description: "`zonedb status` shows the store's error. Check that the agent may delete objects there."
+              runbook: docs/operating/backup.md#watch-the-backup
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_backup_cannot_expire', values: 0x40 }
+    alert_rule_test:
+      - { alertname: ZonedbBackupCannotExpire, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
       - { series: 'zonedb_backup_store_failures_total', values: 0+5x40 }
     alert_rule_test:
       - alertname: ZonedbBackupStoreFailing

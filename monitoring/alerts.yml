@@ -263,6 +263,15 @@ groups:
           description: "Run `zonedb backup verify`, which lists the timelines, and delete those of any copy of the world."
           runbook: docs/operating/backup.md#timelines
 
+      - alert: ZonedbBackupCannotExpire
+        expr: max(zonedb_backup_cannot_expire) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup agent cannot delete what has expired, so the backup keeps growing."
+          description: "`zonedb status` shows the store's error. Check that the agent may delete objects there."
+          runbook: docs/operating/backup.md#watch-the-backup
+
       - alert: ZonedbBackupStoreFailing
         expr: rate(zonedb_backup_store_failures_total[2m]) > 0
         for: 5m

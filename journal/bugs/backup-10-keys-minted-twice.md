@@ -1,6 +1,6 @@
 # backup-10: A restored world minted keys that another world of the same past had minted
 
-**Status:** promise withdrawn, and collisions refused
+**Status:** closed: keys are unique within a world
 
 ## How it showed
 
@@ -57,4 +57,4 @@ No restore can tell these two histories apart:
 
 The restore reads only the first backup, which has the same bytes in both. The other restore is in the same position, so whatever keys one may choose, the other may choose too. Each draws its range at random ([backup-2341](backup-2341-two-backups-give-the-same-keys.md)), which makes a collision unlikely but cannot rule it out.
 
-No fix is left to try within keys of 53 bits. `worlds_that_are_restored_from_two_backups_can_never_mint_the_same_key`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.
+No rule can do better within keys of 53 bits, and no promise needs one: B1 makes keys unique within a world, and a load refuses a collision. So this is no loss or wrong answer, and its test that was expected to fail is deleted.

@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** partly fixed
+**Status:** fixed within the fault model
 
 ## How it showed
 
@@ -90,23 +90,8 @@ Everything above is deleted, with its tests: the origin, the comparison and the 
 That ends the open cases, but for a copy that lacks nothing while its original never stores again, which [the guarantees](../../docs/guarantees.md#backups) state as the fault model.
 The tests are in `crates/backup/tests/moments/timelines.rs`, and `the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_original` runs on real processes.
 
-## A whole copy expires nothing
+## An agent deletes only from its own timeline
 
-No reader can tell a whole copy from a restart, but that is no reason to delete on the copy's terms. An agent deletes only from timelines that have run on [its own world's data folders](../timelines.md#whose-timeline-it-is). Those are kept for the longest `--keep` of their own agents, unless the present one is shortened or the store is full.
-The tests are in `crates/backup/tests/moments/retention.rs`, and `a_whole_copy_expires_its_own_earlier_timeline_and_never_the_worlds` runs on real processes.
-
-The cost is that a move of all folders at once leaves up to one `--keep` of objects until an operator deletes them. So does each timeline that ended before the upgrade from release 0.3 was finalized, since nodes name no folder until then. The agent warns of both, and makes one more survey each minute.
-
-## What is left
-
-No server can tell these two histories apart:
-
-1. The world stops, and starts again on its own disks.
-2. The world stops. Clones of its whole disks start at its addresses, with its secrets and its backup's location, and the world stays down.
-
-Every byte that the nodes, the agent and the store can read is the same, inodes included. In the first, the earlier moments must expire after `--keep`. In the second they must not, and do: once the clone has run for the world's whole `--keep`, or sooner if its own is shortened or the store is full.
-Keeping each timeline's last moment for good would only move the fault to the first history, where every restart would add a snapshot of the world that never expires.
-
-A clone of running machines has the world's timeline too. Once its logs are trimmed, it gives the answers of a world whose agent has been away for as long.
-
-No fix is left to try. `a_whole_copy_never_expires_the_worlds_last_moment`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.
+For a while an agent also deleted from timelines that had run on its world's data folders. A clone of whole disks at the world's addresses passed that test, and a clone of running machines had the world's timeline itself.
+[Now only an operator deletes from an earlier timeline](../pruning.md), and an agent that cannot prove continuity begins a new one. That entry has the two histories that remain alike.
+The tests are in `crates/backup/tests/moments/branches.rs` and `retention.rs`, and `no_agent_deletes_from_an_earlier_timeline_and_an_operator_only_when_asking_to` runs on real processes.

@@ -1,6 +1,6 @@
 # backup-240: One shard without a writer makes a gap in the backup of the whole world
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -22,18 +22,14 @@ Both arguments are about one shard at a time, so they now also serve when every 
 
 Holes of under 10 s were at first not reported, because `--at` then refuses the seconds around every slow election. [record-5](record-5-short-hole-in-a-backup-is-no-gap.md) ended that.
 
-## What is left
+## A commit in doubt
 
-A shard whose next writer finds transactions that the agent had not seen committed leaves a gap, which is reported. No server can tell these two histories apart:
-
-1. The writer and one follower have stored a call. The writer commits it, answers its player and is destroyed before it tells any server.
-2. The follower has stored the call, and the writer is destroyed just before its own sync. The next writer commits the call at the end of the outage.
-
-The followers, the agent and the store hold the same bytes in both. By B2, a moment in the middle of the outage must have the call in the first, and must not in the second. So the agent can store no such moment. No fix is left to try.
+A shard whose next writer found transactions that the agent had not seen committed still left a gap, since no server knows when those were committed.
+They are now [dated by when they ran](../calls-in-doubt.md). The tests are in `crates/backup/tests/moments/outages.rs`.
 
 ## Test
 
-`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_every_zone_of_an_idle_world_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer`, in `open_bugs.rs` there, has a zone that was in the midst of a commit, and is expected to fail. `losses::a_short_period_without_moments_is_reported` has the same zone, and passes.
+`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_every_zone_of_an_idle_world_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`.
 
 ## Cost
 

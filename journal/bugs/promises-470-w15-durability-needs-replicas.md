@@ -1,6 +1,6 @@
 # promises-470: C3 was promised whatever the number of replicas, and beside a replaced node (W15)
 
-**Status:** withdrawn
+**Status:** in the fault model
 
 ## How it showed
 
@@ -32,3 +32,7 @@ An independent review agrees. No system can keep a call whose only disk is gone,
 
 A second review, by reading, agrees too, and separates the loss from a silent one. A shard whose only disk is emptied or damaged waits, and so does one whose rollback any peer reports (`the_only_replica_stops_when_peers_report_its_rollback_however_late`).
 Only a rollback in place that no peer has heard of goes on in silence. That disk is the same in every byte as after a crash at the time of its snapshot, which must heal by itself.
+
+## How it ended
+
+The loss is in [the fault model](../../docs/guarantees.md#disks), and [its two histories](../beyond-any-system.md) are written down. `zonedb found` and `zonedb status` say what one replica risks, which `found_and_status_say_what_one_replica_risks` checks.

@@ -20,4 +20,4 @@ Listing only the nodes with replicas left a copy that goes on without one of tho
 
 ## Cost
 
-See [backup-11](backup-11-copy-takes-the-backup.md#a-whole-copy-expires-nothing).
+See [backup-11](backup-11-copy-takes-the-backup.md#an-agent-deletes-only-from-its-own-timeline).

@@ -21,4 +21,4 @@ The addresses by which a fork's timelines are listed had the same fault, and cou
 
 ## Cost
 
-See [backup-11](backup-11-copy-takes-the-backup.md#a-whole-copy-expires-nothing).
+See [backup-11](backup-11-copy-takes-the-backup.md#an-agent-deletes-only-from-its-own-timeline).

@@ -1,6 +1,6 @@
 # x-early-disconnect: `onDisconnect` may run for a player who is still connected
 
-**Status:** open
+**Status:** closed: never seen
 
 ## How it showed
 
@@ -8,9 +8,9 @@ A reviewer of the repository and its history (a model) listed it. `onDisconnect`
 
 The promises concerned: `docs/game-api.md`: ten seconds after the last connection.
 
-## What is left to try
+## How it ended
 
-Probably out of date: three scenes did not show it, and the same journal entry says that these cases were closed.
+The list was out of date. It was made from an earlier state of [that journal entry](../seeing-players-off.md), whose later rule closes these cases, and three scenes on real processes did not show them. Nothing was changed.
 
 ## Test
 

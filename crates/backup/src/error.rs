@@ -21,7 +21,7 @@ pub enum Error {
     Unusable(String),
     /// No timeline follows all the others. This lists them.
     #[error(
-        "the backup's history forks, as when a copy of the world has been backed up there too. Choose a timeline with \
+        "the backup's history forks, as when a copy of the world has been backed up there too. Read one timeline with \
          --timeline, or delete the folders of those that are not wanted. It has:{0}"
     )]
     Forked(String),
@@ -45,7 +45,8 @@ impl Error {
         Self::Store(format!("{FULL}{why}"))
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    /// Whether the store has said that it has no room.
+    pub fn is_full(&self) -> bool {
         matches!(self, Self::Store(why) if why.starts_with(FULL))
     }
 

@@ -9,7 +9,7 @@
 use crate::{Backup, Error, Location, Restored, Result};
 use std::ops::Range;
 use zonedb_format::backup::objects::{self, number_in};
-use zonedb_model::{Key, ShardId, Timestamp};
+use zonedb_model::{HistoryId, Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
 /// A restored shard skips this many keys beyond the last that the backup knows of, because the world that it is copied
@@ -117,9 +117,10 @@ impl Location<'_> {
     }
 
     /// Records in the backup that a world is about to begin with the keys that [`Location::skip_used_keys`] gave it.
-    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
+    /// That `world` has a random id, which tells this restore's record from any other's.
+    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp, world: HistoryId) -> Result<()> {
         let name = format!("{}/{number:06}", objects::RESTORES);
-        match self.store.create(&name, objects::encode(&name, self.cluster(), &restored_to))? {
+        match self.store.claim(&name, objects::encode(&name, self.cluster(), &(restored_to, world)))? {
             true => Ok(()),
             false => {
                 Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))

@@ -9,6 +9,7 @@
 //! the shard's log, and records that the timeline continues the earlier one all the same.
 
 use crate::agent::back;
+use crate::branches::{add_branches, listed_ids, trunk_of};
 use crate::restore::in_gap;
 use crate::{Backup, Error, Restored, Result, Store, Target, Verified, show_time};
 use std::collections::BTreeSet;
@@ -53,10 +54,9 @@ pub struct Doubt {
 }
 
 impl<'a> Timeline<'a> {
-    pub fn all(store: &'a dyn Store) -> Result<Vec<Self>> {
-        let named = store.list("")?.into_iter().filter_map(|name| name.parse().ok().filter(|id| *id != 0));
+    fn all(store: &'a dyn Store) -> Result<Vec<Self>> {
         let mut all = Vec::new();
-        for id in named.map(TimelineId).chain([TimelineId::NONE]) {
+        for id in listed_ids(store)?.into_iter().chain([TimelineId::NONE]) {
             let Some(backup) = Backup::find(store, id)? else { continue };
             let (lineage, catalog) = (backup.read(objects::LINEAGE)?.ok(), backup.catalog()?);
             let newest = catalog.as_ref().and_then(|it| it.newest);
@@ -71,11 +71,16 @@ impl<'a> Timeline<'a> {
                 all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted, continued_by });
             }
         }
-        let (mut beginnings, mut proofs) = (Vec::new(), Vec::new());
+        let (mut beginnings, mut proofs, mut branches) = (Vec::new(), Vec::new(), Vec::new());
         for it in &all {
             for name in it.backup.store.list(objects::CONTINUES)? {
                 let proved = it.backup.read::<(TimelineId, Stamp)>(&name)?;
                 proofs.extend(proved.map(|proved| (it.backup.timeline(), proved)));
+            }
+            // A branch begins once its trunk is closed, whatever their agents' clocks say.
+            if let Some(trunk) = trunk_of(&it.lineage).filter(|trunk| *trunk != it.backup.timeline()) {
+                branches.push((trunk, it.backup.timeline()));
+                continue;
             }
             let slack = it.newest().map_or(CLOCKS_DIFFER, |newest| newest.reach.max(CLOCKS_DIFFER));
             beginnings.extend(it.began()?.map(|began| (it.backup.timeline(), began + slack)));
@@ -91,6 +96,7 @@ impl<'a> Timeline<'a> {
             Self::complete(&mut lineage, &all);
             all[index].lineage = lineage;
         }
+        all.iter_mut().for_each(|it| add_branches(&mut it.lineage, it.backup.timeline(), &branches));
         Ok(all)
     }
 
@@ -109,7 +115,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Adds the starts that the directory had forgotten by then, from the lineages of its ancestors that have not expired.
-    pub fn complete(lineage: &mut Lineage, all: &[Self]) {
+    fn complete(lineage: &mut Lineage, all: &[Self]) {
         let mut unused =
             Vec::from_iter(all.iter().filter(|it| !it.backup.has_expired()).map(|it| &it.lineage));
         while let Some(first) = lineage.starts.first() {
@@ -126,7 +132,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// How many starts of the world lie between this timeline and the one with that lineage, if that one follows it.
-    pub fn distance_to(&self, later: &Lineage) -> Option<usize> {
+    fn distance_to(&self, later: &Lineage) -> Option<usize> {
         let mut is_proved = false;
         for (distance, start) in later.starts.iter().rev().enumerate() {
             is_proved |= self.continued_by.contains(&start.id);
@@ -154,7 +160,7 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    pub fn follows_all(&self, all: &[Self]) -> bool {
+    fn follows_all(&self, all: &[Self]) -> bool {
         let is_other =
             |it: &&Self| it.backup.timeline() != self.backup.timeline() && !it.backup.has_expired();
         all.iter().filter(is_other).all(|other| other.distance_to(&self.lineage).is_some())
@@ -183,22 +189,22 @@ impl<'a> Timeline<'a> {
         !self.backup.has_expired() && (self.newest().is_some() || self.backup.last.is_some_and(is_damaged))
     }
 
-    fn describe(&self) -> Result<String> {
+    pub fn describe(&self) -> Result<String> {
         let period = match self.oldest()?.zip(self.newest()) {
             Some((oldest, newest)) => format!("from {} to {}", show_time(oldest), show_time(newest.time)),
             None => "with no moment".into(),
         };
         let addresses = self.lineage.addresses.join(", ");
         let source = if addresses.is_empty() { "unknown nodes" } else { &addresses };
-        Ok(format!("\n  timeline {}, {period}, taken from {source}", self.backup.timeline()))
+        Ok(format!("timeline {}, {period}, taken from {source}", self.backup.timeline()))
     }
 }
 
 /// The error for timelines of which none follows all the others.
-pub(crate) fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
+fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
     let mut kept = Vec::from_iter(timelines.filter(|it| !it.backup.has_expired()));
     kept.sort_by_key(|it| it.newest().map(|newest| newest.time));
-    kept.into_iter().map(Timeline::describe).collect::<Result<_>>().map(Error::Forked)
+    kept.into_iter().map(|it| Ok(format!("\n  {}", it.describe()?))).collect::<Result<_>>().map(Error::Forked)
 }
 
 impl<'a> Location<'a> {
@@ -220,6 +226,19 @@ impl<'a> Location<'a> {
         chain.sort_by_key(|it| it.distance_to(&chosen.lineage));
         chain.insert(0, chosen);
         Ok(Self { store, chain, others })
+    }
+
+    /// Fails unless the chosen timeline follows all the others.
+    pub fn check_is_unforked(&self) -> Result<()> {
+        match self.chain[0].follows_all(&self.others) {
+            true => Ok(()),
+            false => Err(fork(self.chain.iter().chain(&self.others))?),
+        }
+    }
+
+    /// How many of the timelines that the chosen one follows still have moments.
+    pub fn earlier_timelines(&self) -> usize {
+        self.chain[1..].iter().filter(|it| it.newest().is_some()).count()
     }
 
     /// The cluster that this is a backup of.

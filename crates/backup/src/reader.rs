@@ -118,7 +118,7 @@ impl<'a> Backup<'a> {
         self.store.timeline
     }
 
-    /// Whether later timelines have taken its place within the retention.
+    /// Whether it has been pruned whole.
     pub(crate) fn has_expired(&self) -> bool {
         self.first > self.last.unwrap_or_default()
     }

@@ -1,18 +1,20 @@
 //! Beginning a timeline in a store, or finding where to continue it.
 
-use crate::ownership::folders_in;
+use crate::branches::{family, listed_ids, next_branch};
 use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
 use std::collections::BTreeSet;
+use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
-use zonedb_format::backup::{LogEnds, Survey};
 use zonedb_format::map::Map;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 /// Where an [`Agent`](crate::Agent) takes up a backup.
 pub struct Resumption {
     pub(crate) timeline: TimelineId,
+    /// The timeline that the nodes name. `timeline` is that or a branch of it.
+    pub(crate) trunk: TimelineId,
     pub(crate) next_segment: u64,
     pub(crate) catalog: Catalog,
     /// The newest moment that can be restored. The catalog names a later one if the store has lost objects.
@@ -27,7 +29,8 @@ impl Resumption {
         self.timeline
     }
 
-    /// Takes up the timeline that the nodes' surveys name. It builds on nothing that `inspection` has found damaged.
+    /// Takes up the timeline that the nodes' surveys name, or its last branch, or a new branch if that is closed.
+    /// It builds on nothing that `inspection` has found damaged.
     /// It is `None` while the logical clock does not run, or while a new timeline's start is in no survey.
     pub fn find(
         root: &dyn Store,
@@ -37,8 +40,15 @@ impl Resumption {
     ) -> Result<Option<Self>> {
         let cluster = map.world.history;
         check_store(root, cluster)?;
-        let Some((timeline, lineage)) = lineage_of(map, surveys) else { return Ok(None) };
-        let starts = &lineage.starts;
+        let Some((trunk, lineage)) = lineage_of(map, surveys) else { return Ok(None) };
+        let (starts, listed) = (&lineage.starts, listed_ids(root)?);
+        let mut earlier = family(root, &listed, trunk)?;
+        let mut timeline = earlier.pop().expect("a family has its trunk");
+        if is_closed(root, timeline)? {
+            earlier.push(timeline);
+            timeline = next_branch(timeline);
+            inspection.damaged.clear();
+        }
         let store = Folder { root, timeline };
         if Backup::find(root, timeline)?.is_none() {
             store.create(objects::CLUSTER, objects::encode(objects::CLUSTER, cluster, &()))?;
@@ -54,12 +64,12 @@ impl Resumption {
             }
             store.put(objects::LINEAGE, lineage.encode(cluster))?;
         }
-        backup.record_folders(surveys)?;
         let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
         let empty = Catalog { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 };
         let mut catalog = backup.catalog()?.unwrap_or(empty);
         if !backup.is_log_whole()? {
-            catalog.break_log();
+            // The log is still copied from its tips, which proves that the world has all that is stored.
+            catalog.bases.clear();
         }
         // Only the last catalog says where the stored logs end.
         backup.check_all_were_read()?;
@@ -69,32 +79,43 @@ impl Resumption {
                 Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
                 found => found.map(|()| it.time),
             })?;
-        let mut predecessor = None;
-        for start in starts.iter().rev().filter(|_| catalog.newest.is_none()) {
-            let Some(earlier) = Backup::find(root, start.parent)? else { continue };
-            if let Some(last) = earlier.catalog()?.filter(|it| it.newest.is_some()) {
-                (predecessor, restorable) = (last.newest, earlier.newest_listed(&last)?);
+        let (mut predecessor, mut parents) = (None, starts.iter().rev().map(|start| start.parent));
+        while catalog.newest.is_none() && predecessor.is_none() {
+            if earlier.is_empty() {
+                let Some(parent) = parents.next() else { break };
+                earlier = family(root, &listed, parent)?;
+            }
+            let Some(backup) = Backup::find(root, earlier.pop().expect("it is not empty"))? else { continue };
+            if let Some(last) = backup.catalog()?.filter(|it| it.newest.is_some()) {
+                (predecessor, restorable) = (last.newest, backup.newest_listed(&last)?);
                 (catalog.gaps, catalog.gap_count) = (last.gaps, last.gap_count);
-                break;
             }
         }
         inspection.damaged.clear();
         let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
-        Ok(Some(Self { timeline, next_segment, catalog, restorable, predecessor }))
+        Ok(Some(Self { timeline, trunk, next_segment, catalog, restorable, predecessor }))
     }
 }
 
+/// Whether an agent has closed the timeline, so that none may add to it.
+fn is_closed(root: &dyn Store, timeline: TimelineId) -> Result<bool> {
+    let Some(backup) = Backup::find(root, timeline)? else { return Ok(false) };
+    Ok(backup.catalog()?.is_some_and(|it| it.is_closed()))
+}
+
 /// The timeline that the surveys name, and where it comes from.
-pub(crate) fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
+fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
     let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()))?;
     let holders = BTreeSet::from_iter(map.groups().flat_map(|(_, placement)| placement.nodes()));
-    let heard = || folders_in(surveys, best.timeline).map(|it| it.address.clone());
+    // A copy's agent may also reach the original's nodes.
+    let own = || surveys.iter().filter(|it| it.timeline == best.timeline);
+    let heard = || own().filter_map(|it| it.address.clone());
     // For a moment after a copy has started, its map still has the original's addresses.
     let addresses = match heard().all(|address| map.nodes.values().any(|it| it.address == address)) {
         true => holders.iter().filter_map(|id| map.nodes.get(id)).map(|it| it.address.clone()).collect(),
         false => heard().collect(),
     };
-    let (starts, log_ends) = (best.starts.clone(), LogEnds::clone(&best.log_ends));
+    let (starts, log_ends) = (best.starts.clone(), best.log_ends.clone());
     Some((best.timeline?, Lineage { starts, addresses, log_ends }))
 }
 

@@ -1,20 +1,40 @@
 //! Deleting what has expired.
 //!
-//! An agent deletes only from [its own world's timelines](crate::ownership). It keeps an earlier one for as long as that
-//! one's agents would have, unless the operator has since shortened the retention or the store is full.
+//! An agent deletes only from the timeline that it writes. A copy of a world can pass for its restart, so any earlier timeline
+//! may be another world's only backup. Only an operator deletes from those, by a plan that can be shown first.
 
 use crate::dependencies::succeeded;
-use crate::location::{Timeline, fork};
-use crate::ownership::{folders_in, own_timelines};
-use crate::resumption::lineage_of;
+use crate::location::Timeline;
 use crate::{Backup, Location, Result, Store};
 use std::time::Duration;
-use zonedb_format::backup::Survey;
-use zonedb_format::backup::objects::{self, CLUSTER, KEEP, OLDEST, folder_name, number_in, segment_name};
-use zonedb_format::map::Map;
+use zonedb_format::backup::objects::{self, KEEP, OLDEST, SEGMENTS_A_GROUP, number_in};
+use zonedb_model::{TimelineId, Timestamp};
+
+/// What pruning deletes from one timeline.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cut {
+    /// The timeline's id.
+    pub timeline: TimelineId,
+    /// Its id, its period and its nodes' addresses, in words.
+    pub description: String,
+    /// Its oldest moment afterwards, unless it loses them all.
+    pub keeps_from: Option<Timestamp>,
+    /// How many objects go.
+    pub objects: usize,
+    /// The first segment that stays.
+    first: u64,
+}
+
+/// What has expired in a timeline, by name.
+#[derive(Default)]
+struct Expired {
+    /// Nothing in these is needed.
+    folders: Vec<String>,
+    segments: Vec<String>,
+}
 
 impl Backup<'_> {
-    /// Records an agent's retention, which the agents of later timelines will honour.
+    /// Records an agent's retention, which is the default for pruning and bounds the losses that count as gaps.
     pub fn record_keep(&self, keep: Duration) -> Result<()> {
         if keep > self.longest_keep()? {
             self.store.put(KEEP, objects::encode(KEEP, self.cluster(), &keep))?;
@@ -29,18 +49,21 @@ impl Backup<'_> {
     /// Deletes all that is not needed to restore the last `keep` of the time that the backup covers. Returns how many
     /// objects that was. It may be killed at any point. It deletes no point unless a later one that it keeps is intact.
     pub fn prune(&mut self, keep: Duration) -> Result<usize> {
-        let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
+        self.expire_before(self.first_needed(keep)?)
+    }
+
+    /// The first segment that is needed to restore the last `keep` of the time that the backup covers.
+    fn first_needed(&self, keep: Duration) -> Result<u64> {
+        let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(self.first) };
         let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
-        match oldest.filter(|it| it.first_segment > self.first) {
-            Some(oldest) if succeeded(self.read_dependencies(&oldest))? => {
-                self.expire_before(oldest.first_segment)
-            }
-            _ => self.expire_before(self.first),
-        }
+        Ok(match oldest.filter(|it| it.first_segment > self.first) {
+            Some(oldest) if succeeded(self.read_dependencies(&oldest))? => oldest.first_segment,
+            _ => self.first,
+        })
     }
 
     /// Deletes the segments before `first`, and the bases that need them.
-    pub(crate) fn expire_before(&mut self, first: u64) -> Result<usize> {
+    fn expire_before(&mut self, first: u64) -> Result<usize> {
         if first <= self.first {
             return self.delete_expired();
         }
@@ -56,74 +79,94 @@ impl Backup<'_> {
     }
 
     fn delete_expired(&self) -> Result<usize> {
-        let is_expired = |name: &String| number_in(name).is_some_and(|number| number < self.first);
-        let mut count = 0;
-        for group in
-            self.store.list(objects::LOG)?.iter().take_while(|group| **group < segment_name(self.first))
-        {
-            let segments: Vec<_> = self.store.list(group)?.into_iter().filter(is_expired).collect();
-            count += segments.len();
-            self.store.delete(segments)?;
-        }
-        for base in self.store.list(objects::BASES)?.into_iter().filter(is_expired) {
-            let snapshots = self.store.list(&base)?;
-            count += snapshots.len();
-            self.store.delete(snapshots)?;
+        let Expired { folders, segments } = self.expired_before(self.first)?;
+        let mut count = segments.len();
+        self.store.delete(segments)?;
+        for folder in folders {
+            count += self.store.delete_folder(&folder)?;
         }
         Ok(count)
+    }
+
+    fn expired_before(&self, first: u64) -> Result<Expired> {
+        let is_expired = |name: &String| number_in(name).is_some_and(|number| number < first);
+        let mut expired = Expired::default();
+        for group in self.store.list(objects::LOG)? {
+            let Some(start) = number_in(&group).map(|it| it.saturating_mul(SEGMENTS_A_GROUP)) else {
+                continue;
+            };
+            if start.saturating_add(SEGMENTS_A_GROUP) <= first {
+                expired.folders.push(group);
+            } else if start < first {
+                expired.segments.extend(self.store.list(&group)?.into_iter().filter(is_expired));
+            }
+        }
+        expired.folders.extend(self.store.list(objects::BASES)?.into_iter().filter(is_expired));
+        Ok(expired)
+    }
+}
+
+impl Timeline<'_> {
+    fn is_restorable(&self) -> Result<bool> {
+        self.newest().map_or(Ok(false), |newest| succeeded(self.backup.read_dependencies(&newest)))
+    }
+
+    /// The cut that keeps the segments from `first` on, unless it would change nothing.
+    fn cut_before(&self, first: u64) -> Result<Option<Cut>> {
+        let backup = &self.backup;
+        let Expired { folders, segments } = backup.expired_before(first)?;
+        if folders.is_empty() && segments.is_empty() {
+            return Ok(None);
+        }
+        let listed = folders.iter().map(|folder| Ok(backup.store.list(folder)?.len()));
+        let kept = |it: &objects::Landmark| it.first_segment >= first;
+        let next = backup.newest_where(|it| !kept(it))?.map_or(first, |it| first.max(it.segment + 1));
+        Ok(Some(Cut {
+            timeline: backup.timeline(),
+            description: self.describe()?,
+            keeps_from: backup.first_whole(next)?.map(|(time, _)| time),
+            objects: segments.len() + listed.sum::<Result<usize>>()?,
+            first,
+        }))
     }
 }
 
 impl Location<'_> {
-    /// Deletes what the world's earlier timelines have beyond the last `keep` of the time that they all cover. It fails,
-    /// and deletes nothing, if the history forks, because the other world may need them.
-    pub fn expire_earlier(&mut self, keep: Duration) -> Result<()> {
-        if !self.chain[0].follows_all(&self.others) {
-            return Err(fork(self.chain.iter().chain(&self.others))?);
-        }
-        let own = self.own_timelines()?;
-        let (chosen, earlier) = self.chain.split_first_mut().expect("one has been chosen");
-        let was_shortened = chosen.backup.longest_keep()? > keep;
-        let is_restorable = || {
-            chosen.newest().map_or(Ok(false), |newest| succeeded(chosen.backup.read_dependencies(&newest)))
-        };
-        let mut covered = chosen.covered();
-        for timeline in earlier.iter_mut().filter(|it| own.contains(&it.backup.timeline())) {
-            let backup = &mut timeline.backup;
-            let keep = match backup.longest_keep()? {
-                its if its > keep && !backup.has_expired() && !was_shortened && !is_full(self.store)? => its,
-                _ => keep,
+    /// The longest retention that an agent has had for any timeline that is left, if one has been recorded.
+    pub fn longest_keep(&self) -> Result<Option<Duration>> {
+        let keeps = self.readable().into_iter().map(|it| it.backup.longest_keep());
+        Ok(keeps.collect::<Result<Vec<_>>>()?.into_iter().max().filter(|it| !it.is_zero()))
+    }
+
+    /// What the timelines have beyond the last `keep` of the time that they all cover, newest first. It changes nothing.
+    /// A timeline goes whole only if a later one is intact. It fails if the history forks, since the other world may need them.
+    pub fn plan_pruning(&self, keep: Duration) -> Result<Vec<Cut>> {
+        self.check_is_unforked()?;
+        let (mut cuts, mut covered, mut is_succeeded) = (Vec::new(), Duration::ZERO, false);
+        for (index, timeline) in self.chain.iter().enumerate() {
+            let backup = &timeline.backup;
+            let first = match is_succeeded && covered >= keep {
+                // This takes the whole of its last group.
+                true => {
+                    backup.first.max((backup.last.unwrap_or_default() + 1).next_multiple_of(SEGMENTS_A_GROUP))
+                }
+                false => backup.first_needed(keep.saturating_sub(covered))?,
             };
-            if covered < keep {
-                backup.prune(keep.saturating_sub(covered))?;
-            } else if backup.has_expired() || is_restorable()? {
-                backup.expire_before(backup.last.unwrap_or_default() + 1)?;
-            }
+            cuts.extend(timeline.cut_before(first)?);
             covered += timeline.covered();
+            is_succeeded = is_succeeded
+                || covered >= keep && index + 1 < self.chain.len() && timeline.is_restorable()?;
+        }
+        Ok(cuts)
+    }
+
+    /// Carries out a plan. It may be killed at any point, and a new plan then has the rest.
+    pub fn prune(&mut self, cuts: &[Cut]) -> Result<()> {
+        for cut in cuts.iter().rev() {
+            for it in self.chain.iter_mut().filter(|it| it.backup.timeline() == cut.timeline) {
+                it.backup.expire_before(cut.first)?;
+            }
         }
         Ok(())
     }
-}
-
-/// For a store that is too full for an agent to start in: cuts the surveys' timeline down to its last `keep`, and the
-/// world's earlier ones too unless the history forks.
-pub fn make_room(store: &dyn Store, map: &Map, surveys: &[Survey], keep: Duration) -> Result<()> {
-    let (Some((id, mut lineage)), true) = (lineage_of(map, surveys), is_full(store)?) else { return Ok(()) };
-    let mut all = Timeline::all(store)?;
-    Timeline::complete(&mut lineage, &all);
-    all.sort_by_key(|it| it.distance_to(&lineage));
-    let own = own_timelines(&all, folders_in(surveys, Some(id)).map(folder_name).collect())?;
-    all.retain(|it| !it.backup.has_expired() && it.backup.cluster() == map.world.history);
-    let is_one = all.iter().all(|it| it.backup.timeline() == id || it.distance_to(&lineage).is_some());
-    for Timeline { backup, .. } in &mut all {
-        if backup.timeline() == id || is_one && own.contains(&backup.timeline()) {
-            backup.prune(keep)?;
-        }
-    }
-    Ok(())
-}
-
-/// Whether the store refuses a write for lack of room.
-fn is_full(store: &dyn Store) -> Result<bool> {
-    Ok(store.get(CLUSTER)?.is_some_and(|object| store.put(CLUSTER, object).is_err_and(|it| it.is_full())))
 }

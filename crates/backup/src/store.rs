@@ -16,8 +16,13 @@ pub trait Store: Send + Sync {
     /// Creates or replaces an object.
     fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
 
-    /// Creates an object. Returns false, and changes nothing, if it exists.
+    /// Creates an object. Returns false if it exists. That may be by this very call, which a store can make more than once.
     fn create(&self, name: &str, bytes: Bytes) -> Result<bool>;
+
+    /// Creates an object unless it exists, and returns whether it then has these bytes. No other writer may choose the same.
+    fn claim(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        Ok(self.create(name, bytes.clone())? || self.get(name)? == Some(bytes))
+    }
 
     /// The full names of the objects and folders that are directly in `folder`, in order. The root is `""`.
     fn list(&self, folder: &str) -> Result<Vec<String>>;
@@ -30,6 +35,13 @@ pub trait Store: Send + Sync {
 
     /// Deletes those of the objects that exist.
     fn delete(&self, names: Vec<String>) -> Result<()>;
+
+    /// Deletes the objects in a folder, and whatever an interrupted write has left there. Returns how many were listed.
+    fn delete_folder(&self, folder: &str) -> Result<usize> {
+        let names = self.list(folder)?;
+        let count = names.len();
+        self.delete(names).map(|()| count)
+    }
 
     /// How many threads may usefully read at once.
     fn parallelism(&self) -> usize {
@@ -82,6 +94,10 @@ impl Store for Folder<'_> {
 
     fn delete(&self, names: Vec<String>) -> Result<()> {
         self.root.delete(names.iter().map(|name| self.path(name)).collect())
+    }
+
+    fn delete_folder(&self, folder: &str) -> Result<usize> {
+        self.root.delete_folder(&self.path(folder))
     }
 
     fn parallelism(&self) -> usize {

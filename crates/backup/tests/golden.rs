@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 use zonedb_backup::{Backup, Error, Location, MemoryStore, Restored, Store, Target};
-use zonedb_model::{Position, TimelineId, Timestamp};
+use zonedb_model::{HistoryId, Position, TimelineId, Timestamp};
 use zonedb_shard::Shard;
 
 fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
@@ -169,8 +169,9 @@ fn each_restore_mints_keys_that_no_earlier_one_can_have() {
     for _ in 0..3 {
         let mut restored = backup.restore(Target::BeforeGame(2)).unwrap();
         let number = backup.skip_used_keys(&mut restored).unwrap();
-        backup.reserve_keys(number, restored.time).unwrap();
-        assert!(backup.reserve_keys(number, restored.time).is_err());
+        // A store may carry out one write twice.
+        (0..2).for_each(|_| backup.reserve_keys(number, restored.time, HistoryId(1)).unwrap());
+        assert!(backup.reserve_keys(number, restored.time, HistoryId(2)).is_err());
         assert!(restored.shards.iter().all(|shard| shard.minted() >= last + (1 << 28)));
         last = restored.shards[0].minted();
     }
@@ -228,4 +229,22 @@ fn stray_files_are_not_taken_for_damage() {
         store.put(&format!("{folder}/.DS_Store"), Bytes::new()).unwrap();
     }
     Location::open(&store, None).unwrap().verify().unwrap();
+}
+
+#[test]
+fn a_backup_of_each_format_is_pruned_and_still_restored() {
+    for format in ["1", "2", "2-marked", "2-continued", "3"] {
+        let store = of_format(format);
+        let newest = outline(&restore(&store, Target::Latest).unwrap());
+        let mut location = Location::open(&store, None).unwrap();
+        let moments = location.verify().unwrap().moments;
+        location.prune(&location.plan_pruning(Duration::from_millis(1)).unwrap()).unwrap();
+        let location = Location::open(&store, None).unwrap();
+        let left = location.verify().unwrap().moments;
+        assert!(moments.ends_with(&left) && left.len() < moments.len(), "{format}");
+        assert_eq!(
+            (location.earlier_timelines(), outline(&restore(&store, Target::Latest).unwrap())),
+            (0, newest)
+        );
+    }
 }

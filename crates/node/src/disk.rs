@@ -57,8 +57,6 @@ pub struct Recovered {
     pub trust: Option<Bytes>,
     /// `trust` was written to other files than those it has been read from.
     pub is_copy: bool,
-    /// Stands for the folder that it was read from. A copy of the files has another number.
-    pub folder: u64,
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
 }
 

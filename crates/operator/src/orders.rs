@@ -54,8 +54,8 @@ impl Operator {
         let order = Order::Backup(BackupOrder::SurveyWithEnds(status));
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
         let survey = |(_, answer)| match answer {
-            Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends, folder))) => {
-                Some(Survey { log_ends: log_ends.into(), folder: Some(folder), ..*survey })
+            Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends, address))) => {
+                Some(Survey { log_ends, address: Some(address), ..*survey })
             }
             _ => None,
         };

@@ -56,11 +56,6 @@ impl FolderId {
     fn is(self, other: Self) -> bool {
         self.0 == other.0 && self.1.zip(other.1).is_none_or(|(one, other)| one == other)
     }
-
-    fn number(self) -> u64 {
-        let birth = self.1.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok()).unwrap_or_default();
-        self.0.rotate_left(32) ^ birth.as_nanos() as u64
-    }
 }
 
 /// raft-engine wants a protobuf message. Only the index and the data are used.
@@ -277,7 +272,6 @@ impl Log {
             Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
         recovered.incarnations = self.engine.get(NODE, INCARNATIONS).map(Into::into);
         recovered.trust = self.engine.get(NODE, TRUST).map(Into::into);
-        recovered.folder = self.folder_id.number();
         let is_here = |id: Vec<u8>| codec::decode(&id).is_ok_and(|id| self.folder_id.is(id));
         recovered.is_copy = !self.engine.get(NODE, FOLDER_ID).is_none_or(is_here);
         if self.has_lost_marks() {

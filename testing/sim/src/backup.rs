@@ -46,7 +46,9 @@ impl SimBackup {
     fn tidy(&mut self, timeline: TimelineId) -> Result<(), Error> {
         Backup::open(&self.store, timeline)?.prune(self.keep)?;
         assert_eq!(Location::open(&self.store, Some(timeline))?.find_losses(&mut self.inspection)?, []);
-        Location::open(&self.store, None)?.expire_earlier(self.keep)
+        let mut location = Location::open(&self.store, None)?;
+        let cuts = location.plan_pruning(self.keep)?;
+        location.prune(&cuts)
     }
 
     /// When the first of the two surveys of this moment began. A moment's time is rounded up to the millisecond.
@@ -73,7 +75,8 @@ impl Sim {
             self.start_agent();
         }
         if self.dice.chance(0.05)
-            && let Some(timeline) = self.backup.agent.as_ref().map(|agent| agent.timeline())
+            && let Some(timeline) =
+                self.backup.agent.as_ref().filter(|it| it.may_delete()).map(|it| it.timeline())
             && let Err(why) = self.backup.tidy(timeline)
         {
             self.fail(format!("{why} (B1)"));
@@ -101,11 +104,7 @@ impl Sim {
     fn start_agent(&mut self) {
         let Some(map) = self.newest_map().cloned() else { return };
         let cores = self.nodes.iter().filter_map(|node| node.core.as_ref());
-        let surveys = Vec::from_iter(cores.map(|core| Survey {
-            log_ends: core.log_ends().into(),
-            folder: Some(core.data_folder().into()),
-            ..core.survey()
-        }));
+        let surveys = Vec::from_iter(cores.map(|core| Survey { log_ends: core.log_ends(), ..core.survey() }));
         let found = Resumption::find(&self.backup.store, &map, &surveys, &mut self.backup.inspection);
         let Some(resumption) = found.expect("the backup is of this world") else { return };
         let (usual, dice) = (Settings::default(), &mut self.dice);
@@ -178,7 +177,7 @@ impl Sim {
         let next = agent.poll(self.now, wall);
         let effects = Vec::from_iter(agent.effects());
         match agent.ending().cloned() {
-            Some(Ending::NewTimeline) => return self.backup.agent = None,
+            Some(Ending::NewTimeline | Ending::NewBranch) => return self.backup.agent = None,
             // No fault here loses a committed transaction.
             Some(Ending::Diverged(why)) => return self.fail(format!("{why} (B1)")),
             None => {}

@@ -147,7 +147,7 @@ impl Agent {
             transfer.ticket = Some(self.order(
                 transfer.node,
                 BackupOrder::ReadSnapshot {
-                    timeline: self.timeline,
+                    timeline: self.trunk,
                     shard,
                     at_least,
                     resume,

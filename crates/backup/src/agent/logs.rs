@@ -21,6 +21,8 @@ pub struct Source {
     pub rest_until: Moment,
     /// The nodes that no longer have what follows the copied log.
     pub lost_at: Vec<NodeId>,
+    /// A replica has been seen to have the last transaction that was stored.
+    pub has_stored_log: bool,
     is_asked_for: bool,
 }
 
@@ -71,7 +73,7 @@ impl Agent {
         }
         for (node, tips) in wanted {
             let shards = tips.iter().map(|(shard, _)| *shard).collect();
-            let ticket = self.order(node, BackupOrder::ReadLogs(self.timeline, tips));
+            let ticket = self.order(node, BackupOrder::ReadLogs(self.trunk, tips));
             self.log_reads.insert(node, LogRead { ticket, deadline: now + ANSWER_WITHIN, shards });
         }
         is_behind
@@ -92,6 +94,7 @@ impl Agent {
                         return self.diverge(format!("shard {shard} has lost transactions of its snapshot"));
                     }
                     source.lost_at.clear();
+                    source.has_stored_log = true;
                     if tip.position >= source.committed.position {
                         source.misses = 0;
                     }

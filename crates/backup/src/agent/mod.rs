@@ -1,7 +1,7 @@
 //! The backup agent's core. It takes nodes' answers and the time, and returns requests to send and objects to store.
 //!
 //! The agent holds what the store has not yet taken, up to a bound, and then stops reading. Nodes never hold anything
-//! for it. If they have trimmed a log by the time it reads again, it starts over with a new base, and reports the gap.
+//! for it. If they have trimmed a log by the time it reads again, it goes on in a new branch, and reports the gap.
 
 mod bases;
 mod logs;
@@ -23,7 +23,7 @@ use std::time::Duration;
 use survey::OpenSurvey;
 use upload::Object;
 use zonedb_format::backup::objects::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
-use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
+use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Takeover, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Map, MapUpdate};
 use zonedb_format::operator::{Order, Response};
@@ -44,6 +44,8 @@ const AGE_LIMIT_MIN: Duration = Duration::from_secs(10);
 const GAPS_LISTED: usize = 16;
 /// So many moments are kept while a shard has no writer. Each may become a segment, for which newer ones then wait.
 const DOUBTFUL_MAX: usize = 600;
+/// The nodes' logical clocks agree to within the time that a packet takes, which is less than this.
+const LOGICAL_CLOCKS_AGREE: Duration = Duration::from_millis(250);
 /// A segment is stored early once it is this large.
 const SEGMENT_BYTES: usize = 32 << 20;
 /// Some stores take one write a second to a name. So in a backlog, only one segment in this many is named in `newest`.
@@ -104,6 +106,8 @@ pub enum Effect {
 pub enum Ending {
     /// All the nodes have restarted, or others have taken their place. A new agent should take up their timeline.
     NewTimeline,
+    /// The nodes cannot show that they have all that is stored, so the timeline is closed. A new agent will begin a branch.
+    NewBranch,
     /// The world has lost transactions that the agent had found. No agent starts on this timeline again.
     Diverged(Error),
 }
@@ -137,6 +141,8 @@ pub struct Agent {
     settings: Settings,
     map: Map,
     timeline: TimelineId,
+    /// The timeline that the nodes name. `timeline` is that or a branch of it.
+    trunk: TimelineId,
     ending: Option<Ending>,
     now: Moment,
     wall: Timestamp,
@@ -190,6 +196,9 @@ pub struct Agent {
     failed_looks: (usize, String),
     /// The same for the rest of the upkeep, on which the newest moment does not depend.
     failed_tidyings: (usize, String),
+    /// The same for deleting what has expired.
+    failed_expiries: (usize, String),
+    earlier_timelines: usize,
     /// The newest moment when the first of those looks failed.
     unchecked_after: Option<Timestamp>,
 }
@@ -197,7 +206,7 @@ pub struct Agent {
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { timeline, next_segment, catalog, restorable, predecessor } = resumption;
+        let Resumption { timeline, trunk, next_segment, catalog, restorable, predecessor } = resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
@@ -205,6 +214,7 @@ impl Agent {
             settings,
             map,
             timeline,
+            trunk,
             ending: None,
             now,
             wall: Timestamp::default(),
@@ -238,9 +248,11 @@ impl Agent {
             store_trouble: None,
             failed_looks: Default::default(),
             failed_tidyings: Default::default(),
+            failed_expiries: Default::default(),
+            earlier_timelines: 0,
             unchecked_after: None,
         };
-        if agent.catalog.bases.is_empty() {
+        if agent.catalog.bases.is_empty() && agent.catalog.newest.is_none() {
             agent.catalog.break_log();
         }
         agent.grow_to(agent.map.placements.len().max(agent.catalog.tips.len()));
@@ -296,9 +308,19 @@ impl Agent {
         &self.map
     }
 
-    /// The timeline that it copies.
+    /// The timeline that it writes.
     pub fn timeline(&self) -> TimelineId {
         self.timeline
+    }
+
+    /// The timeline that the nodes name. The one that it writes is that or a branch of it.
+    pub fn trunk(&self) -> TimelineId {
+        self.trunk
+    }
+
+    /// Whether every shard has shown that it has all that its timeline held. Until then that may be another world's.
+    pub fn may_delete(&self) -> bool {
+        self.ending.is_none() && self.sources.iter().all(|source| source.has_stored_log)
     }
 
     /// Says why it has finished, once all that it had for the store is there.
@@ -319,7 +341,7 @@ impl Agent {
             Message::Response { ticket, response: Response::Backup(response) } => match response {
                 BackupResponse::Survey(answer) => {
                     if let Some(survey) = self.survey.as_mut().filter(|survey| survey.ticket == ticket) {
-                        survey.take(node, answer, self.timeline);
+                        survey.take(node, *answer, self.trunk);
                     }
                 }
                 BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
@@ -370,12 +392,18 @@ impl Agent {
         if self.failed_looks.0 == 0 {
             self.unchecked_after = self.restorable;
         }
-        self.failed_looks = failure.map(|why| (self.failed_looks.0 + 1, why)).unwrap_or_default();
+        count_failure(&mut self.failed_looks, failure);
     }
 
-    /// An attempt to delete what has expired, and to look at older moments, has ended. Operators are told if two in a row fail.
-    pub fn on_tidied(&mut self, failure: Option<String>) {
-        self.failed_tidyings = failure.map(|why| (self.failed_tidyings.0 + 1, why)).unwrap_or_default();
+    /// An attempt to delete what has expired has ended. Operators are told if two in a row fail.
+    pub fn on_expired(&mut self, failure: Option<String>) {
+        count_failure(&mut self.failed_expiries, failure);
+    }
+
+    /// A look at the older moments has found so many earlier timelines, or has failed. Operators are told if two in a row fail.
+    pub fn on_tidied(&mut self, found: Result<usize, String>) {
+        self.earlier_timelines = *found.as_ref().unwrap_or(&self.earlier_timelines);
+        count_failure(&mut self.failed_tidyings, found.err());
     }
 
     /// Does what is due, and returns when it next has something to do. Call it after any input.
@@ -420,7 +448,7 @@ impl Agent {
             .or(first_base
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
             .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()))
-            .or(failed_upkeep.map(|(_, why)| format!("it cannot be checked or tidied: {why}")));
+            .or(failed_upkeep.map(|(_, why)| format!("it cannot be checked: {why}")));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
         let (location, age_limit) =
             (self.settings.location.clone().unwrap_or_default(), self.settings.age_limit());
@@ -432,6 +460,8 @@ impl Agent {
             gaps,
             gap_count,
             trouble,
+            cannot_expire: (self.failed_expiries.0 > 1).then(|| self.failed_expiries.1.clone()),
+            earlier_timelines: self.earlier_timelines,
             release: Release::running(),
         }
     }
@@ -592,8 +622,10 @@ impl Agent {
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
         let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
-        for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
+        let shards = self.sources.iter_mut().zip(&self.catalog.tips).zip(findings);
+        for ((source, stored), finding) in shards.filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
+            source.has_stored_log |= stored.is_none_or(|tip| tip == finding.committed);
         }
         if unconfirmed.is_some() {
             return self.keep_doubtful(survey, &ends, &limits, doubts);
@@ -606,26 +638,42 @@ impl Agent {
 
     /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. Nor has one whose writer took
     /// over there after the moment. The nodes that did not answer may also have known of more shards, or of a later game.
+    ///
+    /// Nobody knows when the transactions were committed that a writer found beyond there. A moment after they ran has them
+    /// all, and may then need their causes from anywhere in the logs so far.
     fn resolve_doubts(
         &mut self,
         survey_began: Moment,
         limits: &[Limit],
-        takeovers: &[Option<(Limit, Duration)>],
+        takeovers: &[Option<Takeover>],
         game_version: u64,
     ) {
+        let (now, tip) = (self.now, |it: &Limit| Tip::new(it.position, it.stamp));
         for mut moment in self.doubtful.drain(..) {
             let is_same_world = (moment.ends.len(), moment.game_version) == (limits.len(), game_version);
             let resolve = |&index: &usize| {
-                let takeovers = takeovers.get(index).filter(|_| is_same_world)?;
-                let later = takeovers.filter(|(_, age)| moment.ended + *age < survey_began).map(|it| it.0);
-                let mut known = later.into_iter().chain([limits[index]]);
-                Some((index, known.find(|it| Tip::new(it.position, it.stamp) == moment.ends[index])?))
+                let takeover = takeovers.get(index).filter(|_| is_same_world)?;
+                let (later, end) =
+                    (takeover.filter(|it| moment.ended + it.age < survey_began), moment.ends[index]);
+                let unchanged =
+                    later.map(|it| it.last).into_iter().chain([limits[index]]).find(|it| tip(it) == end);
+                let had_run = |it: &Takeover| {
+                    it.last.position > end.position && now + LOGICAL_CLOCKS_AGREE <= moment.ended + it.ran_ago
+                };
+                Some((index, unchanged.or(later.filter(had_run).map(|it| it.last))?))
             };
-            if let Some(resolved) = moment.doubts.iter().map(resolve).collect::<Option<Vec<_>>>() {
-                resolved.into_iter().for_each(|(index, limit)| moment.limits[index] = limit);
-                moment.doubts.clear();
-                self.confirmed.push_back(moment);
+            let Some(resolved) = moment.doubts.iter().map(resolve).collect::<Option<Vec<_>>>() else {
+                continue;
+            };
+            if resolved.iter().any(|(index, limit)| tip(limit) != moment.ends[*index]) {
+                rare!("backup: a moment was given the transactions that were in doubt");
+                moment.limits = limits.to_vec();
             }
+            for (index, limit) in resolved {
+                (moment.ends[index], moment.limits[index]) = (tip(&limit), limit);
+            }
+            moment.doubts.clear();
+            self.confirmed.push_back(moment);
         }
     }
 
@@ -679,7 +727,7 @@ impl Agent {
 
     fn ask_for_commands(&mut self, survey: &OpenSurvey) {
         if let Some((node, _)) = survey.answers.iter().find(|(_, it)| it.last_command > self.last_command) {
-            self.order(*node, BackupOrder::ReadCommands(self.timeline, self.last_command));
+            self.order(*node, BackupOrder::ReadCommands(self.trunk, self.last_command));
         }
     }
 
@@ -693,8 +741,11 @@ impl Agent {
     /// Makes a restore point of each survey whose successor's logs and game have been copied.
     fn seal_points(&mut self) {
         while let (Some(survey), Some(next)) = (self.confirmed.front(), self.confirmed.get(1)) {
-            let mut ends = self.catalog.tips.iter().zip(&next.ends);
-            let is_copied = ends.all(|(tip, end)| tip.is_some_and(|tip| tip.position >= end.position));
+            let limit = |shard: usize| survey.limits.get(shard).map(|it| it.position).unwrap_or_default();
+            let is_copied =
+                self.catalog.tips.iter().zip(&next.ends).enumerate().all(|(shard, (tip, end))| {
+                    tip.is_some_and(|tip| tip.position >= end.position.max(limit(shard)))
+                });
             let versions = [survey.game_version, next.game_version.max(survey.game_version)];
             // The agent never sees a game that was replaced while it was away. A point that needs one is dropped, as is one
             // that could need a game between its two, because a later game in its place would be from after its time.
@@ -768,7 +819,8 @@ impl Agent {
         });
     }
 
-    /// The stored log cannot be continued. The points that are stored stay valid, and later ones need a new base.
+    /// The stored log cannot be continued, so later points need a new base. Nothing shows any more that this world has the
+    /// stored points' transactions, so a timeline that has any is closed. If another agent is writing it, that fails.
     fn start_over(&mut self, why: String) {
         tracing::error!("{why}: starting over with a snapshot of every shard");
         self.catalog.break_log();
@@ -778,6 +830,10 @@ impl Agent {
         self.log_reads.clear();
         self.sources.fill_with(Source::default);
         (self.log_bytes, self.new_base, self.survey) = (0, None, None);
+        if self.catalog.is_closed() {
+            self.seal(None);
+            self.ending = Some(Ending::NewBranch);
+        }
     }
 
     /// Later moments would hide the lost transactions, and then make them expire. The note in the store outlasts the
@@ -798,6 +854,11 @@ pub(crate) fn oldest_kept(catalog: &Catalog, keep: Duration) -> Option<Timestamp
 
 pub(crate) fn back(time: Timestamp, by: Duration) -> Timestamp {
     Timestamp(time.0.saturating_sub(by.as_micros().try_into().unwrap_or(u64::MAX)))
+}
+
+/// Counts the failures in a row, and keeps the reason for the last.
+fn count_failure(failures: &mut (usize, String), failure: Option<String>) {
+    *failures = failure.map(|why| (failures.0 + 1, why)).unwrap_or_default();
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.

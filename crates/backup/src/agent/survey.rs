@@ -9,9 +9,8 @@
 
 use super::Confirmed;
 use std::collections::BTreeMap;
-use std::time::Duration;
 use zonedb_format::backup::objects::{Base, Limit};
-use zonedb_format::backup::{ReplicaSurvey, Survey, Tip};
+use zonedb_format::backup::{ReplicaSurvey, Survey, Takeover, Tip};
 use zonedb_model::{Moment, NodeId, ShardId, TimelineId};
 
 /// A survey that is waiting for answers.
@@ -44,8 +43,8 @@ pub struct Finding {
     pub limit: Limit,
     /// Nothing beyond `committed` was committed before the survey began.
     pub is_confirmed: bool,
-    /// Nothing beyond this had been committed so long before the survey began, because its writer had yet to take over.
-    pub takeover: Option<(Limit, Duration)>,
+    /// That of the confirmed writer.
+    pub takeover: Option<Takeover>,
 }
 
 impl OpenSurvey {
@@ -100,9 +99,7 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
         committed: furthest.map(|it| Tip::new(it.committed, it.stamp)).unwrap_or_default(),
         limit: furthest.map(|it| Limit { position: it.committed, stamp: it.stamp }).unwrap_or_default(),
         is_confirmed: writer.is_some(),
-        takeover: writer
-            .and_then(|it| it.takeover)
-            .map(|(position, stamp, age)| (Limit { position, stamp }, age)),
+        takeover: writer.and_then(|it| it.takeover),
     }
 }
 

@@ -31,6 +31,13 @@ fn tip(position: u64) -> Tip {
     Tip::new(Position(position), Stamp(position))
 }
 
+fn start_agent(settings: Settings, map: Map, store: &MemoryStore, now: Moment) -> Agent {
+    let starts = vec![TimelineStart { id: TIMELINE, parent: TimelineId::NONE, floor: Stamp(0) }];
+    let surveys = [Survey { timeline: Some(TIMELINE), starts, ..Survey::default() }];
+    let resumption = Resumption::find(store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
+    Agent::new(settings, map, resumption, now, now.0 as u32)
+}
+
 impl Rig {
     /// It returns once there is a restore point.
     fn new(settings: Settings) -> Self {
@@ -52,12 +59,7 @@ impl Rig {
             game_version: 0,
             game: Arc::default(),
         };
-        let (id, parent) = (TIMELINE, TimelineId::NONE);
-        let starts = vec![TimelineStart { id, parent, floor: Stamp(0) }];
-        let surveys = [Survey { timeline: Some(TIMELINE), starts, ..Survey::default() }];
-        let resumption =
-            Resumption::find(&store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
-        let agent = Agent::new(settings, map, resumption, Moment(0), 0);
+        let agent = start_agent(settings, map, &store, Moment(0));
         let mut rig = Self {
             agent,
             store,
@@ -90,12 +92,12 @@ impl Rig {
                     stamp: Stamp(self.committed),
                     quorums,
                 };
-                BackupResponse::Survey(Survey {
+                BackupResponse::Survey(Box::new(Survey {
                     map_version: 1,
                     timeline: Some(TIMELINE),
                     replicas: vec![replica],
                     ..Survey::default()
-                })
+                }))
             }
             BackupOrder::ReadLogs(_, tips) => {
                 let page = match tips[0].1.position.0 {
@@ -139,7 +141,8 @@ impl Rig {
                         self.answers.push_back((codec::encode(&answer).len(), node, answer));
                     }
                     Effect::Upload(upload) => {
-                        let folder = crate::store::Folder { root: &self.store, timeline: TIMELINE };
+                        let folder =
+                            crate::store::Folder { root: &self.store, timeline: self.agent.timeline };
                         let newest = || folder.get(zonedb_format::backup::objects::NEWEST).unwrap();
                         let before = newest();
                         upload.store(&self.store).unwrap();
@@ -154,6 +157,10 @@ impl Rig {
                 self.agent.on_uploaded(upload);
             }
             self.pass_answers();
+            if self.agent.ending() == Some(&Ending::NewBranch) {
+                self.agent =
+                    start_agent(self.agent.settings.clone(), self.agent.map.clone(), &self.store, self.now);
+            }
             if self.agent.status().newest > Some(Timestamp(began.0)) {
                 return true;
             }

@@ -76,8 +76,7 @@ impl Upload {
             Object::Segment(number, segment) => {
                 let name = objects::segment_name(*number);
                 let bytes = objects::encode_at(&name, origin, segment);
-                // An earlier attempt may have succeeded without saying so.
-                if !store.create(&name, bytes.clone())? && store.get(&name)?.as_ref() != Some(&bytes) {
+                if !store.claim(&name, bytes.clone())? {
                     return Err(Error::Superseded);
                 }
                 // The name is also free if another agent has stored that segment, and has since deleted it as expired.

@@ -7,7 +7,7 @@ use zonedb_backup::Receipt;
 /// Bug backup-240.
 #[test]
 fn a_short_period_without_moments_is_reported() {
-    assert_ne!(open_bugs::outage(8, [1, 0]), (false, false), "neither restored nor reported");
+    assert_ne!(outages::outage(8, [1, 0]), (false, false), "neither restored nor reported");
 }
 
 /// Bug record-5.
@@ -138,7 +138,7 @@ fn a_loss_in_a_timeline_that_is_kept_for_longer_than_the_present_one_is_listed()
         rig.settings.keep = 6 * SECOND;
         rig.start_world(0);
         rig.run(30);
-        expire(&rig, 6).unwrap();
+        rig.backup().prune(6 * SECOND).unwrap();
         rig.lose(&format!("{timeline}/{lost}"));
         let mut losses = rig.location().unwrap().find_missing(&receipts).unwrap();
         losses.extend(rig.location().unwrap().find_losses(&mut Inspection::default()).unwrap());

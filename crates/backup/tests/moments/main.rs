@@ -1,7 +1,9 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
+mod branches;
 mod losses;
 mod open_bugs;
+mod outages;
 mod retention;
 mod rig;
 mod timelines;
@@ -566,9 +568,9 @@ fn a_gap_is_listed_although_the_interval_has_changed() {
 /// Bug backup-2341.
 #[test]
 fn restores_from_two_backups_of_one_world_begin_far_apart_and_within_their_range() {
-    let whole = open_bugs::keys_of_a_first_restore(0);
+    let whole = keys_of_a_first_restore(0);
     let mut starts = Vec::from_iter((1..=8u64).map(|n| {
-        let keys = open_bugs::keys_of_a_first_restore(n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let keys = keys_of_a_first_restore(n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
         assert!(keys.end == whole.end && (whole.start..whole.start + whole.end / 4).contains(&keys.start));
         keys.start
     }));
@@ -580,7 +582,7 @@ fn restores_from_two_backups_of_one_world_begin_far_apart_and_within_their_range
 fn restore_with_keys(rig: &Rig, target: Target) -> Restored {
     let mut restored = rig.restore(target).unwrap();
     let number = rig.location().unwrap().skip_used_keys(&mut restored).unwrap();
-    rig.location().unwrap().reserve_keys(number, restored.time).unwrap();
+    rig.location().unwrap().reserve_keys(number, restored.time, zonedb_model::HistoryId(2)).unwrap();
     // They go to the new nodes as checkpoints.
     let reloaded = |it: &Shard| Shard::restore(it.id(), GRID, &it.image().encode()).unwrap();
     Restored { shards: restored.shards.iter().map(reloaded).collect(), ..restored }
@@ -866,14 +868,14 @@ fn a_damaged_object_is_noticed_by_the_agent() {
 #[test]
 fn the_outage_of_an_idle_zone_leaves_no_gap() {
     for seconds in [8, 20] {
-        assert_eq!(open_bugs::outage(seconds, [0, 0]), (true, false));
+        assert_eq!(outages::outage(seconds, [0, 0]), (true, false));
     }
 }
 
 #[test]
 fn the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap() {
     for seconds in [8, 20] {
-        assert_eq!(open_bugs::outage(seconds, [0, 3]), (true, false));
+        assert_eq!(outages::outage(seconds, [0, 3]), (true, false));
     }
 }
 
@@ -903,4 +905,11 @@ fn an_agent_begins_beyond_what_has_expired_even_if_the_whole_log_is_lost() {
     rig.restart(1);
     rig.run(8);
     check(&rig);
+}
+
+/// The keys of shard 0 in a world that is the first to be restored from a backup of its own of one and the same world.
+fn keys_of_a_first_restore(random: u64) -> std::ops::Range<u64> {
+    let mut restored = restore_with_keys(&Rig::new(), Target::Latest);
+    restored.scatter_keys(random);
+    restored.shards[0].minted()..restored.shards[0].key_limit().unwrap()
 }

@@ -6,8 +6,9 @@ use zonedb_backup::{
     Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Restored, Resumption, Settings,
     Store, Target, Upload, Verified,
 };
+use zonedb_format::backup::objects::Limit;
 use zonedb_format::backup::{
-    BackupOrder, BackupResponse, DataFolder, LogEnds, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey,
+    BackupOrder, BackupResponse, LogEnds, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Takeover,
     TimelineStart, Tip,
 };
 use zonedb_format::log::Batch;
@@ -75,10 +76,14 @@ pub struct Rig {
     pub without_writer: Option<ShardId>,
     /// Nor does that of any other.
     pub without_writers: bool,
+    /// The replicas that answer for a shard without a writer know of no commit beyond this.
+    pub known_commit: Option<Limit>,
     /// The node answers nothing.
     pub is_silent: bool,
-    /// By shard: where and when its writer has taken over, if it is not the first.
-    pub takeovers: BTreeMap<ShardId, (Position, Stamp, Moment)>,
+    /// By shard: its earlier writers' last transaction, when that ran, and when the present writer took over.
+    pub takeovers: BTreeMap<ShardId, (Limit, Moment, Moment)>,
+    /// By shard: when its last transaction ran.
+    pub last_runs: BTreeMap<ShardId, Moment>,
     /// The node answers surveys, but gives out no log.
     pub withholds_logs: bool,
     /// Zone 0 has only the log after this.
@@ -86,8 +91,8 @@ pub struct Rig {
     /// What the directory has recorded. The first timeline has the id 0, so that its objects have short names.
     pub starts: Vec<TimelineStart>,
     log_ends: LogEnds,
-    /// The node's. It names none at the first cluster version.
-    pub folder: Option<DataFolder>,
+    /// The node's own word for its address.
+    pub address: &'static str,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -119,13 +124,8 @@ impl Rig {
         let settings = Settings { snapshot_every: 5 * SECOND, ..Settings::default() };
         let starts =
             vec![TimelineStart { id: TimelineId::NONE, parent: TimelineId(u64::MAX), floor: Stamp(0) }];
-        let folder = DataFolder { address: String::new(), number: 1 };
-        let surveys = [Survey {
-            timeline: Some(TimelineId::NONE),
-            starts: starts.clone(),
-            folder: Some(folder.clone().into()),
-            ..Survey::default()
-        }];
+        let surveys =
+            [Survey { timeline: Some(TimelineId::NONE), starts: starts.clone(), ..Survey::default() }];
         let resumption =
             Resumption::find(&store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
         let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
@@ -140,13 +140,15 @@ impl Rig {
             shards,
             without_writer: None,
             without_writers: false,
+            known_commit: None,
             is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
             trimmed: Position(0),
             starts,
             log_ends: LogEnds::new(),
-            folder: Some(folder),
+            address: "",
+            last_runs: BTreeMap::new(),
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -158,12 +160,6 @@ impl Rig {
     pub fn restart(&mut self, seconds: u32) {
         (self.now, self.wall) = (self.now + seconds * SECOND, self.wall + seconds * SECOND);
         self.resume(&mut Inspection::default());
-    }
-
-    /// The node runs at another address from now on, and the map says so.
-    pub fn move_node(&mut self) {
-        self.map.nodes.get_mut(&NODE).unwrap().address = "elsewhere".into();
-        self.folder.as_mut().unwrap().address = "elsewhere".into();
     }
 
     fn timeline(&self) -> TimelineId {
@@ -243,6 +239,7 @@ impl Rig {
         while let Some(batch) = shard.seal() {
             shard.commit(batch.last());
             log.push(batch);
+            self.last_runs.insert(ShardId(zone), self.now);
         }
     }
 
@@ -289,7 +286,9 @@ impl Rig {
     /// The zone gets a new writer, which the agent does not hear from while the zone is `without_writer`.
     pub fn take_over(&mut self, zone: u16) {
         let shard = &self.shards[usize::from(zone)].0;
-        self.takeovers.insert(ShardId(zone), (shard.position(), shard.stamp(), self.now));
+        let last = Limit { position: shard.position(), stamp: shard.stamp() };
+        let ran = self.last_runs.get(&shard.id()).copied().unwrap_or_default();
+        self.takeovers.insert(shard.id(), (last, ran, self.now));
     }
 
     /// The zone loses all but its first `batches`.
@@ -319,6 +318,9 @@ impl Rig {
             self.begin_timeline();
             self.starts.last_mut().unwrap().floor = Stamp(u64::MAX);
             self.log_ends.clear();
+            self.restart(0);
+        }
+        if self.agent.ending() == Some(&Ending::NewBranch) {
             self.restart(0);
         }
     }
@@ -358,7 +360,7 @@ impl Rig {
                     let index = usize::from(early.shard.0);
                     survey.replicas[index] = early;
                 }
-                BackupResponse::Survey(survey)
+                BackupResponse::Survey(survey.into())
             }
             BackupOrder::ReadLogs(timeline, _) | BackupOrder::ReadSnapshot { timeline, .. }
                 if timeline != self.timeline() =>
@@ -384,18 +386,20 @@ impl Rig {
 
     pub fn survey(&self) -> Survey {
         let shards = || self.shards.iter().map(|(shard, _)| shard);
+        let known = |it: &Shard| self.known_commit.filter(|_| self.without_writer == Some(it.id()));
         let replica = |it: &Shard| ReplicaSurvey {
             shard: it.id(),
             term: 1,
-            committed: it.position(),
-            stamp: it.stamp(),
+            committed: known(it).map_or(it.position(), |known| known.position),
+            stamp: known(it).map_or(it.stamp(), |known| known.stamp),
             quorums: Vec::from_iter(
                 (!self.without_writers && self.without_writer != Some(it.id())).then(|| vec![NODE]),
             ),
-            takeover: self
-                .takeovers
-                .get(&it.id())
-                .map(|&(position, stamp, at)| (position, stamp, self.now - at)),
+            takeover: self.takeovers.get(&it.id()).map(|&(last, ran, at)| Takeover {
+                last,
+                ran_ago: self.now - ran,
+                age: self.now - at,
+            }),
         };
         Survey {
             map_version: self.map.version,
@@ -406,8 +410,8 @@ impl Rig {
             replicas: shards().map(replica).collect(),
             timeline: Some(self.timeline()),
             starts: self.starts.clone(),
-            log_ends: self.log_ends.clone().into(),
-            folder: self.folder.clone().map(Box::new),
+            log_ends: self.log_ends.clone(),
+            address: Some(self.address.into()),
         }
     }
 

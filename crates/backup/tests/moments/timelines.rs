@@ -6,14 +6,14 @@ use zonedb_model::Moment;
 
 /// What a copy of the world's folders has: how long each log is, and the directory's starts.
 #[derive(Clone)]
-struct Folders(Vec<Vec<zonedb_format::log::Batch>>, Vec<TimelineStart>);
+pub struct Folders(Vec<Vec<zonedb_format::log::Batch>>, Vec<TimelineStart>);
 
-fn copy(rig: &Rig) -> Folders {
+pub fn copy(rig: &Rig) -> Folders {
     Folders(rig.shards.iter().map(|(_, log)| log.clone()).collect(), rig.starts.clone())
 }
 
 /// After so many seconds, nodes start from these folders at the same addresses, with the same secrets.
-fn start(rig: &mut Rig, folders: &Folders, seconds: u32) -> TimelineId {
+pub fn start(rig: &mut Rig, folders: &Folders, seconds: u32) -> TimelineId {
     for (zone, log) in (0..).zip(&folders.0) {
         rig.shards[usize::from(zone)].1.clone_from(log);
         rig.go_back(zone, log.len());
@@ -33,16 +33,21 @@ pub fn newest_rows(rig: &Rig, timeline: TimelineId) -> Vec<Key> {
     keys(&Location::open(&rig.store, Some(timeline)).unwrap().restore(Target::Latest).unwrap())
 }
 
-fn assert_forks(rig: &Rig, timelines: &[TimelineId]) {
+pub fn assert_forks(rig: &Rig, timelines: &[TimelineId]) {
     let why = refusal(rig, Target::Latest);
     assert!(why.contains("--timeline"), "{why}");
     assert!(timelines.iter().all(|id| why.contains(&format!("timeline {id}, from "))), "{why}");
 }
 
-/// What the running agent's process does once a minute.
+/// What `zonedb backup prune --delete` does.
 pub fn expire(rig: &Rig, seconds: u32) -> Result<(), Error> {
-    rig.backup().prune(seconds * SECOND)?;
-    Location::open(&rig.store, Some(rig.agent.timeline()))?.expire_earlier(seconds * SECOND)
+    prune(&rig.store, seconds)
+}
+
+pub fn prune(store: &dyn Store, seconds: u32) -> Result<(), Error> {
+    let mut location = Location::open(store, None)?;
+    let cuts = location.plan_pruning(seconds * SECOND)?;
+    location.prune(&cuts)
 }
 
 /// A world that has a row, and a timeline with an id.
@@ -259,6 +264,7 @@ fn a_copy_that_ran_beside_an_idle_world_stays_a_fork_after_a_gap_and_once_its_fi
     rig.restart(60);
     rig.run(30);
     for _ in 0..2 {
+        rig.backup().prune(5 * SECOND).unwrap();
         assert!(expire(&rig, 5).is_err());
         assert_forks(&rig, &[original, twin]);
     }
@@ -279,7 +285,7 @@ fn timelines_read_as_one_although_the_directory_has_forgotten_the_earlier_starts
 }
 
 #[test]
-fn earlier_timelines_expire_with_the_retention_and_not_before() {
+fn earlier_timelines_are_pruned_beyond_the_retention_and_not_within() {
     let (mut rig, ..) = live();
     rig.run(30);
     rig.start_world(3600);

@@ -248,7 +248,7 @@ fn a_backup_stays_current_after_one_failed_look_and_while_it_only_cannot_be_tidi
     let mut rig = Rig::new();
     rig.agent.on_looked(Some("why".into()));
     for _ in 0..2 {
-        rig.agent.on_tidied(Some("why".into()));
+        rig.agent.on_tidied(Err("why".into()));
         rig.run(15);
     }
     assert!(rig.agent.status().is_current() && rig.agent.status().trouble.is_some());

@@ -49,7 +49,7 @@ pub enum BackupOrder {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BackupResponse {
     /// The node's replicas.
-    Survey(Survey),
+    Survey(Box<Survey>),
     /// A page for each of the first shards that were asked for.
     Logs(Vec<(ShardId, LogPage)>),
     /// A piece of a snapshot, or why there is none.
@@ -58,8 +58,8 @@ pub enum BackupResponse {
     Staged(u64),
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
-    /// The node's replicas, [`Survey::log_ends`] and [`Survey::folder`].
-    SurveyWithEnds(Box<Survey>, LogEnds, Box<DataFolder>),
+    /// The node's replicas, [`Survey::log_ends`] and [`Survey::address`].
+    SurveyWithEnds(Box<Survey>, LogEnds, String),
 }
 
 /// One start of the logical clock. The directory records it before the clock runs.
@@ -114,19 +114,10 @@ pub struct Survey {
     pub starts: Vec<TimelineStart>,
     /// Those of `starts`. They are large, so only [`BackupResponse::SurveyWithEnds`] carries them.
     #[serde(skip)]
-    pub log_ends: Box<LogEnds>,
-    /// Where the node runs. Only [`BackupResponse::SurveyWithEnds`] carries it.
+    pub log_ends: LogEnds,
+    /// The node's own word for its address, which the map may not have yet. Only [`BackupResponse::SurveyWithEnds`] carries it.
     #[serde(skip)]
-    pub folder: Option<Box<DataFolder>>,
-}
-
-/// A node's data folder in its place. It is the same after a restart, and differs wherever `zonedb adopt` is called for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DataFolder {
-    /// The node's own word for its address, which the map may not have yet.
-    pub address: String,
-    /// It is made from the folder's inode and time of birth.
-    pub number: u64,
+    pub address: Option<String>,
 }
 
 /// One replica in a [`Survey`].
@@ -142,8 +133,19 @@ pub struct ReplicaSurvey {
     pub stamp: Stamp,
     /// Empty unless it is the writer. A later writer would need votes from a majority of one of these sets of nodes.
     pub quorums: Vec<Vec<NodeId>>,
-    /// If it is the writer: the last transaction of its predecessors, and how long ago it took over from them.
-    pub takeover: Option<(Position, Stamp, Duration)>,
+    /// Set if it is the writer.
+    pub takeover: Option<Takeover>,
+}
+
+/// Where and when a writer took over from its predecessors.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The last transaction of the predecessors.
+    pub last: objects::Limit,
+    /// How long ago that transaction ran, by the logical clock. It may have been committed only at the takeover.
+    pub ran_ago: Duration,
+    /// How long ago the writer took over.
+    pub age: Duration,
 }
 
 /// The part of one shard's log that follows a tip.
@@ -236,6 +238,10 @@ pub struct BackupStatus {
     pub gap_count: u64,
     /// What is holding the backup up, if anything is.
     pub trouble: Option<String>,
+    /// Why the agent cannot delete what has expired, if it cannot.
+    pub cannot_expire: Option<String>,
+    /// How many earlier timelines still have moments. Only `zonedb backup prune` deletes those.
+    pub earlier_timelines: usize,
     /// The agent's own.
     pub release: crate::versions::Release,
 }

@@ -8,7 +8,7 @@
 //! ID/began                   the time of its first moment, unless an earlier release stored that
 //! ID/continues/ID            says that the world had all that was stored of that earlier timeline, if `lineage` does not
 //! ID/keep                    the longest retention that any of its agents has had, unless all were of earlier releases
-//! ID/folders/NAME            one for each data folder that its world has run on, from cluster version 2 on
+//! ID/folders/NAME            written by release 0.4, and no longer read
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
 //! ID/games/VERSION-CHECKSUM  each game that a restore point may need
@@ -17,6 +17,8 @@
 //! ID/oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
 //! ID/diverged                why an agent stopped, if the world has lost transactions that the timeline has
 //! ```
+//!
+//! A branch is a timeline whose `lineage` ends with the start of another, its trunk. Branch n has the trunk's id plus n.
 //!
 //! Formats 1 and 2 have one timeline, with the id 0. It has no `lineage`, and its objects are at the top, beside `cluster`.
 //! An object's name does not include its timeline.
@@ -39,7 +41,7 @@
 //! Any change to the types in this file needs a new set of files in `crates/backup/tests/golden`, and the earlier sets must still be read.
 //! Once a release has written them, it also needs a new [`ClusterVersion`].
 
-use crate::backup::{DataFolder, Gap, LogEnds, TimelineStart, Tip};
+use crate::backup::{Gap, LogEnds, TimelineStart, Tip};
 use crate::map::World;
 use crate::migrations;
 use crate::versions::{BACKUP, ClusterVersion, Release, Unsupported};
@@ -61,7 +63,6 @@ pub const LINEAGE: &str = "lineage";
 pub const BEGAN: &str = "began";
 pub const CONTINUES: &str = "continues";
 pub const KEEP: &str = "keep";
-pub const FOLDERS: &str = "folders";
 pub const DIVERGED: &str = "diverged";
 pub const LOG: &str = "log";
 pub const BASES: &str = "bases";
@@ -70,11 +71,6 @@ pub const RESTORES: &str = "restores";
 pub const GAMES: &str = "games";
 /// Object stores list this many names at a time.
 pub const SEGMENTS_A_GROUP: u64 = 1000;
-
-/// The object which says that a timeline's world has run on this data folder.
-pub fn folder_name(folder: &DataFolder) -> String {
-    format!("{FOLDERS}/{:016x}-{:08x}", folder.number, crc32fast::hash(folder.address.as_bytes()))
-}
 
 /// The folder that a segment is in.
 pub fn group_name(segment: u64) -> String {
@@ -172,6 +168,11 @@ impl Catalog {
     pub fn break_log(&mut self) {
         self.tips.fill(None);
         self.bases.clear();
+    }
+
+    /// Whether it has moments, and nothing by which a world could prove that it has their transactions.
+    pub fn is_closed(&self) -> bool {
+        self.newest.is_some() && self.tips.iter().all(Option::is_none)
     }
 }
 

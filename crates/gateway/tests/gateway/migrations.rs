@@ -280,7 +280,7 @@ fn a_failed_row_holds_up_no_other_snapshot_of_a_publish_or_of_a_reset() {
     }
 }
 
-/// The part of x-manual-limits that concerns S6 is open.
+/// This shows the exception that S6 states for a result that waits for a migration.
 #[test]
 #[should_panic(expected = "an unchanged query has missed a change")]
 fn a_result_that_meets_a_failed_row_misses_no_change_itself() {

@@ -5,8 +5,7 @@ use super::routing::group_of;
 use crate::machine::Machine;
 use std::time::Duration;
 use zonedb_format::backup::{
-    BackupOrder, BackupReport, BackupResponse, BackupStatus, DataFolder, LogEnds, LogPage, SnapshotPage,
-    Survey,
+    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
 };
 use zonedb_format::command::Command;
 use zonedb_format::operator::Response;
@@ -29,18 +28,13 @@ struct Heard {
 }
 
 /// What a node knows of backups.
+#[derive(Default)]
 pub struct Backup {
     /// One for each location, the latest first.
     heard: Vec<Heard>,
-    /// See [`DataFolder::number`].
-    folder: u64,
 }
 
 impl Backup {
-    pub fn new(folder: u64) -> Self {
-        Self { heard: Vec::new(), folder }
-    }
-
     fn hear(&mut self, at: Moment, status: BackupStatus) {
         let index = self.heard.iter().position(|it| it.status.location == status.location);
         let is_beside_another =
@@ -76,11 +70,11 @@ impl Node {
             self.backup.hear(self.context.now, status.clone());
         }
         Response::Backup(match order {
-            BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),
+            BackupOrder::Survey(_) => BackupResponse::Survey(self.survey().into()),
             BackupOrder::SurveyWithEnds(_) => BackupResponse::SurveyWithEnds(
                 self.survey().into(),
                 self.log_ends(),
-                self.data_folder().into(),
+                self.context.config.address.clone(),
             ),
             BackupOrder::ReadCommands(timeline, _)
             | BackupOrder::ReadLogs(timeline, _)
@@ -128,11 +122,6 @@ impl Node {
         }
     }
 
-    /// Where it runs, for [`Survey::folder`].
-    pub fn data_folder(&self) -> DataFolder {
-        DataFolder { address: self.context.config.address.clone(), number: self.backup.folder }
-    }
-
     /// What it would answer a backup agent now.
     pub fn survey(&self) -> Survey {
         let Some(map) = self.map() else { return Survey::default() };
@@ -148,8 +137,7 @@ impl Node {
                 .to_vec(),
             ..Survey::default()
         };
-        for (replica, game_version, minted) in
-            self.replicas.iter().filter_map(|it| it.survey(self.context.now))
+        for (replica, game_version, minted) in self.replicas.iter().filter_map(|it| it.survey(&self.context))
         {
             survey.game_version = survey.game_version.max(game_version);
             survey.minted = survey.minted.max(minted);

@@ -107,7 +107,7 @@ impl Node {
             games: games::GameLoader::new(load),
             identity,
             addresses: addresses::Addresses::default(),
-            backup: backup::Backup::new(recovered.folder),
+            backup: backup::Backup::default(),
             staging: staging::Staging::default(),
             roll_call,
             slowness: grey::Slowness::default(),

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use rand::Rng;
 use std::time::Duration;
 use zonedb_consensus::{Durable, Log};
-use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
+use zonedb_format::backup::objects::Limit;
+use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Takeover, Tip};
 use zonedb_format::members::Members;
 use zonedb_format::record::{BatchRef, Payload};
 use zonedb_format::replica::{Base, Cover, GroupId, Origin};
@@ -75,12 +76,20 @@ impl Replica {
     }
 
     /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
-    pub fn survey(&self, now: Moment) -> Option<(ReplicaSurvey, u64, u64)> {
+    pub fn survey(&self, node: &NodeContext) -> Option<(ReplicaSurvey, u64, u64)> {
         let (Machine::Shard(shard), true) = (&self.machine, self.has_started()) else { return None };
         let memberships = std::iter::once(self.log().settled_members()).chain(self.log().proposed_members());
         let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
         let Base { position: committed, stamp, .. } = self.committed_base();
-        let takeover = self.writer.as_ref().map(|it| (it.began.0, it.began.1, now - it.began.2));
+        let takeover = self.writer.as_ref().map(|writer| {
+            let (position, stamp, at) = writer.began;
+            let micros = node.peers.clock.read(node.now).map_or(0, |it| it.stamp.0.saturating_sub(stamp.0));
+            Takeover {
+                last: Limit { position, stamp },
+                ran_ago: Duration::from_micros(micros),
+                age: node.now - at,
+            }
+        });
         let survey = ReplicaSurvey {
             shard: shard.id(),
             term: self.consensus.term(),

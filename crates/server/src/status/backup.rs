@@ -18,6 +18,8 @@ pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
         "Periods that the backup cannot restore, since it began",
         status.gap_count,
     );
+    let help = "1 if the agent cannot delete what has expired";
+    monitor.gauge("backup_cannot_expire", help, f64::from(u8::from(status.cannot_expire.is_some())));
 }
 
 /// How the backup stands.
@@ -32,6 +34,9 @@ pub struct BackupSummary {
     /// The start and end of each recent gap.
     gaps: Vec<[String; 2]>,
     trouble: Option<String>,
+    /// Why what has expired cannot be deleted.
+    cannot_expire: Option<String>,
+    earlier_timelines: usize,
 }
 
 impl BackupSummary {
@@ -44,11 +49,23 @@ impl BackupSummary {
             is_current: status.is_current(),
             gaps: status.gaps.iter().map(|&Gap { from, to }| [from, to].map(show_time)).collect(),
             trouble: if *silence > status.age_limit / 2 { Some(silent) } else { status.trouble.clone() },
+            cannot_expire: status.cannot_expire.clone(),
+            earlier_timelines: status.earlier_timelines,
         }
     }
 
     pub fn text(summary: Option<&Self>, cluster: HistoryId) -> String {
-        let Some(Self { location, newest, age_seconds, is_current, gaps, trouble }) = summary else {
+        let Some(Self {
+            location,
+            newest,
+            age_seconds,
+            is_current,
+            gaps,
+            trouble,
+            cannot_expire,
+            earlier_timelines,
+        }) = summary
+        else {
             return format!(
                 "No backup of cluster {cluster} has reported: start one with `zonedb backup run`."
             );
@@ -62,6 +79,13 @@ impl BackupSummary {
         };
         let trouble = trouble.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
         let gaps: String = gaps.iter().map(|[from, to]| format!("\n  GAP: from {from} to {to}")).collect();
-        format!("The backup of cluster {cluster} in {location} {state}{trouble}.{gaps}")
+        let mut text = format!("The backup of cluster {cluster} in {location} {state}{trouble}.{gaps}");
+        text.extend(
+            cannot_expire.as_ref().map(|why| format!("\n  CANNOT EXPIRE, so it keeps growing: {why}")),
+        );
+        text.extend((*earlier_timelines > 0).then(|| {
+            format!("\n  Earlier timelines: {earlier_timelines}. Only `zonedb backup prune` deletes those.")
+        }));
+        text
     }
 }

@@ -50,7 +50,7 @@ fn a_reply_runs_however_many_rows_others_have_added_to_its_search() {
     assert_eq!(count(&world, key), 1, "the reply waits");
 }
 
-/// The part of bug x-manual-limits that concerns C11. Such a publish needs `--break-handlers`.
+/// This shows the exception that C11 states. Such a publish needs `--break-handlers`.
 #[test]
 #[should_panic(expected = "no follow-up has run")]
 fn a_follow_up_runs_although_a_publish_has_removed_it() {

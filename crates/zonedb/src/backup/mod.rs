@@ -3,6 +3,7 @@
 mod driver;
 pub mod export;
 mod export_folder;
+mod prune;
 pub mod restore;
 mod run;
 mod salvage;
@@ -19,7 +20,8 @@ use zonedb_model::{HistoryId, TimelineId, Timestamp};
 const LOCATIONS: &str = "\
 A LOCATION is a folder, or s3://BUCKET/PREFIX. S3 is set up by the usual variables: AWS_ACCESS_KEY_ID,
 AWS_SECRET_ACCESS_KEY and AWS_REGION. For another server set AWS_ENDPOINT, and AWS_ALLOW_HTTP=true if it has no TLS.
-A request may take 30 s, so set AWS_TIMEOUT=5m if one shard's snapshot needs longer.";
+A request may take AWS_TIMEOUT, which is 30s by default, and a second more for each 16 KiB that it carries.
+A folder's file system must have hard links.";
 
 /// The verbs under `zonedb backup`.
 #[derive(clap::Subcommand)]
@@ -28,6 +30,8 @@ pub enum Verb {
     Run(run::Args),
     /// Prove that every moment in a backup can be restored, and list its gaps. It needs no cluster.
     Verify(verify::Args),
+    /// Show what a backup holds beyond its retention, as after a restart of all nodes. With --delete, delete that.
+    Prune(prune::Args),
 }
 
 impl Verb {
@@ -36,6 +40,7 @@ impl Verb {
         match self {
             Self::Run(args) => run::run(args).await,
             Self::Verify(args) => verify::run(args).await,
+            Self::Prune(args) => prune::run(args).await,
         }
     }
 }

@@ -114,7 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (game_trouble, images) = blocking(move || (game_trouble(&restored), images(restored))).await;
     operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
     if let (Source::Backup(store, when), false) = (source, args.copy) {
-        let reserve = move || anyhow::Ok(when.open(&*store)?.reserve_keys(number, time)?);
+        let reserve = move || anyhow::Ok(when.open(&*store)?.reserve_keys(number, time, history)?);
         blocking(reserve)
             .await
             .context("nothing was restored, because the restore cannot be noted in the backup")?;

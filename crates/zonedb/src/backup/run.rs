@@ -35,9 +35,21 @@ const STANDBY_INTERVALS: u32 = 4;
 /// What this process has found in the store. It outlasts each agent of one timeline.
 type Memory = Arc<Mutex<Inspection>>;
 
-/// Fails if what the newest moment rests on could not be checked. Otherwise it has the losses that were found, and the outcome
-/// of the rest of the upkeep.
-type Look = Result<(Vec<Loss>, Result<(), Error>), Error>;
+/// What one round of upkeep has found.
+struct Look {
+    /// Whether what has expired was deleted, unless the agent may not delete yet.
+    expired: Option<Result<(), Error>>,
+    /// This fails if what the newest moment rests on could not be checked. Otherwise it has the losses among older moments,
+    /// and the number of earlier timelines or why there is none.
+    checked: Result<(Vec<Loss>, Result<usize, Error>), Error>,
+}
+
+/// What the upkeep needs to know of the agent.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    is_behind: bool,
+    may_delete: bool,
+}
 
 /// What an agent learns from the rest of its process.
 struct Inputs<'a> {
@@ -54,7 +66,8 @@ pub struct Args {
     /// Where to keep the backup. It must be empty, or hold a backup of this cluster.
     #[arg(long, env = "ZONEDB_BACKUP", value_name = "LOCATION")]
     to: String,
-    /// How far back it must be possible to restore. Gaps do not count.
+    /// How far back it must be possible to restore. Gaps do not count. The agent deletes only from the timeline that it writes,
+    /// and `zonedb backup prune` from earlier ones.
     #[arg(long, default_value = "7d", value_name = "DURATION", value_parser = humantime::parse_duration)]
     keep: Duration,
     /// The time between the moments that can be restored. Each costs at most two writes to the store.
@@ -144,9 +157,8 @@ async fn keep_going(
                 let inputs = Inputs { switches, maps: maps.clone(), missing };
                 let period = upkeep_period(args.keep, UPKEEP_EVERY);
                 let receipts = witness::keep_receipts(&operator, &store, &place, timeline, period, found);
-                let doubts = witness::settle_doubts(&operator, &store, timeline);
-                let folders = witness::follow_folders(&operator, &store, timeline, period);
-                let witnessing = async { tokio::join!(receipts, doubts, folders).0 };
+                let doubts = witness::settle_doubts(&operator, &store, timeline, driver.agent.trunk());
+                let witnessing = async { tokio::join!(receipts, doubts).0 };
                 let ended = tokio::select! {
                     ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor, inputs) => ended,
                     never = witnessing => match never {},
@@ -154,8 +166,12 @@ async fn keep_going(
                 legacy = driver.agent.legacy();
                 drop(driver);
                 match ended {
-                    Ok(Some(Ending::NewTimeline)) => {
-                        tracing::warn!("all the nodes have restarted, so a new timeline begins");
+                    Ok(Some(ending @ (Ending::NewTimeline | Ending::NewBranch))) => {
+                        let why = match ending {
+                            Ending::NewTimeline => "all the nodes have restarted",
+                            _ => "the nodes' logs no longer reach back to the backup",
+                        };
+                        tracing::warn!("{why}, so a new timeline begins");
                         memory = Memory::default();
                         continue;
                     }
@@ -176,6 +192,7 @@ async fn keep_going(
             None => {
                 tracing::error!("part of the backup is damaged or has gone from the store: starting over")
             }
+            Some(error) if error.is_full() => tracing::warn!("{error}: `zonedb backup prune` can make room"),
             Some(error @ Error::Store(_)) => tracing::warn!("{error}"),
             Some(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
         }
@@ -200,14 +217,8 @@ async fn resume(
         let (store, memory, its_map, keep) = (store.clone(), memory.clone(), map.clone(), settings.keep);
         let find = move || {
             let inspection = &mut *memory.lock().expect("no holder of this lock panics");
-            let found = Resumption::find(&*store, &its_map, &surveys, inspection).and_then(|found| {
-                found.iter().try_for_each(|it| Backup::open(&*store, it.timeline())?.record_keep(keep))?;
-                Ok(found)
-            });
-            if let Err(Error::Store(_)) = found {
-                zonedb_backup::make_room(&*store, &its_map, &surveys, keep)?;
-            }
-            let found = found?;
+            let found = Resumption::find(&*store, &its_map, &surveys, inspection)?;
+            found.iter().try_for_each(|it| Backup::open(&*store, it.timeline())?.record_keep(keep))?;
             Ok(found.ok_or_else(|| Location::open(&*store, None).ok()?.newest()))
         };
         let newest = match blocking(find).await? {
@@ -287,19 +298,19 @@ async fn drive(
     mut inputs: Inputs<'_>,
 ) -> Result<Option<Ending>, Error> {
     let (found, mut looks) = mpsc::unbounded_channel();
-    let (backlog, is_behind) = watch::channel(false);
-    let mut upkeep =
-        std::pin::pin!(keep_tidy(store, driver.agent.timeline(), memory, keep, is_behind, found));
+    let (reports, progress) = watch::channel(Progress::default());
+    let mut upkeep = std::pin::pin!(keep_tidy(store, driver.agent.timeline(), memory, keep, progress, found));
     let (mut ticks, mut is_forked) = (interval(METRICS_EVERY), false);
     while driver.agent.ending().is_none() {
         tokio::select! {
             result = driver.turn() => result?,
             () = &mut upkeep => return Ok(None),
-            Some(look) = looks.recv() => {
-                driver.agent.on_looked(look.as_ref().err().map(Error::to_string));
-                if let Ok((losses, tidied)) = look {
+            Some(Look { expired, checked }) = looks.recv() => {
+                expired.into_iter().for_each(|it| driver.agent.on_expired(it.err().map(|error| error.to_string())));
+                driver.agent.on_looked(checked.as_ref().err().map(Error::to_string));
+                if let Ok((losses, tidied)) = checked {
                     is_forked = matches!(tidied, Err(Error::Forked(_)));
-                    driver.agent.on_tidied(tidied.err().map(|error| error.to_string()));
+                    driver.agent.on_tidied(tidied.map_err(|error| error.to_string()));
                     losses.into_iter().for_each(|loss| driver.agent.note_loss(loss));
                 }
             }
@@ -307,7 +318,8 @@ async fn drive(
             Some(loss) = inputs.missing.recv() => driver.agent.note_loss(loss),
             _ = ticks.tick() => {
                 inputs.maps.borrow().iter().for_each(|map| driver.offer_map(map));
-                backlog.send_replace(driver.agent.is_behind());
+                let agent = &driver.agent;
+                reports.send_replace(Progress { is_behind: agent.is_behind(), may_delete: agent.may_delete() });
                 publish_own(monitor, driver);
                 let help = "1 if the backup has a timeline that this world does not continue";
                 monitor.gauge(FORKED, help, f64::from(u8::from(is_forked)));
@@ -323,42 +335,49 @@ async fn keep_tidy(
     timeline: TimelineId,
     memory: Memory,
     keep: Duration,
-    is_behind: watch::Receiver<bool>,
+    progress: watch::Receiver<Progress>,
     looks: mpsc::UnboundedSender<Look>,
 ) {
     let mut failures = 0;
     loop {
         let longest = if failures > 1 { RECHECK_AFTER } else { UPKEEP_EVERY };
         sleep(upkeep_period(keep, longest)).await;
-        let (store, memory, is_behind) = (store.clone(), memory.clone(), is_behind.clone());
+        let (store, memory, progress) = (store.clone(), memory.clone(), progress.clone());
         let tidy = move || {
             let inspection = &mut *memory.lock().expect("no holder of this lock panics");
-            let mut backup = Backup::open(&*store, timeline)?;
-            // A store that refuses deletions may still restore everything.
-            let (pruned, mut losses) = (backup.prune(keep), Vec::new());
-            if !backup.inspect(inspection, || *is_behind.borrow())? {
-                return Ok(None);
-            }
-            let open = || Location::open(&*store, Some(timeline));
-            let tidied = pruned.and_then(|_| {
-                let expired = open()?.expire_earlier(keep);
-                // What a full store has given up would count as lost.
-                if !matches!(expired, Err(Error::Store(_))) {
-                    losses = open()?.find_losses(inspection)?;
+            let (mut expired, may_delete) = (None, progress.borrow().may_delete);
+            let mut check = || {
+                let mut backup = Backup::open(&*store, timeline)?;
+                // A store that refuses deletions may still restore everything.
+                expired = may_delete.then(|| backup.prune(keep).map(drop));
+                if !backup.inspect(inspection, || progress.borrow().is_behind)? {
+                    return Ok(None);
                 }
-                expired
-            });
-            Ok(Some((losses, tidied)))
+                let mut losses = Vec::new();
+                let tidied = Location::open(&*store, Some(timeline)).and_then(|location| {
+                    let earlier = location.check_is_unforked().map(|()| location.earlier_timelines());
+                    // What a full store has given up would count as lost.
+                    if !expired.as_ref().is_some_and(|it| it.as_ref().is_err_and(Error::is_full)) {
+                        losses = location.find_losses(inspection)?;
+                    }
+                    earlier
+                });
+                Ok(Some((losses, tidied)))
+            };
+            check().transpose().map(|checked| Look { expired, checked })
         };
-        let Some(look): Option<Look> = blocking(tidy).await.transpose() else { return };
-        match &look {
-            Ok((_, Ok(()))) => {}
+        let Some(look) = blocking(tidy).await else { return };
+        if let Some(Err(error)) = &look.expired {
+            tracing::warn!("cannot delete what has expired: {error}");
+        }
+        match &look.checked {
+            Ok((_, Ok(_))) => {}
             Err(error @ Error::Store(_)) | Ok((_, Err(error))) => {
-                tracing::warn!("cannot check the backup, or delete what has expired: {error}")
+                tracing::warn!("cannot check the backup: {error}")
             }
             Err(_) => return,
         }
-        failures = if look.is_ok() { 0 } else { failures + 1 };
+        failures = if look.checked.is_ok() { 0 } else { failures + 1 };
         _ = looks.send(look);
     }
 }

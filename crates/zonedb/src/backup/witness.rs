@@ -1,14 +1,13 @@
-//! What only the running world can say of a stored backup: which timelines it should have, continues and owns.
+//! What only the running world can say of a stored backup: which timelines it should have, and continues.
 
 use super::blocking;
-use super::driver::SURVEY_WITHIN;
 use anyhow::Context;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use zonedb_backup::{Backup, Location, Loss, Receipt, Store};
+use zonedb_backup::{Location, Loss, Receipt, Store};
 use zonedb_model::TimelineId;
 use zonedb_operator::Operator;
 
@@ -17,12 +16,18 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const DOUBTS_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// Returns once no shard is in doubt of having lost what earlier timelines have stored. If one has, it never does.
-pub async fn settle_doubts(operator: &Operator, store: &Arc<dyn Store>, timeline: TimelineId) {
+/// The nodes know `timeline` as `trunk`.
+pub async fn settle_doubts(
+    operator: &Operator,
+    store: &Arc<dyn Store>,
+    timeline: TimelineId,
+    trunk: TimelineId,
+) {
     let settle = async || {
         let (opened, mut is_settled) = (store.clone(), true);
         for doubt in blocking(move || Location::open(&*opened, Some(timeline)).map(|it| it.doubts())).await? {
             let store = store.clone();
-            match operator.has_committed(timeline, doubt.tips.clone()).await? {
+            match operator.has_committed(trunk, doubt.tips.clone()).await? {
                 true => blocking(move || Location::open(&*store, Some(timeline))?.settle(&doubt)).await?,
                 false => is_settled = false,
             }
@@ -68,34 +73,6 @@ pub async fn keep_receipts(
         let compared =
             compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
         pause = if compared.is_ok() { longest } else { longest.min(longer(pause)) };
-    }
-}
-
-/// Records the data folders of the nodes that join the timeline, and names the timelines that will never expire.
-pub async fn follow_folders(
-    operator: &Operator,
-    store: &Arc<dyn Store>,
-    timeline: TimelineId,
-    period: Duration,
-) {
-    let mut has_warned = false;
-    loop {
-        sleep(period).await;
-        let (store, surveys) =
-            (store.clone(), operator.survey(None, SURVEY_WITHIN).await.unwrap_or_default());
-        let record = move || {
-            Backup::open(&*store, timeline)?.record_folders(&surveys)?;
-            if has_warned { Ok(Vec::new()) } else { Location::open(&*store, Some(timeline))?.left_alone() }
-        };
-        // The status already says so if the store is in trouble.
-        let Ok(left_alone) = blocking(record).await else { continue };
-        for id in left_alone {
-            tracing::warn!(
-                "timeline {id} never expires, because it is not known to come from this world's data folders: delete it \
-                 once no world needs it"
-            );
-        }
-        has_warned = true;
     }
 }
 

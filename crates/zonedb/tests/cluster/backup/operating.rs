@@ -264,7 +264,9 @@ async fn the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_origin
         .await;
     eventually("the metric", async || agent.metric("backup_forked").await.filter(|it| *it == 1.0)).await;
     agent.kill();
-    for verb in [&["backup", "verify"][..], &["commands"], &["export", "unused"]] {
+    for verb in
+        [&["backup", "verify"][..], &["backup", "prune", "--delete"], &["commands"], &["export", "unused"]]
+    {
         let refusal = stderr_of_failure(store.cli(None, verb).await);
         let address = cluster.nodes[0].address.to_string();
         assert!(
@@ -364,27 +366,59 @@ async fn an_agent_that_waits_for_the_world_serves_the_age_and_tells_the_status_w
     eventually("the status", says_why).await;
 }
 
-/// Bug backup-11. The copy lacks no transaction, and has the world's addresses and retention.
+/// Bug backup-11. A clone of whole disks at the world's addresses is just what this restart is.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_whole_copy_expires_its_own_earlier_timeline_and_never_the_worlds() {
+async fn no_agent_deletes_from_an_earlier_timeline_and_an_operator_only_when_asking_to() {
     let (mut cluster, store) = (Cluster::start(one_node()).await, Store::in_folder());
-    let (copy, mut agent) = (store.folder.path().join("copy"), store.agent(&cluster));
+    let mut agent = store.agent(&cluster);
     cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
     agent.set("--keep", "1s");
+    agent.set("--snapshot-every", "1s");
     agent.start();
     backed_up_past(&cluster, now()).await;
     let original = store.timelines().remove(0);
     cluster.nodes[0].kill();
-    crate::disks::copy_folder(&cluster.nodes[0].data, &copy);
-    start_from(&mut cluster, &copy);
-    backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
-    let twin = store.timelines().into_iter().find(|it| *it != original).unwrap();
-    cluster.nodes[0].kill();
     cluster.nodes[0].start();
-    eventually("the copy's timeline to expire", async || twin.join("oldest").exists().then_some(())).await;
     backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
-    let original = original.file_name().unwrap().display().to_string();
-    assert_eq!(exported_rows(&store, &["--timeline", &original]).await, 1);
+    let (files, later) =
+        (files_in(&original), store.timelines().into_iter().find(|it| *it != original).unwrap());
+    eventually("the agent to delete its own", async || later.join("oldest").exists().then_some(())).await;
+    backed_up_past(&cluster, now() + Duration::from_secs(2)).await;
+    assert!(status_text(&cluster).await.contains("Earlier timelines: 1"));
+
+    let id = original.file_name().unwrap().display().to_string();
+    let shown = stdout(store.cli(None, &["backup", "prune"]).await);
+    assert!(shown.contains(&format!("all the moments of timeline {id}, from")), "{shown}");
+    assert_eq!(files_in(&original), files);
+    assert_eq!(exported_rows(&store, &["--timeline", &id]).await, 1);
+
+    stdout(store.cli(None, &["backup", "prune", "--delete"]).await);
+    assert!(!original.join("log/000000000").exists());
+    let is_told = async || (!status_text(&cluster).await.contains("Earlier timelines")).then_some(());
+    eventually("the status", is_told).await;
+    store.verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_shows_a_backup_that_cannot_expire() {
+    let (cluster, store) = (Cluster::start(one_node()).await, Store::in_folder());
+    let mut agent = store.agent(&cluster);
+    agent.set("--keep", "1s");
+    agent.set("--snapshot-every", "1s");
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    // A folder where an expired snapshot would be cannot be deleted as a file.
+    let obstacle = store.timelines()[0].join("bases/000000000000-00000000/00000");
+    std::fs::create_dir_all(&obstacle).unwrap();
+    let says = async |is_stuck: bool| {
+        (status_text(&cluster).await.contains("CANNOT EXPIRE") == is_stuck).then_some(())
+    };
+    eventually("the status", async || says(true).await).await;
+    eventually("the metric", async || agent.metric("backup_cannot_expire").await.filter(|it| *it == 1.0))
+        .await;
+    backed_up_past(&cluster, now()).await;
+    std::fs::remove_dir(obstacle).unwrap();
+    eventually("the status to clear", async || says(false).await).await;
 }
 
 /// A standby agent takes over in the same way.
@@ -430,4 +464,39 @@ async fn the_status_names_a_location_whose_agent_has_died_beside_another() {
     until_status(&missed, true).await;
     agents[0].start();
     until_status(&missed, false).await;
+}
+
+/// Bug promises-470.
+#[tokio::test(flavor = "multi_thread")]
+async fn found_and_status_say_what_one_replica_risks() {
+    for (shape, replicas) in [(one_node(), "1"), (Shape { gateways: 0, ..Shape::default() }, "3")] {
+        let cluster = Cluster::unfounded(shape);
+        let founded = cluster.cli(&["found", "--zones", "1x1", "--replicas", replicas]).await;
+        assert!(founded.status.success());
+        for said in [String::from_utf8(founded.stderr).unwrap(), status_text(&cluster).await] {
+            assert_eq!(said.contains("committed calls are lost"), replicas == "1", "{said}");
+        }
+    }
+}
+
+/// Bug backup-240. Busy shards stop in the midst of their commits.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_moments_of_an_outage_of_busy_shards_are_filled_in() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let (store, crowd) = (Store::in_folder(), Crowd::start(&cluster).await);
+    let mut agent = store.agent(&cluster);
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    cluster.nodes[1..].iter_mut().for_each(Process::kill);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let from = now();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let outage = from..now();
+    cluster.nodes[1..].iter_mut().for_each(Process::start);
+    cluster.wait_ready().await;
+    backed_up_past(&cluster, now()).await;
+    let verified = store.verify().await;
+    let mut moments = verified["moments"].as_array().unwrap().iter().map(parse_time);
+    assert!(moments.any(|it| outage.contains(&it)), "{verified}");
+    crowd.audit(&cluster).await;
 }

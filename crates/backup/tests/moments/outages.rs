@@ -1,0 +1,90 @@
+//! Bug backup-240: the moments during which a shard had no writer.
+
+use super::*;
+use zonedb_format::backup::objects::Limit;
+
+/// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
+/// seconds is restored with that row, and whether a gap is reported.
+///
+/// Zone 1 makes so many rows that the agent has not heard of just before its next writer takes over, and just after.
+pub fn outage(seconds: u32, [before_takeover, after_takeover]: [usize; 2]) -> (bool, bool) {
+    let mut rig = Rig::new();
+    rig.without_writer = Some(ShardId(1));
+    rig.run(1);
+    rig.plant(key_at(0, 0), 0);
+    rig.run(seconds - 1);
+    let end = before(rig.wall, SECOND);
+    rig.without_writer = None;
+    (0..before_takeover).for_each(|n| rig.plant(key_at(1, n), 1));
+    rig.take_over(1);
+    (0..after_takeover).for_each(|n| rig.plant(key_at(1, before_takeover + n), 1));
+    rig.run(4);
+    let has_row = rig.restore(Target::At(end)).is_ok_and(|it| keys(&it) == [key_at(0, 0)]);
+    (has_row, rig.agent.status().gap_count > 0)
+}
+
+/// Zone 1 loses its writer, and its other replicas hear of no later commit.
+fn stop_zone(rig: &mut Rig) {
+    let shard = &rig.shards[1].0;
+    rig.known_commit = Some(Limit { position: shard.position(), stamp: shard.stamp() });
+    rig.without_writer = Some(ShardId(1));
+}
+
+fn heal_zone(rig: &mut Rig) {
+    rig.take_over(1);
+    rig.without_writer = None;
+    rig.plant(key_at(1, 9), 1);
+    rig.run(5);
+    check(rig);
+}
+
+#[test]
+fn the_other_zones_are_backed_up_while_one_has_stopped_in_the_midst_of_a_commit() {
+    let (mut rig, mut rows) = (Rig::new(), [key_at(0, 0), key_at(1, 0)]);
+    stop_zone(&mut rig);
+    rig.plant(rows[1], 1);
+    rig.run(5);
+    rig.plant(rows[0], 0);
+    rig.run(15);
+    let end = before(rig.wall, SECOND);
+    heal_zone(&mut rig);
+    assert_eq!(keys(&rig.restore(Target::At(before(end, 16 * SECOND))).unwrap()), [rows[1]]);
+    rows.sort();
+    assert_eq!(keys(&rig.restore(Target::At(end)).unwrap()), rows);
+    assert_eq!((rig.agent.status().gap_count, rig.verify().unwrap().gaps), (0, vec![]));
+}
+
+/// The writer goes on for a while, out of the agent's reach.
+#[test]
+fn no_moment_has_a_transaction_in_doubt_that_ran_after_it() {
+    let mut rig = Rig::new();
+    stop_zone(&mut rig);
+    rig.run(10);
+    let ran = rig.wall;
+    rig.plant(key_at(1, 0), 1);
+    rig.run(10);
+    heal_zone(&mut rig);
+    for time in rig.verify().unwrap().moments {
+        assert_eq!(keys(&rig.restore(Target::At(time)).unwrap()).contains(&key_at(1, 0)), time > ran);
+    }
+    assert!(rig.restore(Target::At(ran + 3 * SECOND)).is_ok());
+}
+
+/// The zone has taken a row from another, and its writer's logical clock was far behind.
+#[test]
+fn a_moment_has_the_causes_of_the_transactions_in_doubt_however_those_are_dated() {
+    let mut rig = Rig::new();
+    let stopped = rig.now;
+    stop_zone(&mut rig);
+    rig.run(10);
+    let early = before(rig.wall, 5 * SECOND);
+    rig.plant(key_at(0, 0), 1);
+    rig.carry(0, 1);
+    rig.last_runs.insert(ShardId(1), stopped);
+    rig.run(10);
+    heal_zone(&mut rig);
+    let restored = rig.restore(Target::At(early)).unwrap();
+    assert!(restored.shards[0].position().0 > 0);
+    assert_eq!((keys(&restored), restored.warnings), (vec![key_at(0, 0)], vec![]));
+    assert!(rig.verify().unwrap().warnings.is_empty());
+}

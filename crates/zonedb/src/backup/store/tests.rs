@@ -1,0 +1,99 @@
+//! The store against a mock of S3 on loopback that misbehaves as real ones do, and against a folder.
+
+use super::*;
+use axum::http::{Method, StatusCode, Uri};
+use std::sync::Mutex;
+
+/// What the mock does with the next write.
+enum Quirk {
+    /// It stores nothing, and answers 409.
+    Conflict,
+    /// It stores the object, and answers 500.
+    LostAnswer,
+    Slow(Duration),
+}
+
+#[derive(Default)]
+struct Mock {
+    objects: BTreeMap<String, Bytes>,
+    quirks: Vec<Quirk>,
+}
+
+/// A store in which no write replaces an object, and which lacks bulk deletion.
+fn mock(quirks: Vec<Quirk>, timeout: Duration) -> Objects {
+    let state = Arc::new(Mutex::new(Mock { quirks, ..Mock::default() }));
+    let serve = move |method: Method, uri: Uri, body: Bytes| async move {
+        let quirk = if method == Method::PUT { state.lock().unwrap().quirks.pop() } else { None };
+        if let Some(Quirk::Slow(delay)) = quirk {
+            tokio::time::sleep(delay).await;
+        }
+        let (objects, name) = (&mut state.lock().unwrap().objects, uri.path().to_owned());
+        let (status, body) = match (method, quirk) {
+            (_, Some(Quirk::Conflict)) => (StatusCode::CONFLICT, None),
+            (Method::PUT, _) if objects.contains_key(&name) => (StatusCode::PRECONDITION_FAILED, None),
+            (_, Some(Quirk::LostAnswer)) => (StatusCode::INTERNAL_SERVER_ERROR, objects.insert(name, body)),
+            (Method::PUT, _) => (StatusCode::OK, objects.insert(name, body)),
+            (Method::POST, _) => (StatusCode::NOT_IMPLEMENTED, None),
+            _ if !objects.contains_key(&name) => (StatusCode::NOT_FOUND, None),
+            (Method::DELETE, _) => (StatusCode::OK, objects.remove(&name)),
+            _ => (StatusCode::OK, objects.get(&name).cloned()),
+        };
+        (
+            status,
+            [("etag", "1"), ("last-modified", "Tue, 05 Jan 2027 09:30:00 GMT")],
+            body.unwrap_or_default(),
+        )
+    };
+    let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_access_key_id("dummy")
+        .with_secret_access_key("dummy")
+        .with_config(
+            AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
+            humantime::format_duration(timeout).to_string(),
+        );
+    RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
+    Objects::in_s3(builder, "bucket/prefix", timeout).unwrap()
+}
+
+#[test]
+fn a_conflict_that_stores_nothing_is_a_failure_and_no_other_writers_object() {
+    let store = mock((0..=RETRIES).map(|_| Quirk::Conflict).collect(), TIMEOUT);
+    assert!(matches!(store.claim("a", "ours".into()), Err(Error::Store(_))));
+    assert_eq!(store.claim("a", "ours".into()), Ok(true));
+    assert_eq!(store.claim("a", "theirs".into()), Ok(false));
+}
+
+#[test]
+fn a_write_whose_answer_is_lost_has_claimed_its_name() {
+    assert_eq!(mock(vec![Quirk::LostAnswer], TIMEOUT).claim("a", "ours".into()), Ok(true));
+}
+
+#[test]
+fn objects_are_deleted_from_a_store_without_bulk_deletion() {
+    let store = mock(Vec::new(), TIMEOUT);
+    ["a", "c"].iter().for_each(|name| store.put(name, Bytes::new()).unwrap());
+    store.delete(["a", "absent", "c"].map(String::from).into()).unwrap();
+    assert_eq!(["a", "c"].map(|name| store.get(name).unwrap()), [None, None]);
+}
+
+#[test]
+fn a_request_may_take_longer_the_more_it_carries() {
+    let timeout = Duration::from_millis(100);
+    let store = mock((0..=RETRIES).map(|_| Quirk::Slow(5 * timeout)).collect(), timeout);
+    store.put("large", vec![0; 1 << 20].into()).unwrap();
+    let error = store.put("small", Bytes::new()).unwrap_err();
+    assert!(matches!(&error, Error::Store(why) if why.contains("AWS_TIMEOUT")), "{error}");
+}
+
+#[test]
+fn an_expired_folder_goes_with_what_a_killed_writer_has_left_in_it() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Objects::in_folder(root.path().into()).unwrap();
+    ["bases/1/00000", "bases/2/00000"].iter().for_each(|name| store.put(name, Bytes::new()).unwrap());
+    std::fs::write(root.path().join("bases/1/00001#1"), "half a snapshot").unwrap();
+    assert_eq!([store.delete_folder("bases/1"), store.delete_folder("bases/1")], [Ok(1), Ok(0)]);
+    assert_eq!(store.list("bases").unwrap(), ["bases/2"]);
+}
