@@ -491,7 +491,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [plugs-14](bugs/plugs-14-refusal-is-reported-as-silence.md) | A refused JWT was reported as a silent cluster | fixed |
 | [plugs-10](bugs/plugs-10-test-cannot-publish-the-running-game.md) | `world.publish` of the running game failed the test | fixed |
 | [plugs-12](bugs/plugs-12-page-is-refused-after-an-upgrade.md) | An upgraded gateway refused a page that had worked | fixed |
-| [plugs-9](bugs/plugs-9-unused-without-is-ignored.md) | An unused `.without()` was ignored | partly fixed |
+| [plugs-9](bugs/plugs-9-unused-without-is-ignored.md) | An unused `.without()` was ignored | fixed |
 | [plugs-8](bugs/plugs-8-test-passes-without-its-check.md) | `zonedb test` passed a test whose check never ran | fixed |
 | [plugs-5](bugs/plugs-5-dev-ignores-a-refused-save.md) | `zonedb dev` ignored a refused save | fixed |
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |

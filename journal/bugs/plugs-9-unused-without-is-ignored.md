@@ -1,6 +1,6 @@
 # plugs-9: An unused `.without()` was ignored
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -19,12 +19,14 @@ So a publish judges the hook's code. It refuses a written-out string as a result
 
 A first version took a method call for harmless unless it was given `ctx`, and so refused sound hooks, as an independent tester of the fix (a model) found (lease-2). Any call but four reading methods of `ctx` now counts as able to refuse.
 
-**What is left.** A hook that may refuse can still return a computed reason, since that looks just like a guard's value. Nor is a hook judged that is written in another file or is an object's member.
+That left a hook which may refuse and also returns a computed reason, and any hook in another file. On real processes such a hook admitted a banned player, whose calls committed.
+No analysis of the code can tell a reason from a guard's value, so the rule changed instead: in a game that release 0.5 publishes, any result but `undefined` refuses the player. That fails closed. The publish now refuses every value that it can see, so that a guard without braces is found there and not by locked-out players.
+Whether a hook can reject no longer matters, and that analysis is gone. Stored games keep their rule, by their edition, since some return a value just when they admit.
 
 ## Test
 
-`a_choice_of_columns_that_no_query_uses_is_refused` and `an_admit_hook_that_returns_its_reason_is_not_published`, in `crates/script/tests/logic`. `nor_is_one_that_is_not_declared_by_name_in_the_same_file` is expected to fail.
+`a_choice_of_columns_that_no_query_uses_is_refused`, `an_admit_hook_that_returns_its_reason_is_not_published` and `an_admit_hook_that_returns_a_verdict_lets_nobody_in`, in `crates/script/tests/logic`.
 
 ## Cost
 
-A hook that ends with `return "ok"` must lose that line before it is published again. Games that are already published run as before.
+A hook that returns a value must lose that before it is published again. One that returns the result of a function in another file is published, and refuses its players if that is a value.

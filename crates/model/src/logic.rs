@@ -317,6 +317,7 @@ pub enum Edition {
     Strict,
     /// A timer that throws never ends by that, positions are rounded across borders, and a migration's result has no `undefined`.
     Release04,
+    /// Any value that `onAdmit` returns refuses its player, and the sandbox's refusals cannot be caught.
     Release05,
 }
 

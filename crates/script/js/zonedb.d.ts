@@ -363,7 +363,7 @@ declare module "zonedb" {
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   /**
    * Runs on the caller's row of `table` for every connection and every resume, before anything else. It may only
-   * read. `ctx.reject` refuses the connection, and so does an exception. It must not return true or false.
+   * read. `ctx.reject` refuses the connection, and so does an exception. It may not return a value.
    *
    * It also runs for every move between gateways, and may run more than once for one connection. If the player's zone
    * does not answer a new connection within 1.5 s, the client is sent to another gateway, and in the end reconnects.

@@ -214,9 +214,17 @@ impl Logic for Runtime {
                 Some(third) => raw.call(function, [ctx, &args, &*convert.to_js(third)?])?,
                 None => raw.call(function, [ctx, &args])?,
             };
-            if matches!(entry, Entry::Admit) && returned.is_bool() {
+            // Some games of earlier releases return a value just when they admit.
+            let is_verdict = || {
+                if bindings.edition >= Edition::Release05 {
+                    !returned.is_undefined()
+                } else {
+                    returned.is_bool()
+                }
+            };
+            if matches!(entry, Entry::Admit) && is_verdict() {
                 return convert
-                    .fail("`onAdmit` cannot return true or false: refuse a player with ctx.reject(reason)");
+                    .fail("`onAdmit` may not return a value: refuse a player with ctx.reject(reason)");
             }
             let has_result = matches!(entry, Entry::Call(_) | Entry::Request(_) | Entry::Replied(..));
             if has_result { convert.outcome(&returned) } else { Ok(Value::Null) }

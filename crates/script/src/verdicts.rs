@@ -1,12 +1,12 @@
-//! Refuses an `onAdmit` hook that returns its verdict, which would admit the player whatever it said.
+//! Refuses to publish an `onAdmit` hook that visibly returns a value, since that would refuse its player at run time.
 //!
-//! A run cannot tell that from `ctx.claim("email") ?? ctx.reject("no email")`, which returns a string just when it admits.
-//! So the code is judged: a hook may not return a written-out string, nor any value if nothing in it can refuse a player.
+//! It judges a hook that is written in the call or declared by name in the same file, and the functions of that file whose results
+//! the hook returns. The result of any other function is left to the run.
 
 use crate::module::{Module, locate};
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{CallExpression, Expression, FormalParameters};
+use oxc::ast::ast::{CallExpression, ChainElement, Expression, FormalParameters};
 use oxc::parser::Parser;
 use oxc::semantic::{Semantic, SemanticBuilder};
 use oxc::span::{GetSpan, SourceType, Span};
@@ -22,10 +22,10 @@ pub(crate) fn check(name: &str, module: &Module) -> Result<(), String> {
     let mut hooks = calls
         .filter(|call| call.callee_name() == Some("onAdmit"))
         .filter_map(|call| Function::of(&semantic, call.arguments.get(1)?.as_expression()?));
-    let Some(verdict) = hooks.find_map(|hook| hook.verdict()) else { return Ok(()) };
-    let line = module.source_line(locate(&module.code, verdict.start));
+    let Some(value) = hooks.find_map(|hook| hook.value()) else { return Ok(()) };
+    let line = module.source_line(locate(&module.code, value.start));
     Err(format!(
-        "{name}:{line}: what `onAdmit` returns would be ignored: return nothing, and refuse a player with ctx.reject(reason)"
+        "{name}:{line}: `onAdmit` may not return a value: put its body in braces, and refuse a player with ctx.reject(reason)"
     ))
 }
 
@@ -68,13 +68,8 @@ impl<'s, 'a> Function<'s, 'a> {
         Some(Self { is_helper: true, ..helper })
     }
 
-    fn verdict(&self) -> Option<Span> {
-        let may_refuse = self.may_refuse();
-        self.results().into_iter().find(|result| !may_refuse || result.is_string_literal()).map(GetSpan::span)
-    }
-
-    /// The expressions whose values it can return, other than those that stand for nothing.
-    fn results(&self) -> Vec<&'s Expression<'a>> {
+    /// The first expression whose value it can return, unless that may be `undefined`.
+    fn value(&self) -> Option<Span> {
         let nodes = self.semantic.nodes();
         let is_own = |id| {
             let body = nodes.ancestor_kinds(id).find_map(|kind| kind.as_function_body());
@@ -83,36 +78,30 @@ impl<'s, 'a> Function<'s, 'a> {
         let returned = nodes.iter().filter_map(|node| {
             node.kind().as_return_statement().filter(|_| is_own(node.id()))?.argument.as_ref()
         });
-        let (mut pending, mut results) = (Vec::from_iter(returned.chain(self.expression)), Vec::new());
+        let mut pending = Vec::from_iter(returned.chain(self.expression));
         while let Some(expression) = pending.pop() {
             match expression.without_parentheses() {
                 Expression::ConditionalExpression(it) => pending.extend([&it.consequent, &it.alternate]),
-                Expression::LogicalExpression(it) if it.operator.is_and() => pending.push(&it.right),
                 Expression::LogicalExpression(it) => pending.extend([&it.left, &it.right]),
-                Expression::CallExpression(call) if call.callee_name() == Some("log") => {}
-                Expression::CallExpression(call)
-                    if self.helper(call).is_some_and(|it| it.results().is_empty()) => {}
-                nothing if nothing.is_null_or_undefined() || nothing.is_void() => {}
-                result => results.push(result),
+                Expression::SequenceExpression(it) => pending.extend(it.expressions.last()),
+                Expression::CallExpression(call) if !self.has_result(call) => {}
+                Expression::ChainExpression(it) if matches!(&it.expression, ChainElement::CallExpression(call) if !self.has_result(call)) =>
+                    {}
+                nothing if nothing.is_undefined() || nothing.is_void() => {}
+                value => return Some(value.span()),
             }
         }
-        results
+        None
     }
 
-    /// Whether it rejects or throws, or calls a function that could.
-    fn may_refuse(&self) -> bool {
+    /// Whether it is a helper that returns a value, or a method of `ctx` that reads.
+    fn has_result(&self, call: &'s CallExpression<'a>) -> bool {
+        if let Some(helper) = self.helper(call) {
+            return helper.value().is_some();
+        }
         let ctx = self.params.items.first().and_then(|first| first.pattern.get_identifier_name());
-        let only_reads = |call: &CallExpression| {
-            let callee = call.callee.span().source_text(self.semantic.source_text());
-            let method = ctx.and_then(|ctx| callee.strip_prefix(ctx.as_str()));
-            matches!(method, Some(".get" | ".claim" | ".log" | ".roles.includes"))
-        };
-        let mut inside = self.semantic.nodes().iter().filter(|it| self.body.contains_inclusive(it.span()));
-        inside.any(|node| match node.kind() {
-            AstKind::CallExpression(call) if let Some(helper) = self.helper(call) => helper.may_refuse(),
-            AstKind::CallExpression(call) => !only_reads(call),
-            AstKind::NewExpression(_) => true,
-            kind => kind.as_throw_statement().is_some(),
-        })
+        let callee = call.callee.span().source_text(self.semantic.source_text());
+        let method = ctx.and_then(|ctx| callee.strip_prefix(ctx.as_str())?.strip_prefix('.'));
+        method.is_some_and(|method| !matches!(method, "reject" | "log") && !method.ends_with(".forEach"))
     }
 }

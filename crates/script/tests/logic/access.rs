@@ -1,7 +1,7 @@
 //! What a game is told when it misuses roles, claims, `onAdmit` or `ctx.kick`.
 
 use super::{World, assert_says, compile};
-use zonedb_model::logic::Entry;
+use zonedb_model::logic::{Edition, Entry};
 use zonedb_model::{Cells, RowId};
 
 const IMPORTS: &str = "import { claims, onAdmit } from 'zonedb'; ";
@@ -58,14 +58,19 @@ fn the_admit_hook_may_only_read_and_shows_the_client_no_hidden_value() {
 
 #[test]
 fn an_admit_hook_that_returns_a_verdict_lets_nobody_in() {
-    let admit = |verdict: &str| {
-        let mut world = World::new(&format!("{IMPORTS}export const door = onAdmit(hero, () => {verdict});"));
+    let admit = |verdict: &str, edition| {
+        let hook = format!(
+            "const checks = {{ of: () => {verdict} }}; export const door = onAdmit(hero, checks.of);"
+        );
+        let game = compile(&format!("{IMPORTS}{hook}"), None).unwrap();
+        let mut world = World::of(&zonedb_script::with_edition(&game, edition));
         world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).map_err(|error| error.reason)
     };
-    for verdict in ["Boolean(0)", "Boolean(1)"] {
-        assert_says(admit(verdict), &["`onAdmit`", "ctx.reject"]);
+    for verdict in ["false", "true", "'banned'", "''", "0", "null", "({ ok: false })"] {
+        assert_says(admit(verdict, Edition::LATEST), &["`onAdmit`", "ctx.reject"]);
+        assert_eq!(admit(verdict, Edition::Release04).is_err(), ["false", "true"].contains(&verdict));
     }
-    admit("undefined").unwrap();
+    admit("undefined", Edition::LATEST).unwrap();
 }
 
 /// Bug plugs-9.
@@ -87,31 +92,26 @@ fn an_admit_hook_that_returns_its_reason_is_not_published() {
         "(ctx) => banOf(ctx)",
         "(ctx) => { const reason = banOf(ctx); if (reason) return reason; }",
         "reasonOf); function reasonOf(ctx) { return ctx.claim('ban'); } (0",
-    ] {
-        assert_says(publish(hook), &["index.ts:2", "`onAdmit`", "ctx.reject"]);
-    }
-    for hook in [
         "(ctx) => ctx.claim('email') ?? ctx.reject('no email')",
         "(ctx) => ctx.key === 1 ? ctx.reject('banned') : null",
         "(ctx) => { const row = ctx.get(hero, ctx.key); if (!row) throw new Error('who?'); return row; }",
-        "(ctx) => { if (ctx.key === 1) return; ctx.log(ctx.roles.map((role) => { return `${role}!`; })); }",
         "(ctx) => ctx.key === 1 && ctx.log('the first')",
         "(ctx) => emailOf(ctx)",
-        "(ctx) => checks.emailOf(ctx)",
-        "(ctx) => checks.emailOf({ ...ctx })",
-        "(ctx) => checks.assertInvited(ctx.key)",
-        "(ctx) => note(ctx)",
         "emailOf",
+    ] {
+        assert_says(publish(hook), &["index.ts:", "`onAdmit`", "ctx.reject"]);
+    }
+    for hook in [
+        "(ctx) => { ctx.claim('email') ?? ctx.reject('no email'); }",
+        "(ctx) => ctx.key === 1 ? ctx.reject('banned') : undefined",
+        "(ctx) => { if (ctx.key === 1) return ctx.reject('banned'); }",
+        "({ reject }) => reject('closed')",
+        "(ctx) => { if (ctx.key === 1) return; ctx.log(ctx.roles.map((role) => { return `${role}!`; })); }",
+        "(ctx) => void emailOf(ctx)",
+        "(ctx) => checks.assertInvited(ctx.key)",
+        "(ctx) => checks.assertInvited?.(ctx.key)",
+        "(ctx) => note(ctx)",
     ] {
         assert_eq!(publish(hook), Ok(()), "{hook}");
     }
-}
-
-/// What is left of plugs-9.
-#[test]
-#[should_panic(expected = "plugs-9")]
-fn nor_is_one_that_is_not_declared_by_name_in_the_same_file() {
-    let hook =
-        "const checks = { verdict: () => 'banned' }; export const door = onAdmit(hero, checks.verdict);";
-    assert!(compile(&format!("{IMPORTS}{hook}"), None).is_err(), "plugs-9: the hook was published");
 }
