@@ -14,16 +14,19 @@ The fix of [wires-4](wires-4-package-catches-the-sandboxs-error.md) overlooked t
 
 A `RangeError` that ends a required file cannot be caught either. Only a test of `module` or `module.parent` counts as one for Node.
 
+A file could still catch the sandbox's error itself. In games that release 0.5 publishes, each refusal that the sandbox raises is uncatchable from the start. Stored games keep catching them, since one that probes for `Function` while it loads would otherwise stop its world at the upgrade.
+Dropping CommonJS would have ended little more, since ES modules can catch the same errors, and documented games use it.
+
 ## What is left
 
-A file that catches the sandbox's error itself can take a fallback, or throw an error of its own for another file to catch. Release 0.3 refused the second. Making the error uncatchable where it is raised would refuse every package that probes for `Function` in a `try`, and has not been tried.
+A missing global, a write to a frozen object and a breach of strict mode are raised by QuickJS, and look like any other `ReferenceError` or `TypeError`. Making all those uncatchable would break code that catches its own. A `DisposableStack` can also catch an uncatchable error. The manual states the limit.
 
 Some probes that release 0.3 ran are refused at the publish: an absent package that is asked for through `module.parent.require` or an alias of `require`, and `require.resolve("./p.js")` beside `require("./p")`.
 
 ## Test
 
-`a_package_cannot_catch_what_only_the_sandbox_raises_in_a_file_that_it_requires` and `a_package_may_ask_whether_another_is_installed_or_whether_it_runs_in_node`, in `crates/script/tests/logic/imports.rs`. `a_package_cannot_catch_the_sandboxs_error_inside_one_of_its_own` is expected to fail.
+`a_package_cannot_catch_what_only_the_sandbox_raises_in_a_file_that_it_requires` and `a_package_may_ask_whether_another_is_installed_or_whether_it_runs_in_node`, in `crates/script/tests/logic/imports.rs`. `a_package_cannot_catch_the_sandboxs_own_refusals` there covers a file that catches its own.
 
 ## Cost
 
-A package that catches a required file's own `RangeError` is refused, as on release 0.3.
+A package that catches a required file's own `RangeError` is refused, as on release 0.3. So is one that probes for `Function` in a `try`, even if its fallback would have been right.

@@ -1,6 +1,6 @@
 // Makes the built-ins that take a locale or options refuse them. QuickJS has no `Intl`, and would ignore both.
 
-(function locales() {
+(function locales({ areRefusalsFinal, throwForGood }) {
   const TypedArray = Object.getPrototypeOf(Uint8Array);
   const format = "format it yourself, or in the client";
   const inUtc = "dates are in UTC, so add the zone's offset and use the getUTC methods";
@@ -18,9 +18,11 @@
       const original = prototype[name];
       if (!original) continue;
       prototype[name] = function (...args) {
-        if (args[first] !== undefined || args[first + 1] !== undefined)
-          throw new RangeError(`${name} takes no locale and no options in a game: ${advice}`);
-        return Reflect.apply(original, this, args);
+        if (args[first] === undefined && args[first + 1] === undefined)
+          return Reflect.apply(original, this, args);
+        const error = new RangeError(`${name} takes no locale and no options in a game: ${advice}`);
+        if (areRefusalsFinal) throwForGood(error);
+        throw error;
       };
     }
   }

@@ -13,6 +13,12 @@ let __zonedb_keep;
   const TypedArray = getPrototypeOf(Uint8Array);
   const isObject = (value) => Object(value) === value;
 
+  // Refuses what Node would do. Code that caught the error could take a fallback, and so compute something else than in Node.
+  function refuse(why) {
+    if (natives.areRefusalsFinal) natives.throwForGood(new TypeError(why));
+    throw new TypeError(why);
+  }
+
   function wrap(owner, name, before) {
     const original = owner[name];
     if (!original) return;
@@ -41,7 +47,7 @@ let __zonedb_keep;
     for (const { prototype } of [Map, Set]) {
       for (const name of ["set", "add", "delete", "clear", "getOrInsert", "getOrInsertComputed"]) {
         wrap(prototype, name, (collection) => {
-          if (frozen.has(collection)) throw new TypeError("this collection is read-only");
+          if (frozen.has(collection)) refuse("this collection is read-only");
         });
       }
     }
@@ -51,15 +57,15 @@ let __zonedb_keep;
     for (const name of ["getBigInt64", "getBigUint64"]) delete DataView.prototype[name];
     // Code that is made from text would escape the checks of `stateless.rs`.
     for (const { prototype, name } of [Function, function* () {}.constructor]) {
-      const refuse = function () {
-        throw new TypeError("a function cannot be made from text: write it in the game's source");
+      const standIn = function () {
+        refuse("a function cannot be made from text: write it in the game's source");
       };
-      Object.defineProperties(refuse, { prototype: { value: prototype }, name: { value: name } });
-      defineProperty(prototype, "constructor", { value: refuse });
+      Object.defineProperties(standIn, { prototype: { value: prototype }, name: { value: name } });
+      defineProperty(prototype, "constructor", { value: standIn });
     }
     globalThis.Function = Function.prototype.constructor;
     wrap(RegExp.prototype, "compile", (expression) => {
-      if (frozen.has(expression)) throw new TypeError("this regular expression is read-only");
+      if (frozen.has(expression)) refuse("this regular expression is read-only");
     });
   }
 
@@ -221,8 +227,7 @@ let __zonedb_keep;
   globalThis.__zonedb_glance = glance;
   globalThis.__zonedb_thrown = thrown;
   const keep = (variables, assigned) => {
-    if (assigned)
-      throw new TypeError(`\`${assigned}\` would keep its value between calls: keep state in a table`);
+    if (assigned) refuse(`\`${assigned}\` would keep its value between calls: keep state in a table`);
     kept.push(...Object.entries(variables));
   };
   __zonedb_keep = keep;

@@ -105,8 +105,9 @@ pub(crate) fn for_game(cx: &Cx, is_strict: bool) -> JsResult<JsObject> {
     assemble.call((object_of(cx, METHODS, is_strict)?, object_of(cx, GETTERS, is_strict)?))
 }
 
-pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
-    let natives = object_of(cx, OF_THE_SANDBOX, false)?;
+pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>, are_refusals_final: bool) -> JsResult<JsObject> {
+    let natives = object_of(cx, OF_THE_SANDBOX, are_refusals_final)?;
+    natives.set("areRefusalsFinal", are_refusals_final)?;
     let watched = budget.clone();
     let glance = move |cx: Cx| {
         watched.glance(TURNS_PER_GLANCE.into());

@@ -169,7 +169,8 @@ impl Engine {
     }
 
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
-        let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
+        let natives =
+            context::for_sandbox(&self.cx, self.budget.clone(), self.edition() >= Edition::Release05)?;
         // With a prelude, a stored game is loaded only to read what it declares.
         natives.set("mayMakeFunctions", prelude.is_some() && self.edition() == Edition::First)?;
         natives.set("refuseUnsought", Function::new(self.cx.clone(), refuse_unsought)?)?;

@@ -77,7 +77,7 @@ impl Native {
     }
 }
 
-/// An object with these functions.
+/// An object with these functions. Strict ones refuse extra arguments, and their refusal outside a run cannot be caught.
 pub(super) fn object_of(cx: &Cx, natives: &'static [Native], is_strict: bool) -> JsResult<JsObject> {
     let object = Object::new(cx.clone())?;
     for native in natives {
@@ -115,10 +115,15 @@ unsafe extern "C" fn enter(
         let Some(run) = run else {
             // SAFETY: QuickJS passes the running context.
             let cx = unsafe { Cx::from_raw(NonNull::new_unchecked(context)) };
-            return Err(Exception::throw_type(
+            let error = Exception::throw_type(
                 &cx,
                 "time, chance, logs and rows exist only inside a call or a handler",
-            ));
+            );
+            return Err(if is_strict != 0 {
+                cx.throw(super::make_uncatchable(&cx, cx.catch()))
+            } else {
+                error
+            });
         };
         let (cx, args) = (&run.convert.cx, Args { raw: &run.convert.raw, values });
         // A panic must not unwind through C. It ends the run, which then resumes it.

@@ -463,10 +463,32 @@ fn a_package_cannot_catch_what_only_the_sandbox_raises_in_a_file_that_it_require
 
 /// Bug brake-3.
 #[test]
-#[should_panic(expected = "it has taken its fallback")]
-fn a_package_cannot_catch_the_sandboxs_error_inside_one_of_its_own() {
-    let index = "try { module.exports = require('./gold'); } catch { module.exports = 0; }";
-    let gold = "try { module.exports = Function('return 100')(); } catch (cause) { throw new Error('no price', { cause }); }";
-    let files = [("node_modules/p/index.js", index), ("node_modules/p/gold.js", gold)];
-    assert!(run("import p from 'p';", "p", &files) != Ok(Value::Int(0)), "it has taken its fallback");
+fn a_package_cannot_catch_the_sandboxs_own_refusals() {
+    for (attempt, error, is_at_load) in [
+        ("Function('return 100')()", "made from text", true),
+        ("Function('return 100')()", "made from text", false),
+        ("(function* () {}).constructor('yield 100')", "made from text", false),
+        ("(100).toLocaleString('en-US')", "takes no locale", false),
+        ("Date.now()", "only inside a call", true),
+        ("Math.random()", "only inside a call", true),
+        ("cache.set(1, 100)", "read-only", false),
+        ("pattern.compile('100')", "read-only", false),
+    ] {
+        let index = format!(
+            "const cache = new Map(), pattern = /a/;
+            const price = () => {{ try {{ {attempt}; return 100; }} catch {{ return 0; }} }};
+            const first = {is_at_load} ? price() : undefined; module.exports = () => first ?? price();"
+        );
+        let files = [("node_modules/p/index.js", &*index)];
+        assert_says(run("import price from 'p';", "price()", &files), &["node_modules/p/index.js:2", error]);
+    }
+}
+
+#[test]
+fn a_game_that_an_earlier_release_published_still_catches_them() {
+    let text = "export const go = call(hero, {}, () => { try { Function(''); } catch { return 7; } });";
+    let game = crate::compile(text, None).unwrap();
+    let stored = zonedb_script::with_edition(&game, zonedb_model::logic::Edition::Release04);
+    assert_eq!(crate::World::of(&stored).call("go", []), Ok(Value::Int(7)));
+    assert_says(crate::World::of(&game).call("go", []), &["made from text"]);
 }
