@@ -1,6 +1,6 @@
 # apps-3: Accounts of two issuers share one character
 
-**Status:** partly fixed, and no fix of the rest is possible
+**Status:** fixed
 
 ## How it showed
 
@@ -16,13 +16,22 @@ The key's home also records the first account, that is issuer and subject, and a
 
 Release 0.3 recorded no issuer, so the operator must say whose its keys are. `zonedb load --subjects FILE --issuer ISS` says it for each subject, and works before the nodes are upgraded. A flag that named one issuer for all of them [failed](stores-7-original-issuer-was-a-guess.md).
 
-Without that list, such a key still goes to the first account that signs in. A world in which one issuer's user `1001` made the rows has the same bytes as one in which the other's did, so no rule can admit the owner and refuse the stranger.
-Refusing both would lock out every player of a world with two issuers at its upgrade, even if no subject is shared. It would also miss the usual case, in which each gateway takes one issuer and knows of no other.
+Without that list, release 0.4 gave such a key to the first account that signed in. A world in which one issuer's user `1001` made the rows has the same bytes as one in which the other's did, so no rule can admit the owner and refuse the stranger.
+Such a world now refuses both, until its operator has loaded a list or run `zonedb sole-issuer`.
+
+| Who waits | Against |
+|---|---|
+| Gateways that take several issuers | It misses the usual case, in which each gateway takes one issuer and knows of no other |
+| Keys that have rows | Scenery has rows too, and a player's key may only be named by others' rows |
+| **Every unclaimed key of a world that began before release 0.4** | Chosen. Such a world with one issuer needs one command at its upgrade |
+
+The map has the mark. A map or backup of cluster version 1 gets it when it is read. A world that release 0.4 finalized looks like one that it founded, except in its record of commands, so the directory's planner sets the mark from that.
+That misses a world whose `finalize` has left the last 4,096 commands, and one that was restored from a backup of version 2 or later. Their keys go to the first account, as those of rows that an operator loads without claims do.
 
 ## Test
 
 `a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`. `an_export_and_a_load_leave_each_key_with_its_account` and `a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_named` in `crates/zonedb/tests/cluster/identities.rs`.
-`a_key_without_an_account_is_kept_from_a_stranger_although_no_issuer_is_named` there shows what is left, and is expected to fail.
+`an_old_world_gives_no_issuers_user_a_key_until_its_operator_has_said_whose_they_are` there, and `a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers_once` in the directory's `plans`.
 
 ## Cost
 

@@ -30,6 +30,8 @@ pub struct Restored {
     pub ticks_from: Option<Timestamp>,
     /// The version that the cluster had.
     pub cluster_version: ClusterVersion,
+    /// That of the world's map. A backup tells it only by its cluster version.
+    pub awaits_issuers: bool,
     /// The version of `game`. No shard has used a later one.
     pub game_version: u64,
     /// The game at that time.
@@ -49,6 +51,7 @@ impl Restored {
             time,
             ticks_from: map.ticks_from,
             cluster_version: map.cluster_version,
+            awaits_issuers: map.awaits_issuers,
             game_version,
             game,
             shards,
@@ -61,7 +64,7 @@ impl Restored {
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
-        map.ticks_from = self.ticks_from;
+        (map.ticks_from, map.awaits_issuers) = (self.ticks_from, self.awaits_issuers);
         map.cluster_version = self.cluster_version.max(Release::running().oldest);
         // The shared shard, if there is one, begins beside the first zone.
         map.placements.resize(self.shards.len(), map.placements[0].clone());
@@ -228,6 +231,7 @@ impl Backup<'_> {
                         time: point.time,
                         ticks_from: segment.ticks_from,
                         cluster_version: segment.cluster_version,
+                        awaits_issuers: segment.cluster_version == ClusterVersion::FIRST,
                         game_version,
                         game,
                         shards,

@@ -39,6 +39,7 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
         version: 1,
         ticks_from: Some(Timestamp(0)),
         cluster_version: Release::running().newest,
+        awaits_issuers: false,
         world,
         nodes,
         gateways: BTreeMap::new(),

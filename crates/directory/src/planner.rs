@@ -76,6 +76,8 @@ pub struct Planner {
     emptied_at: BTreeMap<NodeId, Moment>,
     /// The next round takes every gateway off the map.
     dismisses_gateways: bool,
+    /// The record of commands shows that the map should await the operator's word on issuers.
+    are_issuers_open: bool,
     /// The time that commands are recorded with.
     wall: Timestamp,
     /// Whether other clocks bear that time out.
@@ -111,6 +113,7 @@ impl Planner {
             may_be_partitioned_until: now,
             emptied_at: BTreeMap::new(),
             dismisses_gateways: false,
+            are_issuers_open: false,
             wall: Timestamp::default(),
             is_wall_confirmed: false,
             effects: Vec::new(),
@@ -168,6 +171,11 @@ impl Planner {
         is_writer && is_kept
     }
 
+    /// Takes the directory's record of commands, as it was when this planner was made.
+    pub fn recall(&mut self, commands: &[Command]) {
+        self.are_issuers_open = Command::leave_issuers_open(commands);
+    }
+
     pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
         self.orders.retain(|earlier| (earlier.from, earlier.ticket) != (from, ticket));
         if self.orders.len() < ORDERS_MAX {
@@ -205,6 +213,7 @@ impl Planner {
                 rare!("planner: the map of an earlier release is given the time from which rows are ticked");
                 edits.push(Edit::TicksFrom(self.wall));
             }
+            edits.extend((self.are_issuers_open && !map.awaits_issuers).then_some(Edit::AwaitsIssuers(true)));
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
@@ -262,6 +271,10 @@ impl Planner {
                 DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_down),
                 DirectoryOrder::Finalize(version) => self.finalizing.judge(now, map, &self.news, *version),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
+                    if name == Command::ISSUERS {
+                        self.are_issuers_open = false;
+                        edits.push(Edit::AwaitsIssuers(false));
+                    }
                     edits.push(self.record(map, Command::new(*id, name, details)));
                     Verdict::Answer(Response::Pending)
                 }

@@ -30,6 +30,15 @@ impl Command {
         Self { id, map_version: 0, time: Timestamp::default(), name: cut(name), details: cut(details) }
     }
 
+    /// The name of the command by which an operator says whose the keys from before release 0.4 are.
+    pub const ISSUERS: &str = "issuers";
+
+    /// Whether these commands show an upgrade to release 0.4, and no word on the issuers since.
+    pub fn leave_issuers_open(commands: &[Self]) -> bool {
+        let mut since = commands.iter().rev().take_while(|it| it.name != Self::ISSUERS);
+        since.any(|it| it.name == "finalize" && it.details == "cluster version 2")
+    }
+
     /// The cluster from which a world with these commands was restored, if they say. A restore's details begin with it.
     pub fn restored_from(commands: &[Self]) -> Option<HistoryId> {
         let details = commands.iter().find(|it| it.name == "restore")?.details.strip_prefix("cluster ")?;

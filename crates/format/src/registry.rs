@@ -100,4 +100,6 @@ pub enum RegistryAction {
     Reserve(Fingerprint),
     /// Removes this claim if it is only reserved. From the same version.
     Release(Fingerprint),
+    /// Like `Claim`, unless nobody has the key.
+    ClaimListed(Fingerprint),
 }

@@ -97,7 +97,11 @@ impl Waiting {
 
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
-        let claim = if self.is_guest { RegistryAction::ClaimUnused } else { RegistryAction::Claim };
+        let claim = match self.kind {
+            _ if self.is_guest => RegistryAction::ClaimUnused,
+            ClaimKind::Account if cx.map().awaits_issuers => RegistryAction::ClaimListed,
+            _ => RegistryAction::Claim,
+        };
         let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));
         ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(self.fingerprint) });
     }
@@ -285,6 +289,11 @@ impl KeyClaims {
             }
             (RegistryAction::Read | RegistryAction::Set(_), _) => {}
             (_, None) => waiting.is_claiming = false,
+            (RegistryAction::ClaimListed(_), Some(None)) => {
+                let why = "this world began before zonedb recorded issuers, so this key may be another issuer's user's: its \
+                           operator must run `zonedb sole-issuer`, or `zonedb load --subjects FILE --issuer ISS`";
+                self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why)));
+            }
             (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {
                 if !waiting.is_guest {
                     ask_copies(cx, router, ticket, request.key, RegistryAction::Set(copy));

@@ -71,6 +71,8 @@ enum Verb {
     Drain(operate::drain::Args),
     /// End an upgrade, once every server runs this release. No server can go back afterwards.
     Finalize(operate::finalize::Args),
+    /// Declare that a world from before release 0.4 has had only one issuer of JWTs.
+    SoleIssuer(operate::sole_issuer::Args),
     /// Let a world go on after most of its clocks have stepped, a suspension, or over a day switched off.
     AcceptTime(operate::accept_time::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It can lose calls if a disk was restored.
@@ -107,6 +109,7 @@ impl Verb {
             Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::Finalize(args) => operate::finalize::run(args).await,
+            Self::SoleIssuer(args) => operate::sole_issuer::run(args).await,
             Self::Adopt(args) => operate::adopt::run(&args),
             Self::AcceptTime(args) => operate::accept_time::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,

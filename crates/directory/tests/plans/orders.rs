@@ -225,3 +225,21 @@ fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_ma
     let old = Directory::restore(&format_4).unwrap();
     assert!(old.starts().is_empty() && !old.commands().is_empty() && old.commands() == directory.commands());
 }
+
+/// Bug apps-3.
+#[test]
+fn a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers_once() {
+    use zonedb_format::command::Command;
+    let mut stage = Stage::new(1, 1, 3);
+    for (id, name, details, awaits) in [
+        (1, "finalize", "cluster version 4", false),
+        (2, "finalize", "cluster version 2", true),
+        (3, Command::ISSUERS, "there was one issuer", false),
+    ] {
+        stage.order(DirectoryOrder::Record(Command::new(id, name, details)));
+        stage.run(1);
+        stage.fail_over();
+        stage.run(1);
+        assert_eq!(stage.map().awaits_issuers, awaits, "after {name} {details}");
+    }
+}

@@ -80,6 +80,7 @@ impl Stage {
     pub fn fail_over(&mut self) {
         self.directory = Directory::restore(&self.directory.snapshot()).unwrap();
         self.planner = Planner::new(Settings::default(), self.now);
+        self.planner.recall(self.directory.commands());
     }
 
     pub fn order(&mut self, order: DirectoryOrder) -> Response {

@@ -46,6 +46,8 @@ pub enum Edit {
     ClusterVersion(ClusterVersion),
     /// Reserved for tests of upgrades. It changes nothing.
     Rehearsal(crate::rehearsal::Novelty),
+    /// Sets [`Map::awaits_issuers`].
+    AwaitsIssuers(bool),
 }
 
 impl Delta {
@@ -105,7 +107,12 @@ impl Map {
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),
             Edit::Region(zone, shares) => _ = self.regions.insert(zone, shares),
             Edit::Command(_) | Edit::Rehearsal(_) => {}
-            Edit::ClusterVersion(version) => self.cluster_version = version.converted(),
+            Edit::ClusterVersion(version) => {
+                self.cluster_version = version.converted();
+                // The result must equal what release 0.4 stored after this edit. The planner then goes by the record of commands.
+                self.awaits_issuers &= version != ClusterVersion::SECOND;
+            }
+            Edit::AwaitsIssuers(awaits) => self.awaits_issuers = awaits,
             Edit::TicksFrom(time) => _ = self.ticks_from.get_or_insert(time),
             Edit::Game(game) => {
                 self.game_version += 1;

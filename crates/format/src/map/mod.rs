@@ -26,6 +26,9 @@ pub struct Map {
     pub ticks_from: Option<Timestamp>,
     /// Which records and messages the servers may write.
     pub cluster_version: ClusterVersion,
+    /// A release before 0.4, which recorded no issuers, has run this world, and the operator has yet to say whose its keys are.
+    /// Until then no issuer's user gets a key that is unclaimed.
+    pub awaits_issuers: bool,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,

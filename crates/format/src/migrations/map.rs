@@ -69,13 +69,14 @@ impl<'de> Visitor<'de> for Parts {
 
 fn read_former<'de, A: SeqAccess<'de>>(layout: usize, version: u64, parts: &mut A) -> Result<Map, A::Error> {
     let ticks_from = if layout >= 1 { next(parts)? } else { None };
-    let cluster_version = if layout >= 2 { next(parts)? } else { ClusterVersion::FIRST }.converted();
+    let cluster_version = if layout >= 2 { next(parts)? } else { ClusterVersion::FIRST };
     let FormerFields { world, nodes, gateways, directory, placements, regions, game_version, game } =
         next(parts)?;
     Ok(Map {
         version,
         ticks_from,
-        cluster_version,
+        cluster_version: cluster_version.converted(),
+        awaits_issuers: cluster_version == ClusterVersion::FIRST,
         world,
         nodes,
         gateways,

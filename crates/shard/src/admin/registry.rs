@@ -3,7 +3,7 @@
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
-use zonedb_format::registry::RegistryAction::{Claim, ClaimUnused, Read, Release, Reserve, Set};
+use zonedb_format::registry::RegistryAction::{Claim, ClaimListed, ClaimUnused, Read, Release, Reserve, Set};
 use zonedb_format::registry::{Fingerprint, RegistryRequest, reservation_of};
 use zonedb_format::request::{Answer, Outcome};
 use zonedb_format::shard::system_change::SystemChange;
@@ -16,10 +16,11 @@ pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRe
     let (new, reservation) = match request.action {
         ClaimUnused(_) if old.is_none() && has_rows(&tx, schema, key) => (None, None),
         Claim(owner) | ClaimUnused(owner) if old.is_none_or(|old| old == owner) => (Some(owner), None),
+        ClaimListed(owner) if old == Some(owner) => (old, None),
         Reserve(owner) if old.is_none() => (Some(owner), Some(owner)),
         Release(owner) if old_reservation == Some(owner) => (None, None),
         Set(fingerprint) => (Some(fingerprint), None),
-        Read | Claim(_) | ClaimUnused(_) | Reserve(_) | Release(_) => (old, old_reservation),
+        Read | Claim(_) | ClaimListed(_) | ClaimUnused(_) | Reserve(_) | Release(_) => (old, old_reservation),
     };
     // For the others, only a commit shows that no later writer has changed the entry.
     let is_final = !matches!(request.action, Read | Release(_)) && reservation.is_none();

@@ -93,6 +93,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         let accounts = args.accounts.or(args.subjects.then_some(Accounts::Keep));
         claims.check(&operator, accounts).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
+        if let Some(issuer) = args.issuer.filter(|_| map.awaits_issuers && accounts == Some(Accounts::Keep)) {
+            super::sole_issuer::open_keys(&operator, &format!("the subjects of {issuer} are listed")).await?;
+        }
         println!("{} subjects have their keys.", claims.count());
         return Ok(());
     }

@@ -13,6 +13,7 @@ pub mod log;
 mod log_json;
 pub mod publish;
 pub mod share;
+pub mod sole_issuer;
 pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;

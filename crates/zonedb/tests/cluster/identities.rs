@@ -287,14 +287,31 @@ async fn a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_
     assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", "9")).await, Ok(Key(9)));
 }
 
-/// What is left of apps-3.
+/// The bug apps-3. The fixture's players 1 to 4 have rows, and its release recorded no issuers.
 #[tokio::test]
-#[should_panic = "the stranger was let in"]
-async fn a_key_without_an_account_is_kept_from_a_stranger_although_no_issuer_is_named() {
+async fn an_old_world_gives_no_issuers_user_a_key_until_its_operator_has_said_whose_they_are() {
     let _turn = crate::harness::take_turn().await;
-    let world = with_two_issuers().await;
-    load_plaques(&world, &[json!({ "id": 7, "by": [] })]).await;
-    assert!(sign_in(&world.gateways[0], &jwt_of("b", "7")).await.is_err(), "the stranger was let in");
+    for (word, stranger) in [
+        (&["load", "--subjects", "subjects", "--issuer", "a"][..], Err(ErrorCode::Forbidden)),
+        (&["sole-issuer"], Ok(Key(1))),
+    ] {
+        let (mut world, _ports) = crate::old_folders::old_cluster(4).await;
+        world.nodes.iter_mut().for_each(|node| node.start());
+        let gateway = world.add_gateway();
+        gateway.args.extend(["--jwt-issuer", "a", "--jwt-issuer", "b"].map(String::from));
+        gateway.start();
+        world.wait_ready().await;
+        let gateway = &world.gateways[0];
+        for (issuer, subject) in [("b", "1"), ("a", "2"), ("b", "ada")] {
+            assert_eq!(sign_in(gateway, &jwt_of(issuer, subject)).await, Err(ErrorCode::Forbidden));
+        }
+        std::fs::write(world.folder().join("subjects"), "1\n2\n").unwrap();
+        let said = world.cli(word).await;
+        assert!(said.status.success(), "{said:?}");
+        eventually("a new user to get in", async || sign_in(gateway, &jwt_of("b", "ada")).await.ok()).await;
+        assert_eq!(sign_in(gateway, &jwt_of("a", "2")).await, Ok(Key(2)));
+        assert_eq!(sign_in(gateway, &jwt_of("b", "1")).await, stranger);
+    }
 }
 
 /// The bug keys-5.
