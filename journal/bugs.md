@@ -466,7 +466,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | open |
+| [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | fixed |
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
 | [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` runs later timers, and fails tests that had passed | open |
 | [brake-1, brake-2](bugs/brake-1-hurried-tests-are-misjudged.md) | `zonedb test` misjudged what a finished test had left running | fixed |
@@ -477,7 +477,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [knots-9](bugs/knots-9-directory-node-skips-the-preload.md) | Every node gave up its writers at a publish of a slow game | fixed |
 | [x-more-refusals](bugs/x-more-refusals-after-the-third-fixes.md) | Busy gateways refuse more calls than before | fixed |
 | [weigh-1](bugs/weigh-1-idle-ticks-slow-a-load.md) | Every zone logged every tick during a load | fixed |
-| [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | partly fixed |
+| [surge-2](bugs/surge-2-paused-gateway-serves-unmigrated-rows.md) | A gateway that is paused during a publish serves rows from before its migration | fixed |
 | [surge-1](bugs/surge-1-slow-verdicts-get-calls-refused.md) | A slow `onAdmit` still gets calls refused after a publish | partly fixed |
 | [lease-1](bugs/lease-1-cut-off-nodes-vouch-for-an-old-game.md) | Nodes that were cut off with a gateway vouched for the game from before a publish | fixed |
 | [lease-2](bugs/lease-2-sound-hook-is-refused.md) | A publish refused a sound `onAdmit` that leaves its refusal to a method | fixed |

@@ -1,6 +1,6 @@
 # final-1: A gateway that has missed a publish refuses a role that the publish has allowed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,18 @@ M2 says that at such a gateway a call which its game does not take waits for the
 
 ## Cause
 
-`may_need_later_game`, in `crates/gateway/src/connection/unfit.rs`, has held no message that lacks a role since `14eee673`. That was deliberate, and [surge-2](surge-2-paused-gateway-serves-unmigrated-rows.md) has the reason: holding them broke C8.
+A gateway held no message that lacks a role, since `14eee673`. Holding those for a second had broken C8 in the simulator's kicks: a hand-over took held calls to another gateway, where they waited again, and were refused after 2.2 s.
 
-## What was tried
+## Fix
 
-Only that earlier wait. A gateway that is unsure of its game could instead refuse at once as `Unavailable`. A client that truly lacks the role would then get that code too.
+Such a message waits for the nodes' word for half a second, and is then refused as `Unavailable`. A gateway that has just woken up usually has the new game by then, and takes the message.
+
+Refusing at once would have needed no wait. But a lease also lapses for a moment on a busy machine, and a client that truly lacks the role would then often be told to try again.
 
 ## Test
 
-`testing/known-bugs/final/1_paused_gateway_refuses_a_new_role.py` is expected to fail.
+`nor_does_it_tell_a_json_socket_that_a_new_name_is_unknown_or_an_opened_one_forbidden` in the cluster's `http_calls`.
+
+## Cost
+
+At a gateway that hears no word, a client that truly lacks the role gets `Unavailable`, and its later messages wait for half a second. The simulator accepts that code for such a subscription.

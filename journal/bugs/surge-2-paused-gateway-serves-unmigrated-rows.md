@@ -1,6 +1,6 @@
 # surge-2: A gateway that is paused during a publish serves rows from before its migration
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -25,16 +25,17 @@ Two other rules lost. A lease from the directory would stop subscriptions to hea
 Nodes that have missed the publish can vouch for the earlier game if they have a leader among them. A publish then [does not report success](lease-1-cut-off-nodes-vouch-for-an-old-game.md).
 A machine that is paused with its clocks stopped keeps the rest of its lease.
 
-What is left is the refusal of a new name on a JSON socket. Its edge packs the arguments, and so judges the name, by the last game that the client has been told of. The refusal has no effect, and the `game` message follows when the gateway wakes up.
-An edge has no lease. To ask the gateway first, it would have to keep the text and all that follows it, and needs a message that release 0.3 lacks. A subscription as a probe would use up the player's rate. Neither has been built.
+A JSON socket's edge packs the arguments, and so judges the name, by the last game that the client has been told of. An edge has no lease, so it now sends the gateway a stand-in with a name that no game has, and keeps its own objection.
+The gateway holds the stand-in like any unknown name, and charges no rate for it. If a game with the real name comes before the refusal, the client is told `Unavailable`, and otherwise the objection.
+Keeping the text, to pack it again, would have saved the client that retry, but every later call would have had to wait behind it at the edge.
 
-A socket's call or subscription that lacks a role is refused at once, even if a later game has dropped that role. Holding those too broke the simulator's kicks: a subscription failed as `Unavailable`, and held calls that a hand-over took to another gateway were refused after 2.2 s (C8).
+A missing role is [final-1](final-1-paused-gateway-refuses-a-new-role.md).
 By reading, calls behind an unknown name can still be refused that late. An honest subscription to a new query fails as `Unavailable` at a gateway that is a game behind and hears no word, which the record check reports as P3.
 
 ## Test
 
 `a_subscription_to_a_gateway_that_has_missed_a_publish_gets_no_unmigrated_row` and `a_subscription_requires_the_migration_of_a_game_that_comes_before_its_first_snapshot` in the gateway's `migrations`, `a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game` in its `publishing`, and `one_machine_vouches_for_the_map_only_if_others_do_not_answer_and_it_is_not_stranded` in `crates/gateway/src/cluster.rs`.
-`a_gateway_that_was_paused_during_a_publish_knows_its_new_call` in the cluster's `http_calls` covers HTTP. `testing/known-bugs/surge/2_json_socket_refuses_a_new_name.py` is expected to fail.
+`a_gateway_that_was_paused_during_a_publish_knows_its_new_call` in the cluster's `http_calls` covers HTTP. `nor_does_it_tell_a_json_socket_that_a_new_name_is_unknown_or_an_opened_one_forbidden` there covers JSON.
 
 ## Cost
 

@@ -14,7 +14,9 @@ use zonedb_model::Moment;
 use zonedb_protocol::{Error, ErrorCode};
 
 /// What may fit a later game waits this long for the nodes' word. That leaves a call time to be refused (C8).
-const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
+pub const WORD_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// A socket's message that lacks a role waits only this long. Its player may be kicked or moved meanwhile, and wait again elsewhere.
+pub const ROLE_AWAITED_FOR: Duration = Duration::from_millis(500);
 
 /// A node that is stranded for longer than any failover takes may have been cut off, and have missed a publish.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
@@ -68,11 +70,21 @@ pub fn sure_until<'a>(
 /// What becomes of a request that does not fit the game: `None` while it must wait, `Ok` if this game may judge it, and
 /// otherwise its refusal.
 pub fn on_unfit(now: Moment, came: Moment, has_games_until: Moment) -> Option<Result<(), Error>> {
+    on_unfit_within(WORD_AWAITED_FOR, now, came, has_games_until)
+}
+
+/// The same, for a request that may wait only so long.
+pub fn on_unfit_within(
+    patience: Duration,
+    now: Moment,
+    came: Moment,
+    has_games_until: Moment,
+) -> Option<Result<(), Error>> {
     if came <= has_games_until {
         return Some(Ok(()));
     }
     let why = "this gateway's game does not take that, and no node has told it whether there is a newer one";
-    (now - came >= WORD_AWAITED_FOR).then(|| Err(Error::new(ErrorCode::Unavailable, why)))
+    (now - came >= patience).then(|| Err(Error::new(ErrorCode::Unavailable, why)))
 }
 
 /// Bug lease-3. It is checked ten times a second.

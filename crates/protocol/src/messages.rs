@@ -174,6 +174,10 @@ pub struct Call {
     pub born: Timestamp,
 }
 
+/// The name of a call or a query that stands in for a JSON one which does not fit the game that its edge knows. No game can export
+/// it. The gateway refuses it once it is sure of its own game, and has told the edge of that.
+pub const STAND_IN: &str = "?";
+
 /// The name that a caller gave. A short one takes no allocation.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(from = "SmolStr")]

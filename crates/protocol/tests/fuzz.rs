@@ -59,6 +59,7 @@ fn decode_json(text: &[u8]) {
     let game = examples::schema();
     if let Ok(ClientMessage::Call(call)) =
         Translator::new(examples::SESSION).decode(text, Some(&game), examples::TIME)
+        && &*call.name != zonedb_protocol::STAND_IN
     {
         assert_eq!(schema::check(&game.calls[0].params, &call.args), Ok(()));
     }

@@ -107,12 +107,15 @@ fn a_json_call_that_does_not_fit_the_game_is_an_inquiry_if_it_may_have_been_sent
         decode(&format!(r#"{{"type": "hello", "session": 5, "connection": {connection}}}"#)).unwrap();
         let reply = match decode(r#"{"type": "call", "number": 1, "name": "tip", "args": {"gold": 1}}"#) {
             Ok(ClientMessage::Call(call))
-                if connection == 2 && call.name == zonedb_protocol::CallName::Unrunnable("tip".into()) =>
+                if call.name
+                    == match connection {
+                        1 => zonedb_protocol::STAND_IN.into(),
+                        _ => zonedb_protocol::CallName::Unrunnable("tip".into()),
+                    } =>
             {
                 let answer = Answer::Refused(Error::new(ErrorCode::UnknownName, "it has not run"));
                 ServerMessage::Answer { number: 1, answer }
             }
-            Err(refusal) if connection == 1 => *refusal,
             other => panic!("{other:?}"),
         };
         let mut text = Vec::new();

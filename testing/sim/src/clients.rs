@@ -224,7 +224,10 @@ impl Sim {
             }
             client::Event::SubscriptionFailed { id, ref error }
                 if error.code == ErrorCode::Forbidden
-                    || error.code == ErrorCode::Unauthorized && !client.is_master =>
+                    || error.code == ErrorCode::Unauthorized && !client.is_master
+                    || error.code == ErrorCode::Unavailable
+                        && !client.is_master
+                        && client.bot.need_a_role.contains(&id) =>
             {
                 client.bot.subscriptions.retain(|other| *other != id)
             }

@@ -1,5 +1,6 @@
 //! A client's calls: which are let in, and what they are answered.
 
+use super::unfit::refuse_stand_in;
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::Limits;
 use crate::allowance::Allowance;
@@ -91,6 +92,7 @@ impl Connection {
         self.calls.last_number = call.number;
         cx.metrics.calls += 1;
         services.feeds.work.add_bytes(call.args.view().bytes().len());
+        let refusal = refusal.or_else(|| refuse_stand_in(&call.name));
         let admitted = match refusal.map_or_else(|| self.admit(cx, services, &call), Err) {
             Ok(row) => Ok((row, None)),
             // No call of a session's first connection has been sent before.

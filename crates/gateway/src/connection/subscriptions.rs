@@ -1,6 +1,7 @@
 //! A client's subscriptions: new ones, those that a token brings, and those that a new game redefines.
 
 use super::Connection;
+use super::unfit::refuse_stand_in;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::effects::Effect;
@@ -35,6 +36,7 @@ impl Connection {
         if self.stream.subscriptions().any(|other| other.subscription.id == id) {
             return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
         }
+        let refusal = refusal.or_else(|| refuse_stand_in(&subscription.query));
         match refusal.map_or_else(|| self.admit_subscription(cx, services, &subscription), Err) {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);

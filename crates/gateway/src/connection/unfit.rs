@@ -4,10 +4,11 @@
 
 use super::{Connection, EarlyBytes, fit_call};
 use crate::context::{Context, Services};
-use crate::map_age::on_unfit;
+use crate::map_age::{ROLE_AWAITED_FOR, WORD_AWAITED_FOR, on_unfit_within};
 use std::collections::VecDeque;
+use std::time::Duration;
 use zonedb_model::Moment;
-use zonedb_protocol::{ClientMessage, Error, ErrorCode};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, STAND_IN};
 
 #[derive(Default)]
 pub struct Unfit {
@@ -25,7 +26,7 @@ impl Connection {
         services: &mut Services,
         message: ClientMessage,
     ) -> Result<(), Error> {
-        if self.unfit.is_none() && !self.may_need_later_game(cx, cx.now, &message) {
+        if self.unfit.is_none() && self.patience_for(cx, cx.now, &message).is_none() {
             return self.take_up_message(cx, services, message, None);
         }
         let unfit = self.unfit.get_or_insert_default();
@@ -38,9 +39,9 @@ impl Connection {
     #[inline]
     pub(super) fn release_unfit(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Error> {
         while let Some((came, message)) = self.unfit.as_ref().and_then(|it| it.messages.front()) {
-            let may_judge = match self.may_need_later_game(cx, *came, message) {
-                true => on_unfit(cx.now, *came, cx.cluster.has_games_until),
-                false => Some(Ok(())),
+            let may_judge = match self.patience_for(cx, *came, message) {
+                Some(patience) => on_unfit_within(patience, cx.now, *came, cx.cluster.has_games_until),
+                None => Some(Ok(())),
             };
             let Some(may_judge) = may_judge else { return Ok(()) };
             let Some((came, message)) = self.unfit.as_mut().and_then(|it| it.messages.pop_front()) else {
@@ -54,15 +55,21 @@ impl Connection {
         Ok(())
     }
 
-    /// A missing role is refused at once, by the game that the gateway has.
+    /// How long a message may wait for the nodes' word, if it may need a later game.
     #[inline]
-    fn may_need_later_game(&self, cx: &Context, came: Moment, message: &ClientMessage) -> bool {
+    fn patience_for(&self, cx: &Context, came: Moment, message: &ClientMessage) -> Option<Duration> {
         let error = match message {
             _ if came <= cx.cluster.has_games_until => None,
             ClientMessage::Call(call) => fit_call(cx, self.access.claims(), &call.name, &call.args).err(),
             ClientMessage::Subscribe(it) => self.plan(cx, it, std::iter::empty()).err(),
             _ => None,
         };
-        error.is_some_and(|it| it.code != ErrorCode::Unauthorized)
+        error.map(|it| if it.code == ErrorCode::Unauthorized { ROLE_AWAITED_FOR } else { WORD_AWAITED_FOR })
     }
+}
+
+/// Refuses a [`STAND_IN`] without charging its player's rates, since the edge's own refusal would not have.
+#[inline]
+pub(super) fn refuse_stand_in(name: &str) -> Option<Error> {
+    (name == STAND_IN).then(|| Error::new(ErrorCode::UnknownName, "the game has nothing without a name"))
 }

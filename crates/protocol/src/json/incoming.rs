@@ -1,11 +1,12 @@
 //! What a JSON client sends. Whatever a simple script has no use for may be left out.
 
+use super::objections::Request;
 use super::unambiguous::unambiguous;
 use super::whole::whole;
 use super::{Bookmark, Translator, arguments};
 use crate::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, CallName, ClientMessage, Error, ErrorCode, Hello, Known,
-    ServerMessage, Subscription, SubscriptionId,
+    STAND_IN, ServerMessage, Subscription, SubscriptionId,
 };
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -97,8 +98,17 @@ impl Translator {
                 return Err(goodbye("that subscription's id is in use"));
             }
             Incoming::Subscribe { id, query, args } => {
-                let args = pack(schema, &query, &args, |schema| Some(&schema.query_named(&query)?.params))
-                    .map_err(|error| ServerMessage::SubscriptionFailed { id, error })?;
+                let (query, args) =
+                    match pack(schema, &query, &args, |schema| Some(&schema.query_named(&query)?.params)) {
+                        Ok(args) => (query, args),
+                        Err(error) if schema.is_none() => {
+                            return Err(Box::new(ServerMessage::SubscriptionFailed { id, error }));
+                        }
+                        Err(error) => {
+                            self.objections.add(Request::Subscription(id), &query, error);
+                            (STAND_IN.into(), Cells::default())
+                        }
+                    };
                 let subscription = Subscription { id, query, args };
                 self.subscriptions.insert(id, (subscription.clone(), false));
                 ClientMessage::Subscribe(subscription)
@@ -111,18 +121,20 @@ impl Translator {
         })
     }
 
-    /// A call that does not fit the game becomes an inquiry, if it may have run under an earlier one (C5).
+    /// A call that does not fit the game becomes an inquiry, if it may have run under an earlier one (C5), and otherwise a stand-in.
     fn inquire(
         &mut self,
         schema: Option<&Schema>,
         (number, name, args): (u64, &str, &Json),
         error: Error,
     ) -> Result<(CallName, Cells), Box<ServerMessage>> {
-        let Some(inquiry) = inquiry(schema, name, args).filter(|_| self.may_resend) else {
+        if schema.is_none() {
             return Err(Box::new(ServerMessage::Answer { number, answer: Answer::Refused(error) }));
-        };
-        self.objections.insert(number, error);
-        Ok(inquiry)
+        }
+        self.objections.add(Request::Call(number), name, error);
+        Ok(inquiry(schema, name, args)
+            .filter(|_| self.may_resend)
+            .unwrap_or_else(|| (STAND_IN.into(), Cells::default())))
     }
 
     fn hello(&mut self, hello: JsonHello) -> Result<Hello, Box<ServerMessage>> {

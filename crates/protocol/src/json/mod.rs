@@ -7,6 +7,7 @@ mod bookmark;
 mod fields;
 mod incoming;
 mod long_frame;
+mod objections;
 mod outgoing;
 mod shared;
 mod show;
@@ -52,8 +53,7 @@ pub struct Translator {
     unanswered: BTreeSet<u64>,
     /// The client has named its session, and has not said that this is its first connection.
     may_resend: bool,
-    /// Why each unanswered call that has become an inquiry does not fit the game.
-    objections: BTreeMap<u64, crate::Error>,
+    objections: objections::Objections,
 }
 
 type Begun = bool;
@@ -71,7 +71,7 @@ impl Translator {
             latest_time: Timestamp(0),
             unanswered: BTreeSet::new(),
             may_resend: false,
-            objections: BTreeMap::new(),
+            objections: Default::default(),
         }
     }
 
@@ -87,6 +87,7 @@ impl Translator {
             self.subscriptions.entry(*id).and_modify(|(_, begun)| *begun = false);
             if self.unwanted.remove(id) {
                 self.subscriptions.remove(id);
+                self.objections.take(objections::Request::Subscription(*id));
             }
         }
         for (shard, position) in frame.frontier.iter().chain(frame.left.iter()) {

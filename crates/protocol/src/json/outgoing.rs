@@ -1,6 +1,7 @@
 //! What a JSON client is sent.
 
 use super::long_frame::{LongFrame, SLICE_BYTES};
+use super::objections::Request;
 use super::{ShownOp, Translator, schema_to_json, value_to_json};
 use crate::{Answer, Error, Frame, Known, Ops, Reset, ServerMessage, SubscriptionId, Welcome};
 use serde::{Serialize, Serializer};
@@ -28,7 +29,7 @@ impl Translator {
             }
             ServerMessage::Answer { number, answer } => {
                 self.unanswered.remove(number);
-                let mut json = match self.objections.remove(number) {
+                let mut json = match self.objections.take(Request::Call(*number)) {
                     None => answer_to_json(answer, schema),
                     objection => answer_to_json(&super::answer_to_inquiry(answer.clone(), objection), schema),
                 };
@@ -36,14 +37,23 @@ impl Translator {
                 ("answer", json)
             }
             ServerMessage::Heartbeat => ("heartbeat", json!({})),
-            ServerMessage::Welcome(welcome) => ("welcome", self.welcome(welcome, schema)),
+            ServerMessage::Welcome(welcome) => {
+                self.objections.review(schema, false);
+                ("welcome", self.welcome(welcome, schema))
+            }
             ServerMessage::Game { version, schema } => {
+                self.objections.review(schema, true);
                 self.known.iter_mut().for_each(|known| known.game_version = *version);
                 ("game", json!({ "game_version": version, "schema": schema_to_json(schema) }))
             }
             ServerMessage::SubscriptionFailed { id, error } => {
                 self.subscriptions.remove(id);
                 self.unwanted.remove(id);
+                let objection = self.objections.take(Request::Subscription(*id));
+                let error = objection
+                    .as_ref()
+                    .filter(|_| error.code == crate::ErrorCode::UnknownName)
+                    .unwrap_or(error);
                 ("subscription_failed", json!({ "id": id, "error": error_to_json(error) }))
             }
             ServerMessage::Stalled(shards) => ("stalled", json!({ "shards": shards })),

@@ -74,7 +74,7 @@ const ARRIVALS_A_TURN: usize = 64;
 pub enum Input {
     Hello(ConnectionId, IpAddr, Box<Hello>),
     Message(ConnectionId, ClientMessage),
-    /// The reply to a message in JSON that names nothing in the game. It waits its turn, behind the welcome.
+    /// The reply to a message in JSON that has come before any game is known. It waits its turn, behind the welcome.
     Untranslatable(ConnectionId, Box<zonedb_protocol::ServerMessage>),
     /// It has sent part of a long message, or has taken some of its answers while it was not being read.
     Alive(ConnectionId),

@@ -207,3 +207,42 @@ async fn a_gateway_that_was_paused_during_a_publish_knows_its_new_call() {
     let (status, body) = tokio::join!(post(gateway.address, "fresh", &service, "{}"), resume).0.unwrap();
     assert!(status == 200 || body["error"]["code"] == "unavailable", "{body}");
 }
+
+/// Bugs surge-2 and final-1. Each request has a socket of its own, so that none waits behind another.
+#[tokio::test]
+async fn nor_does_it_tell_a_json_socket_that_a_new_name_is_unknown_or_an_opened_one_forbidden() {
+    use crate::old_folders::{ask, connect};
+    let game = |role: &str, more: &str, previous| {
+        let source = format!(
+            "import {{ call, query, t, table }} from 'zonedb';
+            export const player = table({{ id: t.key() }});
+            const wave = () => call(player, {{}}, () => {{}}), me = () => query({{}}, (q) => q.from(player).keys(q.caller));
+            export const heal = wave(){role}, spy = me(){role}; {more}"
+        );
+        zonedb_script::compile(&zonedb_script::Sources::single(&source), previous).unwrap()
+    };
+    let cluster =
+        Cluster::start(Shape { game: Some(game(".requires('gm')", "", None)), ..Shape::default() }).await;
+    let call = |name| (json!({ "type": "call", "number": 1, "name": name }), "answer");
+    let subscribe = |name| (json!({ "type": "subscribe", "id": 1, "query": name }), "subscription_failed");
+    let mut asked = Vec::new();
+    for request in [call("heal"), subscribe("spy"), call("fresh"), subscribe("news")] {
+        asked.push((connect(&cluster, 1).await, request));
+    }
+    let gateway = &cluster.gateways[0];
+    gateway.pause();
+    let later = game("", "export const fresh = wave(), news = me();", Some(cluster.game()));
+    cluster.operator.publish(later, 1).await.unwrap();
+    let answers = futures_util::future::join_all(
+        asked
+            .iter_mut()
+            .map(async |(socket, (request, wanted))| ask(socket, request, &[wanted, "frame"]).await),
+    );
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        gateway.resume();
+    };
+    for answer in tokio::join!(answers, resume).0 {
+        assert!(answer["error"].is_null() || answer["error"]["code"] == "unavailable", "{answer}");
+    }
+}

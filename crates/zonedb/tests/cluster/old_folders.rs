@@ -155,7 +155,7 @@ pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
         for made in calls.iter().filter(|made| made["player"] == player) {
             let again = async || {
                 let mut socket = connect(cluster, player).await;
-                let answer = ask(&mut socket, &made["call"], "answer").await;
+                let answer = ask(&mut socket, &made["call"], &["answer"]).await;
                 Some(answer).filter(|answer| answer["outcome"] != "refused")
             };
             assert_eq!(eventually("an answer", again).await, made["answer"]);
@@ -164,7 +164,7 @@ pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
         let at = json!({ "x": if player % 2 == 1 { 20.0 } else { 120.0 }, "y": 20.0 });
         let own = async || {
             let subscribe = json!({ "type": "subscribe", "id": 1, "query": "own" });
-            let frame = ask(&mut connect(cluster, player).await, &subscribe, "frame").await;
+            let frame = ask(&mut connect(cluster, player).await, &subscribe, &["frame"]).await;
             let ops = frame["sections"][0]["ops"].as_array()?.clone();
             let row = |table: &str| Some(ops.iter().find(|op| op["table"] == table)?["row"].clone());
             Some((row("player").filter(|row| row["alarms"] != 0)?, row("item")?, ops.len()))
@@ -180,29 +180,29 @@ pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
 }
 
 /// Connects with the session that the player had in the fixture.
-async fn connect(cluster: &Cluster, player: u64) -> WebSocketStream<TcpStream> {
+pub async fn connect(cluster: &Cluster, player: u64) -> WebSocketStream<TcpStream> {
     let address = cluster.gateways[0].address;
     let builder = ClientBuilder::new().uri(&format!("ws://{address}/")).unwrap();
     let protocol = zonedb_protocol::json::SUBPROTOCOL.parse().unwrap();
     let builder = builder.add_header("sec-websocket-protocol".parse().unwrap(), protocol).unwrap();
     let mut socket = builder.connect_on(TcpStream::connect(address).await.unwrap()).await.unwrap().0;
     let hello = json!({ "type": "hello", "credential": cluster.jwt(Key(player)), "session": player });
-    ask(&mut socket, &hello, "welcome").await;
+    ask(&mut socket, &hello, &["welcome"]).await;
     socket
 }
 
-/// Sends a message, and returns the next one of the type `wanted`.
-async fn ask(socket: &mut WebSocketStream<TcpStream>, message: &Json, wanted: &str) -> Json {
+/// Sends a message, and returns the next one of a type that is `wanted`.
+pub async fn ask(socket: &mut WebSocketStream<TcpStream>, message: &Json, wanted: &[&str]) -> Json {
     socket.send(Message::text(message.to_string())).await.unwrap();
     let answer = async {
         loop {
             let received = socket.next().await.expect("the socket is open").unwrap();
             let received: Json = received.as_text().map_or(Json::Null, |text| text.parse().unwrap());
             assert_ne!(received["type"], "goodbye", "{received}");
-            if received["type"] == wanted {
+            if wanted.iter().any(|kind| received["type"] == *kind) {
                 return received;
             }
         }
     };
-    patiently(wanted, answer).await
+    patiently(wanted[0], answer).await
 }

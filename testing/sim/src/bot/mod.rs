@@ -101,6 +101,8 @@ pub struct Bot {
     pub subscriptions: Vec<SubscriptionId>,
     /// The subscriptions that have an argument whose parameter a publish may remove. They may fail.
     pub may_lose_a_parameter: Vec<SubscriptionId>,
+    /// The subscriptions to a query that requires a role.
+    pub need_a_role: Vec<SubscriptionId>,
     /// The numbers of its calls to `respawn`, which the game never rejects.
     pub respawns: Vec<u64>,
     wanted_subscriptions: usize,
@@ -168,6 +170,7 @@ impl Bot {
             at: anywhere(scenario.grid, dice),
             subscriptions: Vec::new(),
             may_lose_a_parameter: Vec::new(),
+            need_a_role: Vec::new(),
             respawns: Vec::new(),
             wanted_subscriptions: dice.pick(&[1, 1, 2, 2, 3]),
             has_quit: true,
@@ -239,7 +242,9 @@ impl Bot {
             7 => (dice.pick(&["inbox", "overheard"]), Cells::default()),
             _ => query(scenario, dice),
         };
-        core.subscribe(name, args)
+        let id = core.subscribe(name, args);
+        self.need_a_role.extend((name == "oversee").then_some(id));
+        id
     }
 
     fn call(

@@ -140,8 +140,11 @@ async fn the_welcome_comes_before_the_refusal_of_json_that_was_sent_with_the_hel
     let bytes = messages.map(|message| framed(Opcode::Text, message.as_bytes())).concat();
     wire.0.get_mut().write_all(&bytes).await.unwrap();
     assert_eq!(wire.find_json(|_| true).await["type"], "welcome");
-    for refusal in ["answer", "subscription_failed"] {
-        assert_eq!(wire.find_json(|it| it["type"] == refusal).await["error"]["code"], "unknown_name");
+    let mut awaited = vec!["answer", "subscription_failed"];
+    while !awaited.is_empty() {
+        let refusal = wire.find_json(|it| awaited.iter().any(|kind| it["type"] == *kind)).await;
+        assert_eq!(refusal["error"]["code"], "unknown_name");
+        awaited.retain(|kind| refusal["type"] != *kind);
     }
 }
 
