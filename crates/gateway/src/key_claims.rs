@@ -292,7 +292,7 @@ impl KeyClaims {
             (RegistryAction::ClaimListed(_), Some(None)) => {
                 let why = "this world began before zonedb recorded issuers, so this key may be another issuer's user's: its \
                            operator must run `zonedb sole-issuer`, or `zonedb load --subjects FILE --issuer ISS`";
-                self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why)));
+                self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
             }
             (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {
                 if !waiting.is_guest {

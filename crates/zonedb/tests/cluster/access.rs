@@ -117,11 +117,13 @@ async fn roles_come_only_from_the_claim_that_the_gateways_name() {
         (json!({ "realm": { "roles": ["gm"] } }), true),
         (json!({ "realm.roles": ["gm"] }), true),
         (json!({ "roles": ["gm"] }), false),
-        (json!({ "realm": { "roles": { "gm": true } } }), false),
     ] {
         let answer = client(&cluster, 1, claims.clone()).await.call("pardon", json!({ "who": 1 })).await;
         assert_eq!(answer.is_ok(), is_allowed, "{claims}");
     }
+    let odd =
+        cluster.client_builder(Key(1)).credential(jwt(1, json!({ "realm": { "roles": { "gm": true } } })));
+    assert_eq!(code_of(odd.connect().await), Some(ErrorCode::Unauthorized));
     let huge = cluster.client_builder(Key(1)).credential(jwt(1, json!({ "name": "a".repeat(20_000) })));
     assert_eq!(code_of(huge.connect().await), Some(ErrorCode::Unauthorized));
 }

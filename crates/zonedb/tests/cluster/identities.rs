@@ -295,7 +295,7 @@ async fn an_old_world_gives_no_issuers_user_a_key_until_its_operator_has_said_wh
         (&["load", "--subjects", "subjects", "--issuer", "a"][..], Err(ErrorCode::Forbidden)),
         (&["sole-issuer"], Ok(Key(1))),
     ] {
-        let (mut world, _ports) = crate::old_folders::old_cluster(4).await;
+        let (mut world, _ports) = crate::old_folders::old_cluster(crate::old_folders::FORMAT_4).await;
         world.nodes.iter_mut().for_each(|node| node.start());
         let gateway = world.add_gateway();
         gateway.args.extend(["--jwt-issuer", "a", "--jwt-issuer", "b"].map(String::from));

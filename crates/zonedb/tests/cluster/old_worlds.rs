@@ -102,6 +102,8 @@ async fn restore(fixture: Fixture, archive: &str, source: &[&str]) {
 }
 
 async fn assert_whole(fixture: Fixture, cluster: &Cluster) {
+    let is_from_0_3 = [RELEASE_0_3.folder, NEVER_FINALIZED.folder].contains(&fixture.folder);
+    assert_eq!(cluster.operator.map().await.unwrap().awaits_issuers, is_from_0_3);
     cluster.gateways[0].wait_ready().await;
     let total = |rows: &[Json], column: &str| rows.iter().filter_map(|row| row[column].as_u64()).sum::<u64>();
     let ended = async || {
