@@ -35,6 +35,8 @@ On real processes, 1,000 players made 4,000 calls a second in one zone of 2,000,
 
 The starved node took few turns, and asks at most once in each, so the old rule was far from its 22,000. The times say more about the machine than about the change. Heartbeats make about 33,000 of all nodes' writes.
 
+The simulator's clusters are mostly too small for a panel. Of 120 seeds of `--focus clocks`, only four had a late one. So another 120 were run with a panel for every jury, and 119 of those had a late one. None of the 240 failed.
+
 ## Vacant seats
 
 A jury with fewer than nine machines was filled from the lowest ids, so those machines sat on every jury. It is now filled with the machines that follow the node in the ring of ids.

@@ -26,3 +26,4 @@ Parts that are started by hand have no coordinator, so each still chooses its ow
 
 Mirrors a thread, moves a player, copies of each transaction and bytes between servers had been worked out from servers' last pages of metrics. The report now has them, and no server needed a new metric.
 One trap was that nodes' own count of bytes sent includes the logs that they send to the bench, with their stories, once for each machine that records them. The report therefore counts bytes where they arrive.
+Another showed in a rehearsal: the worst zone was the festival's, at 75 s, because its mobile players' own links stall for 80 s. Such groups are now left out of that figure.

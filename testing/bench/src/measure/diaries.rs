@@ -22,7 +22,7 @@ impl Survey<'_> {
                 if !diary.was_away(call.scheduled, call.answered.unwrap_or(self.end)) {
                     let latency = call.answered.map(|answered| answered - call.scheduled);
                     second.ack.record(latency, 1);
-                    if let Some(at) = self.after_warmup(call.scheduled) {
+                    if let Some(at) = self.time_in_zone(diary, call.scheduled) {
                         sums.ack_by_zone.record(call.shard, at, latency, 1);
                     }
                 }

@@ -77,7 +77,7 @@ pub struct Sums {
     pub figures: Vec<Figure>,
     /// By the second in which a call was scheduled.
     pub timeline: Vec<Second>,
-    /// `view_ms` by the observer's zone, and `ack_ms` by the zone in which the call ran. Both begin at the warm-up's end.
+    /// `view_ms` by the observer's zone, and `ack_ms` by the zone in which the call ran.
     pub view_by_zone: ByZone,
     pub ack_by_zone: ByZone,
     /// Changes that an observer was owed and that were not timed, since this part could not learn when their calls were scheduled.
@@ -159,9 +159,13 @@ impl Survey<'_> {
         &mut sums.timeline[((scheduled - self.recording.zero).as_secs()) as usize]
     }
 
-    /// The time from time 0, unless that falls in the warm-up.
-    fn after_warmup(&self, scheduled: Moment) -> Option<Duration> {
-        Some(scheduled - self.recording.zero).filter(|at| at.as_secs_f64() >= self.plan.workload.warmup)
+    /// The time from time 0, if this bot's sample speaks for its zone. One from the warm-up does not, and nor does one from
+    /// a group whose own link stalls or is throttled.
+    fn time_in_zone(&self, bot: &Diary, scheduled: Moment) -> Option<Duration> {
+        let (workload, at) = (&self.plan.workload, scheduled - self.recording.zero);
+        let link = workload.groups[bot.member.group].link;
+        (at.as_secs_f64() >= workload.warmup && link.stall.is_none() && link.down_kbps.is_none())
+            .then_some(at)
     }
 
     /// Adds up what `add` makes of each of `count` bots, on all cores.

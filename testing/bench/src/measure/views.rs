@@ -132,7 +132,7 @@ impl Survey<'_> {
                 let latency = applied.map(|applied| applied - scheduled);
                 if first {
                     self.second(sums, scheduled).view.record(latency, weight);
-                    if let Some((zone, at)) = zone.zip(self.after_warmup(scheduled)) {
+                    if let Some((zone, at)) = zone.zip(self.time_in_zone(diary, scheduled)) {
                         sums.view_by_zone.record(zone, at, latency, weight);
                     }
                 }
