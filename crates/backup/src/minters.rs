@@ -4,9 +4,9 @@ use crate::Restored;
 use std::collections::BTreeMap;
 use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_model::family::Family;
-use zonedb_model::minting::{BLOCK, Minter, Source, each_key};
+use zonedb_model::minting::{BLOCK, Minted, Minter, Source, each_key, is_loadable};
 use zonedb_model::schema::Table;
-use zonedb_model::{FastSet, Grid, HistoryId, Key, Row, RowId};
+use zonedb_model::{Grid, HistoryId, Key, Row, ShardId};
 use zonedb_shard::Shard;
 
 /// A world's records of its keys.
@@ -14,7 +14,6 @@ pub struct Minters {
     cluster: HistoryId,
     family: Family,
     game: Option<u32>,
-    online: FastSet<RowId>,
     grid: Grid,
     /// By shard.
     spans: Vec<Vec<KeySpan>>,
@@ -29,9 +28,7 @@ impl Minters {
         let spans = restored.shards.iter().map(Shard::key_spans).collect();
         let (cluster, grid) = (restored.world.history, restored.world.grid);
         let counters = restored.shards.iter().map(Shard::minted).collect();
-        let online = Shard::online_at_cut(&restored.shards);
-        let mut minters =
-            Self { cluster, family, game, online, grid, spans, counters, unrecorded: BTreeMap::new() };
+        let mut minters = Self { cluster, family, game, grid, spans, counters, unrecorded: BTreeMap::new() };
         for key in Shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
@@ -52,13 +49,24 @@ impl Minters {
         }
     }
 
-    /// What goes with this row, so that any world can tell whose its keys are.
-    pub fn source(&self, table: &Table, row: &Row) -> Source {
+    /// What goes with this row, so that any world can tell whose its keys are. Its timers name the keys in `more`.
+    pub fn source(&self, table: &Table, row: &Row, more: &[Key]) -> Source {
         let (plain, mut source) = (self.plain_source(), self.plain_source());
-        each_key(table, Some(row.id.key()), &row.cells, |key| {
+        let mut add = |key| {
             source.minters.extend(self.minter_of(key).filter(|minter| Some(*minter) != plain.minter_of(key)));
-        });
-        Source { online: self.online.contains(&row.id), ..source }
+        };
+        each_key(table, Some(row.id.key()), &row.cells, &mut add);
+        more.iter().copied().filter(is_loadable).for_each(add);
+        source
+    }
+
+    /// All the keys that the world has minted, or has from others.
+    pub fn minted(&self) -> impl Iterator<Item = Minted> {
+        let spans = (0..).zip(&self.spans).flat_map(|(shard, spans)| spans.iter().map(move |it| (shard, it)));
+        spans.filter_map(|(shard, span)| {
+            let (first, last) = span.keys(ShardId(shard)).filter(|(_, last)| is_loadable(last))?;
+            Some(Minted { first, last, cluster: span.ancestor.unwrap_or(self.cluster) })
+        })
     }
 
     /// A key in no span may have been loaded at the first cluster version, which kept no record. But any client can put a

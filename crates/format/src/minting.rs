@@ -30,6 +30,16 @@ pub struct KeySpan {
 }
 
 impl KeySpan {
+    /// The first and the last key of a span that this shard has recorded. See [`recorded_at`].
+    pub fn keys(&self, recorder: ShardId) -> Option<(Key, Key)> {
+        let key = |recorded: u64| {
+            let (minter, count) = (u16::try_from(recorded >> COUNT_BITS).ok()?, recorded % (1 << COUNT_BITS));
+            let minter = if minter == 0 { recorder } else { ShardId(minter) };
+            (count < Key::MINTED_MAX).then(|| Key::minted(minter, count))
+        };
+        key(self.counts.start).zip(key(self.counts.end.checked_sub(1)?))
+    }
+
     /// All the counts of these spans, in order. Where two overlap, the one that is given first has the count.
     pub fn merge(spans: impl IntoIterator<Item = Self>) -> Vec<Self> {
         let mut by_end = BTreeMap::<u64, Self>::new();

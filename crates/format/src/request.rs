@@ -6,6 +6,7 @@
 use crate::leg::CallSite;
 use crate::log::Receipt;
 use crate::registry::RegistryRequest;
+use crate::shard::timers::Timer;
 use crate::shared::Upload;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -320,17 +321,27 @@ pub enum AroundLoad {
     CheckJob(HeldJob),
     /// The same, and from then on the shard remembers how far the job has come, however many others follow it.
     HoldJob(HeldJob),
-    /// [`Ask::Load`] for a job that is not held. The shard had reached `after` before this part was first sent, so it can
-    /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that.
-    Make { load: Load, after: Position },
+    /// [`Ask::Load`] with what its rows bring along. For a job that is not held, the shard had reached `after` before this
+    /// part was first sent, so it can answer [`Answer::Unknown`] if it may have made the rows and forgotten that.
+    Make { load: Load, after: Option<Position>, carried: Carried },
     /// To record who has minted these counts, where that is not known yet, and never to mint them. The outcome's bytes are the
     /// list of the shard's earlier [`KeySpan`](crate::minting::KeySpan)s.
     ClaimKeys(Vec<crate::minting::KeySpan>),
     /// The outcome's value is the digest with which the shard holds this job, or null.
     ReadJob(u64),
-    /// [`Ask::Load`], or `Make` if it has `after`. The players of the `online` rows are owed their disconnect hook, which runs
-    /// once the game is newer than `game_version`.
-    MakeOnline { load: Load, after: Option<Position>, online: Vec<RowId>, game_version: u64 },
+    /// To repeat nothing that an exported world has done: no call that was born before now, and no tick in the period that
+    /// is given for it. Without a list, that is each tick's present period. A tick that has a last run here keeps that.
+    TakeOver(Option<Vec<(String, Timestamp)>>),
+}
+
+/// What the rows of one part of a load had in the world that they were exported from. It commits with them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Carried {
+    /// All the timers of each row that has any.
+    pub timers: Vec<(RowId, Vec<Timer>)>,
+    /// The players of these rows are owed their disconnect hook, which runs once the game is newer than `game_version`.
+    pub online: Vec<RowId>,
+    pub game_version: u64,
 }
 
 /// A job that may be run again.

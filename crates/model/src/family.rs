@@ -15,7 +15,8 @@ impl HistoryId {
         Self(random % Key::LIMIT / FAMILIES * FAMILIES + self.0 % FAMILIES)
     }
 
-    fn is_related_to(self, other: Self) -> bool {
+    /// Whether the two are one world, or descend from one by restores.
+    pub fn is_related_to(self, other: Self) -> bool {
         self.0 % FAMILIES == other.0 % FAMILIES
     }
 }

@@ -87,6 +87,11 @@ pub trait Logic {
         Edition::LATEST
     }
 
+    /// Whether the game was published with its timers and ticks paused, as while its world is exported or loaded.
+    fn is_paused(&self) -> bool {
+        false
+    }
+
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
     fn last_run_time(&self) -> Duration {
         Duration::ZERO

@@ -43,11 +43,22 @@ pub struct Minter {
     pub cluster: Option<HistoryId>,
 }
 
+/// Keys that one shard of one cluster has minted in a row, whether or not any row still names them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Minted {
+    pub first: Key,
+    pub last: Key,
+    pub cluster: HistoryId,
+}
+
 impl Source {
     /// Its name in a file of shared tables.
     pub const MEMBER: &str = "zonedb:source";
     /// The member of that file which lists the migrations that each table's rows have had.
     pub const MIGRATIONS_MEMBER: &str = "zonedb:migrations";
+    /// The member of that file which has the rows' timers.
+    pub const TIMERS_MEMBER: &str = "zonedb:timers";
 
     /// One whose keys are all its own.
     pub fn of(cluster: HistoryId) -> Self {
@@ -79,12 +90,17 @@ impl Source {
 /// Visits each minted key that a row names: its own, its owner's, and those in its columns at any depth.
 pub fn each_key(table: &Table, key: Option<Key>, cells: &Cells, mut visit: impl FnMut(Key)) {
     let mut visit = |key: Key| {
-        if key.is_minted() && key.0 < Key::LOADED_LIMIT {
+        if is_loadable(&key) {
             visit(key);
         }
     };
     key.into_iter().for_each(&mut visit);
     keys_in_fields(&table.columns, cells, &mut visit);
+}
+
+/// Whether it is a minted key, and one that a load can bring.
+pub fn is_loadable(key: &Key) -> bool {
+    key.is_minted() && key.0 < Key::LOADED_LIMIT
 }
 
 /// Visits every key in these fields, minted or not.

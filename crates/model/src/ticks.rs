@@ -36,6 +36,16 @@ pub enum Schedule {
     EveryRow(Interval, TableId),
 }
 
+impl Schedule {
+    /// The length of a tick's periods. A start hook has none.
+    pub fn period(&self) -> Option<Interval> {
+        match *self {
+            Self::EveryZone(interval) | Self::EveryRow(interval, _) => Some(interval),
+            Self::ZoneStart => None,
+        }
+    }
+}
+
 /// The length of a tick's period, in milliseconds. It is at least 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]

@@ -17,7 +17,7 @@ const LENGTHS_A_RECORD: usize = 4;
 pub(crate) type Cuts = BTreeMap<ShardId, Vec<usize>>;
 
 fn id_of(job: &str, record: usize) -> u64 {
-    record_id(job, &format!("cuts {record}"))
+    record_id(job, format!("cuts {record}"))
 }
 
 impl Operator {

@@ -6,7 +6,7 @@ use zonedb_format::map::Map;
 use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::request::{AroundLoad, Outcome};
-use zonedb_model::minting::{Source, each_key};
+use zonedb_model::minting::{Minted, Minter, Source, each_key, is_loadable};
 use zonedb_model::{Cells, HistoryId, Key, ShardId, TableId, Value, codec};
 
 /// The minted keys that some rows name, by the shard that records them.
@@ -48,6 +48,19 @@ impl IncomingKeys {
         if let Some(table) = map.game.schema.table(table) {
             each_key(table, key, cells, |key| _ = self.add(map, key, source.unwrap_or(&own)));
         }
+    }
+
+    /// The same for the keys that a row's timers name.
+    pub fn add_named(&mut self, map: &Map, keys: &[Key], source: Option<&Source>) {
+        for key in keys.iter().copied().filter(is_loadable) {
+            _ = self.add(map, key, source.unwrap_or(&Source::of(map.world.history)));
+        }
+    }
+
+    /// These need not be free, since no row may name them.
+    pub fn add_range(&mut self, map: &Map, &Minted { first, last, cluster }: &Minted) {
+        let minters = [Minter { from: first, cluster: Some(cluster) }].into();
+        self.add_named(map, &[last], Some(&Source { minters, ..Source::of(map.world.history) }));
     }
 
     /// Returns `None` if nobody has minted the key.

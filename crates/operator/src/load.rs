@@ -13,12 +13,13 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zonedb_format::map::Map;
-use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
-use zonedb_model::{FastSet, NewRow, NodeId, Place, Position, RowId, ShardId, Value};
+use zonedb_format::request::{AroundLoad, Ask, Carried, Load, Outcome};
+use zonedb_format::shard::timers::Timer;
+use zonedb_model::{NewRow, NodeId, Place, Position, RowId, ShardId, Value, codec};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
-const LOAD_BYTES_MAX: usize = 128 << 10;
+pub(crate) const LOAD_BYTES_MAX: usize = 128 << 10;
 /// An owner's rows go in its load, unless they are nearly more than a transaction may write.
 const FAMILY_ROWS_MAX: usize = 48_000;
 const FAMILY_BYTES_MAX: usize = 7 << 20;
@@ -50,12 +51,12 @@ impl Operator {
         let map = self.latest_map().await?;
         let (mut cutter, mut sender) = (Cutter::new(&map, zonedb_net::random()), Sender::new(self, &map));
         for row in rows {
-            if let Some(part) = cutter.push(row)? {
-                sender.send(part, Purpose::ReserveAndMake, Vec::new()).await?;
+            if let Some(part) = cutter.push(row, &[])? {
+                sender.send(part, Purpose::ReserveAndMake, Carried::default()).await?;
             }
         }
         for part in cutter.finish()? {
-            sender.send(part, Purpose::ReserveAndMake, Vec::new()).await?;
+            sender.send(part, Purpose::ReserveAndMake, Carried::default()).await?;
         }
         sender.finish().await
     }
@@ -66,14 +67,13 @@ impl Operator {
         map: &Arc<Map>,
         parts: impl Iterator<Item = Result<(ShardId, Load)>>,
         purpose: Purpose,
-        online: &FastSet<RowId>,
+        carried_by: impl Fn(&Load) -> Carried,
     ) -> Result<u64> {
         let mut sender = Sender::new(self, map);
         for part in parts {
             let (shard, load) = part?;
-            let ids = load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key?)));
-            let online = ids.filter(|id| online.contains(id)).collect();
-            sender.send((shard, load), purpose, online).await?;
+            let carried = carried_by(&load);
+            sender.send((shard, load), purpose, carried).await?;
         }
         sender.finish().await
     }
@@ -126,7 +126,7 @@ impl<'a> Cutter<'a> {
     }
 
     /// Returns the part that had to be cut before this row, if any.
-    pub fn push(&mut self, row: NewRow) -> Result<Option<(ShardId, Load)>> {
+    pub fn push(&mut self, row: NewRow, timers: &[Timer]) -> Result<Option<(ShardId, Load)>> {
         self.count += 1;
         let routed = route(self.map, &row, self.count, &mut self.owner);
         let (shard, is_owned) = routed.map_err(|why| Error::BadRow { number: self.count, why })?;
@@ -137,7 +137,7 @@ impl<'a> Cutter<'a> {
         let lane = &self.lanes[usize::from(shard.0)];
         let part = (lane.rows.len() >= rows || lane.bytes >= bytes).then(|| self.cut(shard)).transpose()?;
         let lane = &mut self.lanes[usize::from(shard.0)];
-        lane.bytes += row.cells.view().bytes().len();
+        lane.bytes += row.cells.view().bytes().len() + timer_bytes(timers);
         lane.rows.push(row);
         Ok(part)
     }
@@ -155,6 +155,10 @@ impl<'a> Cutter<'a> {
         (lane.bytes, lane.parts) = (0, lane.parts + 1);
         Ok((shard, Load { id, rows: std::mem::take(&mut lane.rows) }))
     }
+}
+
+pub(crate) fn timer_bytes(timers: &[Timer]) -> usize {
+    timers.iter().map(|timer| codec::encode(timer).len()).sum()
 }
 
 pub(crate) fn too_many_rows(shard: ShardId) -> Error {
@@ -185,14 +189,6 @@ fn route(
     }
     *owner = row.key.map(|key| RowId::new(row.table, key));
     Ok((shard, false))
-}
-
-fn ask_to_make(load: Load, after: Option<Position>, online: Vec<RowId>, game_version: u64) -> Ask {
-    match (after, online.is_empty()) {
-        (None, true) => Ask::Load(load),
-        (Some(after), true) => Ask::AroundLoad(AroundLoad::Make { load, after }),
-        (_, false) => Ask::AroundLoad(AroundLoad::MakeOnline { load, after, online, game_version }),
-    }
 }
 
 /// Sends each shard's parts one after another.
@@ -226,12 +222,11 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// `online` are those of its rows whose players are owed their disconnect hook.
     async fn send(
         &mut self,
         (shard, load): (ShardId, Load),
         purpose: Purpose,
-        online: Vec<RowId>,
+        carried: Carried,
     ) -> Result<()> {
         let (answered, next) = oneshot::channel();
         let previous = std::mem::replace(&mut self.writers[usize::from(shard.0)], next);
@@ -247,7 +242,7 @@ impl<'a> Sender<'a> {
             let delivery = async {
                 let ask = match purpose {
                     Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
-                    Purpose::MakeHeld => ask_to_make(load, None, online, map.game_version),
+                    Purpose::MakeHeld => Ask::AroundLoad(AroundLoad::Make { load, after: None, carried }),
                     Purpose::Make | Purpose::ReserveAndMake => {
                         let after = match reached {
                             Some(position) => position,
@@ -258,7 +253,7 @@ impl<'a> Sender<'a> {
                                     .1
                             }
                         };
-                        ask_to_make(load, Some(after), online, map.game_version)
+                        Ask::AroundLoad(AroundLoad::Make { load, after: Some(after), carried })
                     }
                 };
                 operator.ask_writer_for_position(shard, ask, &mut writer).await

@@ -13,12 +13,31 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use zonedb_format::map::Map;
-use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
+use zonedb_format::request::{AroundLoad, Carried, HeldJob, Load, Outcome};
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::minting::Source;
-use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, TableId, Value, codec};
+use zonedb_model::{FastMap, FastSet, Faults, Key, NewRow, RowId, ShardId, TableId, Value, codec};
 
-/// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
-pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;
+/// A row from a file, or why there is none.
+pub type ParsedRow = std::result::Result<FileRow, String>;
+
+/// A row, with what it had in the world that it was exported from.
+pub struct FileRow {
+    pub row: NewRow,
+    /// That world, if the file names one.
+    pub source: Option<Source>,
+    pub timers: Vec<Timer>,
+    /// The keys in their arguments.
+    pub timers_keys: Vec<Key>,
+}
+
+impl From<NewRow> for FileRow {
+    fn from(row: NewRow) -> Self {
+        Self { row, source: None, timers: Vec::new(), timers_keys: Vec::new() }
+    }
+}
+
+type Timers = FastMap<RowId, Vec<Timer>>;
 
 /// Rows that the world would all have taken when they were checked.
 pub struct CheckedLoad {
@@ -28,6 +47,8 @@ pub struct CheckedLoad {
     pub missing: u64,
     /// The rows whose players were online at their export. Each gets its disconnect hook after the next publish.
     pub online: FastSet<RowId>,
+    /// The timers that commit with the rows.
+    pub timers: Timers,
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
@@ -74,13 +95,13 @@ impl Operator {
         let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
         let mut online = FastSet::default();
         let rows = rows.inspect(|(_, row)| {
-            if let Ok((row, Some(Source { online: true, .. }))) = row
+            if let Ok(FileRow { row, source: Some(Source { online: true, .. }), .. }) = row
                 && map.game.schema.presence == Some(row.table)
             {
                 online.extend(row.key.map(|key| RowId::new(row.table, key)));
             }
         });
-        let (spool, keys, count) = read(&map, id, rows)?;
+        let (spool, keys, timers, count) = read(&map, id, rows)?;
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
         let records = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
@@ -88,6 +109,7 @@ impl Operator {
             count,
             missing: 0,
             online,
+            timers,
             map,
             job,
             file: records,
@@ -109,7 +131,7 @@ impl Operator {
         }
         self.check_keys(&load.map, &load.keys).await?;
         load.missing =
-            self.send_parts(&load.map, load.spool.parts(), Purpose::Try, &FastSet::default()).await?;
+            self.send_parts(&load.map, load.spool.parts(), Purpose::Try, |_| Carried::default()).await?;
         if let Some([_, migrations]) = load.file.filter(|_| load.is_known_by_file && load.missing > 0)
             && !self.holds(&load, migrations).await?
         {
@@ -153,7 +175,15 @@ impl Operator {
     /// Makes the missing rows of a load that has begun. It is not one transaction: after an error, some of them are there.
     pub async fn finish_load(&self, load: &CheckedLoad) -> Result<()> {
         let purpose = if load.job.is_some() { Purpose::MakeHeld } else { Purpose::Make };
-        self.send_parts(&load.map, load.spool.parts(), purpose, &load.online).await.map(drop)
+        let carried_by = |part: &Load| {
+            let ids = part.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key?)));
+            Carried {
+                timers: ids.clone().filter_map(|id| Some((id, load.timers.get(&id)?.clone()))).collect(),
+                online: ids.filter(|id| load.online.contains(id)).collect(),
+                game_version: load.map.game_version,
+            }
+        };
+        self.send_parts(&load.map, load.spool.parts(), purpose, carried_by).await.map(drop)
     }
 
     /// A zone agrees to any digest for a job that it does not hold.
@@ -187,28 +217,37 @@ fn job_id(name: &str) -> u64 {
 }
 
 /// The id under which a zone holds one more fact about the job with this name.
-pub(crate) fn record_id(name: &str, kind: &str) -> u64 {
-    Load::job_of(first_word(&digest::digest(&SHA256, format!("{name}\0{kind}").as_bytes())))
+pub(crate) fn record_id(name: &str, kind: impl AsRef<[u8]>) -> u64 {
+    Load::job_of(first_word(&digest::digest(&SHA256, &[name.as_bytes(), b"\0", kind.as_ref()].concat())))
 }
 
 fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
     ShardId((job.id % map.world.grid.zone_count() as u64) as u16)
 }
 
-/// Returns the parts, the keys that the rows name, and the number of rows.
+/// Returns the parts, the keys that the rows name, their timers, and the number of rows.
 fn read(
     map: &Map,
     job: u64,
     rows: impl Iterator<Item = (u64, ParsedRow)>,
-) -> Result<(Spool, IncomingKeys, u64)> {
+) -> Result<(Spool, IncomingKeys, Timers, u64)> {
     let (mut cutter, mut spool) = (Cutter::new(map, job), Spool::new()?);
     let (mut keys, mut ids, mut count) = (IncomingKeys::default(), FastSet::default(), 0);
+    let mut all_timers = Timers::default();
     let mut take = |row: ParsedRow| {
         count += 1;
-        let (row, source) = row.map_err(|why| Error::BadRow { number: count, why })?;
+        let FileRow { row, source, timers, timers_keys } =
+            row.map_err(|why| Error::BadRow { number: count, why })?;
         let (table, key) = (row.table, row.key);
         keys.add_row(map, table, key, &row.cells, source.as_ref());
-        cutter.push(row)?.into_iter().try_for_each(|part| spool.push(part))?;
+        keys.add_named(map, &timers_keys, source.as_ref());
+        cutter.push(row, &timers)?.into_iter().try_for_each(|part| spool.push(part))?;
+        if !timers.is_empty() {
+            let why = "a row that has timers needs its key".into();
+            let id = RowId::new(table, key.ok_or(Error::BadRow { number: count, why })?);
+            spool.hash.update(&codec::encode(&(id, &timers)));
+            all_timers.insert(id, timers);
+        }
         if let Some(key) = key.filter(|key| !ids.insert(RowId::new(table, *key))) {
             let why = format!("an earlier row of its table has the key {key} too");
             return Err(Error::BadRow { number: count, why });
@@ -227,7 +266,7 @@ fn read(
     faults.finish().map_err(Error::Failed)?;
     cutter.finish()?.into_iter().try_for_each(|part| spool.push(part))?;
     spool.file.flush().map_err(no_spool)?;
-    Ok((spool, keys, count))
+    Ok((spool, keys, all_timers, count))
 }
 
 impl Spool {

@@ -90,6 +90,10 @@ impl Engine {
         self.save();
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.program.pause().is_some()
+    }
+
     pub fn edition(&self) -> Edition {
         self.program.edition
     }

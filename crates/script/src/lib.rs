@@ -47,10 +47,10 @@ mod watchdog;
 pub use budget::TimeLimit;
 pub use loading::begin_loading;
 pub use migrate::may_follow;
-pub use program::{Bundle, code_checksum, is_at_rest, with_edition};
+pub use program::{Bundle, code_checksum, pause_of, with_edition};
 pub use runtime::Observer;
 pub use signatures::Signatures;
-pub use sources::{Sources, read_text};
+pub use sources::{Pause, Sources, read_text};
 pub use strip::to_javascript;
 pub use succession::{Waivers, World, check_succession};
 pub use watchdog::clock_of_this_thread;
@@ -58,9 +58,10 @@ pub use watchdog::clock_of_this_thread;
 use declare::Purpose;
 use engine::Engine;
 use program::{Lineage, Program};
+use std::collections::BTreeMap;
 use zonedb_model::TableId;
 use zonedb_model::logic::Logic;
-use zonedb_model::schema::Game;
+use zonedb_model::schema::{Field, Game};
 
 /// The example game's source.
 pub const DRIFTMERE: &str = include_str!("../../../games/driftmere/index.ts");
@@ -137,6 +138,24 @@ fn lineage_of(game: &Game) -> Lineage {
     // A schema does not list handlers, so only running the game finds their parameters.
     let signatures = examine(game).map_or_else(|_| Signatures::of(game), |declared| declared.signatures);
     Lineage { signatures, has_rounded_floats: !game.program.is_empty() }
+}
+
+/// What a game has for the work that is stored beside its rows. Its schema does not say that.
+#[derive(Default)]
+pub struct Handlers {
+    /// The parameters of each handler that a timer can run, by each of its names.
+    pub params: BTreeMap<String, Vec<Field>>,
+    pub has_disconnect: bool,
+}
+
+impl Handlers {
+    /// A game that cannot be run has no handlers, and may have the hook.
+    pub fn of(game: &Game) -> Self {
+        let Ok(declared) = examine(game) else { return Self { has_disconnect: true, ..Self::default() } };
+        let handlers = declared.handlers.into_iter().filter(|it| !it.is_request);
+        let params = handlers.map(|it| (it.name, it.params)).collect();
+        Self { params, has_disconnect: declared.disconnect.is_some() }
+    }
 }
 
 /// The handlers of `old` that `new` would fail or misread the messages and timers of, each with why.

@@ -7,7 +7,7 @@ pub(crate) use stored::{pack, unpack};
 
 use crate::module::Module;
 use crate::signatures::Signatures;
-use crate::sources::{self, AT_REST_ENTRY, Links, Sources};
+use crate::sources::{self, Links, Pause, Sources};
 use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -33,19 +33,23 @@ pub(crate) struct Lineage {
     pub has_rounded_floats: bool,
 }
 
-/// A checksum of a game's own JavaScript. It is the same in every world, and whether or not the game is at rest.
+/// A checksum of a game's own JavaScript. It is the same in every world, and whether or not the game is paused.
 pub fn code_checksum(game: &Game) -> Option<u32> {
     let (program, _) = unpack(&game.program).ok()?;
-    let own = program.modules.iter().filter(|(name, _)| *name != AT_REST_ENTRY);
+    let own = program.modules.iter().filter(|(name, _)| Pause::of_entry(name).is_none());
     Some(crc32fast::hash(&zonedb_model::codec::encode(&Vec::from_iter(own.map(|(_, it)| &it.code)))))
 }
 
-/// Whether a game was made by [`Sources::at_rest`].
-pub fn is_at_rest(game: &Game) -> bool {
-    unpack(&game.program).is_ok_and(|(program, _)| program.entry == AT_REST_ENTRY)
+/// What was given to [`Sources::paused`], if that has made this game.
+pub fn pause_of(game: &Game) -> Option<Pause> {
+    unpack(&game.program).ok()?.0.pause()
 }
 
 impl Program {
+    pub fn pause(&self) -> Option<Pause> {
+        Pause::of_entry(&self.entry)
+    }
+
     pub fn build(sources: &Sources) -> Result<Self, String> {
         if sources.bytes() > SOURCE_LIMIT_BYTES + sources.wrapper_bytes {
             let advice = "keep data in tables, and import only the part of a package that the game uses";

@@ -198,16 +198,11 @@ impl Logic for Runtime {
             let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
             if let Entry::Tick(_) | Entry::ZoneStart { .. } = entry {
                 let elapsed = convert.to_js(&args.get(ColumnId(0)).unwrap_or_default())?;
-                let returned = match run.own_row()? {
+                match run.own_row()? {
                     Some(row) => raw.call(function, [ctx, &row, &elapsed])?,
                     None => raw.call(function, [ctx, &elapsed])?,
                 };
-                // See `Sources::at_rest`.
-                return Ok(if raw::identity(&returned) == raw::identity(ctx) {
-                    Value::Bool(true)
-                } else {
-                    Value::Null
-                });
+                return Ok(Value::Null);
             }
             let args = convert.arguments(&routine.params, args)?;
             let returned = match &third {
@@ -238,6 +233,10 @@ impl Logic for Runtime {
 
     fn edition(&self) -> Edition {
         self.engine.edition()
+    }
+
+    fn is_paused(&self) -> bool {
+        self.engine.is_paused()
     }
 
     fn has_presence_hooks(&self) -> bool {

@@ -35,6 +35,7 @@ mod shard;
 
 mod restore;
 
+pub use admin::loads::check_timers;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;

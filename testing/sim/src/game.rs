@@ -140,6 +140,10 @@ impl Logic for Shared {
         self.0.borrow().edition()
     }
 
+    fn is_paused(&self) -> bool {
+        self.0.borrow().is_paused()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.0.borrow().has_presence_hooks()
     }

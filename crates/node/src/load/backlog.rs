@@ -297,6 +297,9 @@ impl Queue for CallerQueue {
 
 /// About how much memory a request takes.
 pub fn size(request: &Request) -> usize {
+    let load_bytes = |load: &zonedb_format::request::Load| -> usize {
+        load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
+    };
     size_of::<Request>()
         + match &request.ask {
             Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),
@@ -304,10 +307,12 @@ pub fn size(request: &Request) -> usize {
                 name.len() + args.view().bytes().len()
             }
             Ask::Call(call) => call.args.view().bytes().len(),
-            Ask::Load(load)
-            | Ask::AroundLoad(
-                AroundLoad::Try(load) | AroundLoad::Make { load, .. } | AroundLoad::MakeOnline { load, .. },
-            ) => load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum(),
+            Ask::Load(load) | Ask::AroundLoad(AroundLoad::Try(load)) => load_bytes(load),
+            Ask::AroundLoad(AroundLoad::Make { load, carried, .. }) => {
+                let timers = carried.timers.iter().flat_map(|(_, timers)| timers);
+                load_bytes(load)
+                    + timers.map(|it| size_of_val(it) + it.args.view().bytes().len()).sum::<usize>()
+            }
             Ask::Locate(_)
             | Ask::Head(_)
             | Ask::Close(..)

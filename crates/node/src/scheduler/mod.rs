@@ -237,6 +237,10 @@ impl Logic for Scheduler {
         self.logic.edition()
     }
 
+    fn is_paused(&self) -> bool {
+        self.logic.is_paused()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.logic.has_presence_hooks()
     }

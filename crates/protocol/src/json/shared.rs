@@ -16,6 +16,7 @@ struct Tables<'a> {
     rows: BTreeMap<String, Vec<&'a RawValue>>,
     source: Option<Source>,
     migrations: Option<BTreeMap<String, Vec<String>>>,
+    timers: Option<&'a RawValue>,
 }
 
 impl<'de> Deserialize<'de> for Tables<'de> {
@@ -41,6 +42,10 @@ impl<'de> Visitor<'de> for Tables<'de> {
                 self.migrations = Some(entries.next_value()?);
                 continue;
             }
+            if name == Source::TIMERS_MEMBER && self.timers.is_none() {
+                self.timers = Some(entries.next_value()?);
+                continue;
+            }
             if self.rows.contains_key(&name) {
                 return Err(de::Error::custom(format!("the table `{name}` is named twice")));
             }
@@ -64,6 +69,8 @@ pub struct SharedRows<'a> {
     pub destination: Destination,
     /// The migrations in which an export may differ from that world.
     pub ignored_migrations: Vec<String>,
+    /// The JSON of the timers that each export gives its rows.
+    pub timers: Vec<String>,
 }
 
 impl<'a> SharedRows<'a> {
@@ -73,13 +80,15 @@ impl<'a> SharedRows<'a> {
             contents: Contents::default(),
             destination: Destination::UNKNOWN,
             ignored_migrations: Vec::new(),
+            timers: Vec::new(),
         }
     }
 
     pub fn add_json(&mut self, text: &str) -> Result<(), String> {
-        let Tables { rows: tables, source, migrations } = serde_json::from_str(text).map_err(|error| {
-            format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
-        })?;
+        let Tables { rows: tables, source, migrations, timers } =
+            serde_json::from_str(text).map_err(|error| {
+                format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
+            })?;
         if source.is_some() || migrations.is_some() {
             let mut migrations = migrations.unwrap_or_default();
             let origin = self.destination.origin_of(source.as_ref());
@@ -90,6 +99,7 @@ impl<'a> SharedRows<'a> {
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
             return Err("only one of the files may be an export".into());
         }
+        self.timers.extend(timers.map(|json| json.get().to_owned()));
         let (schema, line_ends) =
             (self.schema, Vec::from_iter(text.match_indices('\n').map(|(_, end)| end.as_ptr())));
         for (name, rows) in tables {

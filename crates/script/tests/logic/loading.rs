@@ -3,8 +3,7 @@
 use crate::{World, assert_says};
 use std::task::Poll;
 use std::time::Duration;
-use zonedb_model::logic::Entry;
-use zonedb_model::{Cells, Key, RowId, TableId, Value};
+use zonedb_model::Value;
 use zonedb_script::{DRIFTMERE, Sources, begin_loading};
 
 #[test]
@@ -35,19 +34,4 @@ fn a_slow_game_runs_on_the_thread_that_asked_for_it_and_is_held_to_its_limits() 
         assert_says(world.call(name, []), &[reason, ".ts:"]);
         assert_eq!(world.call("turns", []), Ok(Value::Int(2_000_000)));
     }
-}
-
-/// Bug weigh-1. A tick whose value is true is logged although it changes nothing.
-#[test]
-fn a_game_at_rest_logs_only_its_slow_ticks() {
-    let sources = zonedb_script::Sources::single(&format!(
-        "{} import {{ everyZone }} from 'zonedb';
-        export const fast = everyZone(50, () => {{}}), daily = everyZone(86400000, () => {{}});",
-        crate::HEAD
-    ));
-    let schema = zonedb_script::compile(&sources, None).unwrap().schema;
-    let mut world = crate::World::of(&zonedb_script::compile(&sources.at_rest(&schema), None).unwrap());
-    let values = ["fast", "daily"]
-        .map(|name| world.run(RowId::new(TableId(0), Key(0)), Entry::Tick(name), &Cells::default()));
-    assert_eq!(values, [Ok(Value::Null), Ok(Value::Bool(true))]);
 }

@@ -3,33 +3,36 @@
 //! A job that is sent again makes only the rows that are missing.
 
 use super::jobs;
-use crate::limits::shorten;
+use crate::limits::{HANDLER_NAME_BYTES, SHORTEST_DELAY, TIMER_SPANS_MAX, TIMERS_PER_ROW, shorten};
 use crate::outputs::Held;
 use crate::presence::leases;
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
+use crate::writer::agenda::NEVER;
 use std::sync::Arc;
 use zonedb_format::log::Cause;
-use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
+use zonedb_format::request::{Answer, AroundLoad, Carried, Decline, Load, Outcome};
 use zonedb_format::shard::row_metadata::Trail;
 use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::ticks::LastRun;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Host;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Key, Position, RowId, Value, codec, rare};
+use zonedb_model::{Key, Position, RowId, Timestamp, Value, codec, rare};
 
 pub fn serve_load(tx: Transaction, schema: &Schema, load: &Load) -> Held {
-    make(tx, schema, load, None, |_| {})
+    make(tx, schema, load, None, &Carried::default())
 }
 
-/// For `after`, see [`AroundLoad::Make`]. `prepare` runs only if the rows are made, and before any of them departs.
+/// For `after`, see [`AroundLoad::Make`].
 fn make(
     mut tx: Transaction,
     schema: &Schema,
     load: &Load,
     after: Option<Position>,
-    prepare: impl FnOnce(&mut Transaction),
+    carried: &Carried,
 ) -> Held {
     let system_state = &tx.state.system_state;
     if jobs::last_part(system_state, load.id).is_none()
@@ -43,11 +46,11 @@ fn make(
         let shard = tx.state.id;
         return tx.reply(Ok(Answer::Done { shard, position, outcome: done }));
     }
-    let outcome = match plan_load(&mut tx, schema, load) {
+    let outcome = match plan_load(&mut tx, schema, load, &carried.timers) {
         Ok(plan) if tx.overloads(&plan) => return tx.reply(Err(Decline::Overloaded)),
         Ok(plan) => {
             revive_trails(&mut tx, load);
-            prepare(&mut tx);
+            carried.online.iter().for_each(|row| leases::open_loaded(&mut tx, *row, carried.game_version));
             tx.carry_out(plan, schema);
             done
         }
@@ -62,14 +65,12 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
     let outcome = match *step {
         AroundLoad::Try(ref load) if made_by(&tx, load).is_some() => Ok(Value::Int(0)),
         AroundLoad::Try(ref load) => {
-            plan_load(&mut tx, schema, load).map(|_| Value::Int(load.rows.len() as i64))
+            plan_load(&mut tx, schema, load, &[]).map(|_| Value::Int(load.rows.len() as i64))
         }
-        AroundLoad::Make { ref load, after } => return make(tx, schema, load, Some(after), |_| {}),
-        AroundLoad::MakeOnline { ref load, after, ref online, game_version } => {
-            let prepare = |tx: &mut Transaction| {
-                online.iter().for_each(|row| leases::open_loaded(tx, *row, game_version))
-            };
-            return make(tx, schema, load, after, prepare);
+        AroundLoad::Make { ref load, after, ref carried } => return make(tx, schema, load, after, carried),
+        AroundLoad::TakeOver(ref ticks) => {
+            take_over(&mut tx, schema, ticks.as_deref());
+            Ok(Value::Null)
         }
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
@@ -93,6 +94,53 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
         }
     };
     tx.answer(Cause::Upkeep, outcome.map_or_else(|why| Outcome::Rejected(shorten(why)), Outcome::Committed))
+}
+
+/// See [`AroundLoad::TakeOver`].
+fn take_over(tx: &mut Transaction, schema: &Schema, ran: Option<&[(String, Timestamp)]>) {
+    tx.note(SystemChange::Forgotten(tx.wall.max(tx.state.system_state.forgotten)));
+    for tick in schema.ticks() {
+        let is_new = !tx.state.is_shared() && tx.state.system_state.tick_index(&tick.name).is_none();
+        let Some(interval) = tick.schedule.period().filter(|_| is_new) else { continue };
+        // A tick that has not run gets a record too, so that a later load without a list leaves its period alone.
+        let earlier = Timestamp(tx.wall.0.saturating_sub(interval.duration().as_micros() as u64));
+        let listed =
+            |ran: &[(String, Timestamp)]| ran.iter().find(|it| it.0 == tick.name).map_or(earlier, |it| it.1);
+        let period = interval.period_at(ran.map_or(tx.wall, listed));
+        tx.note(SystemChange::TickRan(LastRun { name: tick.name.clone(), period, row: RowId::LAST }));
+    }
+}
+
+/// Fails unless a game could have left one row with these timers. The error is a sentence for an operator.
+pub fn check_timers(timers: &[Timer]) -> Result<(), String> {
+    if timers.len() > TIMERS_PER_ROW {
+        return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
+    }
+    for (index, Timer { handler, due, repeat_micros, unfired, payer, .. }) in timers.iter().enumerate() {
+        let bounds = Vec::from_iter(unfired.iter().flat_map(|(from, to)| [*from, *to]));
+        let are_spans = bounds.is_sorted() && bounds.first() <= Some(due) && bounds.last() == Some(&NEVER);
+        let why = if handler.len() > HANDLER_NAME_BYTES {
+            "has too long a name"
+        } else if timers[..index].iter().any(|other| other.handler == *handler) {
+            "is given twice, but a row has one timer for each handler"
+        } else if *due < Timestamp::default() + SHORTEST_DELAY
+            || timers[..index].iter().any(|it| it.due > *due)
+        {
+            "has no valid time"
+        } else if repeat_micros.is_some_and(|micros| u128::from(micros) < SHORTEST_DELAY.as_micros()) {
+            "has an interval of less than a millisecond"
+        } else if repeat_micros.is_some() && payer.is_some() {
+            "repeats, so it can have no payer"
+        } else if !unfired.is_empty()
+            && (repeat_micros.is_none() || unfired.len() > TIMER_SPANS_MAX || !are_spans)
+        {
+            "has `unfired` times that do not fit it: delete those"
+        } else {
+            continue;
+        };
+        return Err(format!("its timer for `{handler:.64}` {why}"));
+    }
+    Ok(())
 }
 
 /// Where this shard's counter must be, if it is never to mint this key. It passes over claimed keys by itself.
@@ -128,7 +176,12 @@ fn revive_trails(tx: &mut Transaction, load: &Load) {
     }
 }
 
-fn plan_load(tx: &mut Transaction, schema: &Schema, load: &Load) -> Result<Plan, String> {
+fn plan_load(
+    tx: &mut Transaction,
+    schema: &Schema,
+    load: &Load,
+    timers: &[(RowId, Vec<Timer>)],
+) -> Result<Plan, String> {
     // A row without a key must not be given that of a later row.
     let beyond = load.rows.iter().filter_map(|row| row.key).map(|key| count_after(tx, key)).max();
     let skipped = beyond.unwrap_or_default().saturating_sub(tx.state.system_state.minted);
@@ -144,6 +197,11 @@ fn plan_load(tx: &mut Transaction, schema: &Schema, load: &Load) -> Result<Plan,
             Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
             key => _ = draft.insert(row.table, key, row.cells.clone())?,
         }
+    }
+    for (row, timers) in timers {
+        draft.get(*row).ok_or_else(|| format!("the row {} has timers, but is not there", row.key()))?;
+        check_timers(timers)?;
+        draft.effects.timers.insert(*row, timers.clone());
     }
     let effects = draft.effects;
     // They may be row transfers that took their owner past what it may own, and any number of rows may wait for them.

@@ -8,10 +8,9 @@ use crate::state::State;
 use std::collections::BTreeMap;
 use zonedb_format::log::Batch;
 use zonedb_format::minting::KeySpan;
-use zonedb_format::shard::mail::{Content, DeferredTask, Envelope};
-use zonedb_format::shard::row_metadata::RowMetadata;
+use zonedb_format::shard::mail::{DeferredTask, Envelope};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::{FastMap, FastSet, Position, Row, RowId, Seq, ShardId, Stamp, codec};
+use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,21 +92,6 @@ impl Shard {
                 state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
             }
         }
-    }
-
-    /// The players who have had their connect hook, and are owed their disconnect hook. `shards` are as for
-    /// [`Shard::rows_at_cut`].
-    pub fn online_at_cut(shards: &[Self]) -> FastSet<RowId> {
-        let mut online = FastSet::default();
-        for state in shards.iter().map(Self::state) {
-            online.extend(state.system_state.leases.iter().filter(|(_, it)| it.online).map(|(row, _)| *row));
-            for envelope in under_way(shards, state) {
-                let Content::Bundle { rows, .. } = &*envelope.content else { continue };
-                let is_online = |it: &&RowMetadata| it.extras.leases.as_ref().is_some_and(|it| it.online);
-                online.extend(rows.iter().map(|(_, metadata)| metadata).filter(is_online).map(|it| it.id));
-            }
-        }
-        online
     }
 
     /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its

@@ -26,7 +26,7 @@ use zonedb_model::{CallId, RowId, Timestamp, rare};
 
 pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timestamp) -> Option<Timestamp> {
     let deferred_task = state.system_state.deferred_tasks.front().map(|_| Timestamp(0));
-    let timer = writer.agenda.next_deadline(wall);
+    let timer = writer.agenda.next_deadline(wall).filter(|_| !writer.is_paused);
     let leases = (!state.system_state.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
     let is_waiting = !state.system_state.parked.is_empty() || !state.system_state.detained.is_empty();
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
@@ -37,7 +37,7 @@ pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timest
         timer,
         delayed,
         sweep,
-        ticks.next_deadline(wall),
+        ticks.next_deadline(wall, writer.is_paused),
         leases,
         parked,
         writer.waits.next_deadline(wall),
@@ -73,7 +73,8 @@ pub fn tick(
     if !writer.ticks_go_first {
         run_deferred_tasks_and_timers(state, writer, context);
     }
-    let is_due = ticks.next_deadline(context.wall).is_some_and(|due| due <= context.wall);
+    let is_due =
+        !writer.is_paused && ticks.next_deadline(context.wall, false).is_some_and(|due| due <= context.wall);
     let has_waited = is_due && run_ticks(state, writer, ticks, context) == 0;
     if std::mem::replace(&mut writer.ticks_go_first, has_waited) {
         run_deferred_tasks_and_timers(state, writer, context);
@@ -177,6 +178,7 @@ pub fn fire_timer_before(
     let fires = writer.agenda.due(state, row).is_some_and(is_overdue)
         && state.system_state.trails.get(&addressee).is_some_and(|trail| is_turn_of_timer(trail.hops))
         && !state.is_busy()
+        && !writer.is_paused
         && writer.may_fire_timer(state, context, row);
     if fires {
         rare!("shard: a timer goes before a message");
@@ -186,7 +188,7 @@ pub fn fire_timer_before(
 
 /// The row whose timer is the first that is due.
 fn due_timer(writer: &Writer, wall: Timestamp) -> Option<RowId> {
-    writer.agenda.first().filter(|(due, _)| *due <= wall).map(|(_, row)| row)
+    writer.agenda.first().filter(|(due, _)| *due <= wall && !writer.is_paused).map(|(_, row)| row)
 }
 
 fn run_deferred_task(mut tx: Transaction, context: &mut Context, deferred_task: &DeferredTask, turn: Turn) {

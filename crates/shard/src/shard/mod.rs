@@ -288,6 +288,7 @@ impl Shard {
             stays: Default::default(),
             timers_go_first: false,
             ticks_go_first: false,
+            is_paused: false,
             followed_game: 0,
             edition: Edition::LATEST,
             tick_health: TickHealth::default(),
@@ -346,6 +347,8 @@ impl Shard {
     pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
         let (state, writer, ticks) = self.ticking();
         if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
+            // The next input says whether the new game is paused too.
+            writer.is_paused = false;
             ticks.reschedule(state, schema);
             writer.tick_health.forget();
             writer.end_all_rests(state);
@@ -669,6 +672,7 @@ impl Shard {
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
         writer.edition = context.logic.edition();
+        writer.is_paused = context.logic.is_paused();
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
     }

@@ -1,7 +1,7 @@
 //! The logic that runs by the clock: timers on rows, ticks and start hooks.
 
 pub mod firing;
-mod gaps;
+pub mod gaps;
 mod runaways;
 mod tick_pace;
 pub mod ticks;

@@ -142,9 +142,10 @@ impl Ticks {
         }
     }
 
-    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+    /// A pause holds the ticks, but not the start hooks.
+    pub fn next_deadline(&self, wall: Timestamp, is_paused: bool) -> Option<Timestamp> {
         let start = self.starts.front().map(|_| if self.is_starting(wall) { wall } else { self.start_at });
-        self.ticks.iter().map(|tick| tick.due(wall)).chain(start).min()
+        self.ticks.iter().filter(|_| !is_paused).map(|tick| tick.due(wall)).chain(start).min()
     }
 }
 
@@ -423,9 +424,8 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
     if ended.is_none() && Bug::EndTickAtException.is_planted() {
         *interval = Interval(1 << 40);
     }
-    let Some((value, plan)) = ended else { return };
-    // A run whose value is true uses up its period even if it changes nothing, as while another world's rows are loaded.
-    if !matches!(value, Value::Bool(true)) && plan.changes_nothing(tx.state, &tx.writer.agenda) {
+    let Some((_, plan)) = ended else { return };
+    if plan.changes_nothing(tx.state, &tx.writer.agenda) {
         return;
     }
     let period = tick.period.expect("a pass has a period");

@@ -65,6 +65,8 @@ pub struct Writer {
     /// The version of the game that `borders`, `unmigrated` and the schedule of ticks were made for.
     pub followed_game: u64,
     pub edition: Edition,
+    /// See [`zonedb_model::logic::Logic::is_paused`].
+    pub is_paused: bool,
     pub tick_health: TickHealth,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,

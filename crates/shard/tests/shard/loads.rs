@@ -71,7 +71,11 @@ fn a_load_that_has_been_forgotten_does_not_run_again() {
     let mut world = World::default();
     let make = |world: &mut World, id, rows| {
         let after = world.zone(A).writer.position();
-        Ask::AroundLoad(AroundLoad::Make { load: Load { id, rows }, after })
+        Ask::AroundLoad(AroundLoad::Make {
+            load: Load { id, rows },
+            after: Some(after),
+            carried: Default::default(),
+        })
     };
     let first = make(&mut world, 0, vec![NewRow { key: None, ..item(0, middle(A)) }]);
     let done = world.ask(A, first.clone());

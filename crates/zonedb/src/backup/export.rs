@@ -4,8 +4,12 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::export_folder::ExportFolder;
+use super::export_holdings::Holdings;
 use super::{When, blocking, store};
 use crate::operate::claims::{CLAIMS_FILE, Claims};
+use crate::operate::load::KEYS_FILE;
+use crate::operate::timers::SharedTimers;
+use crate::operate::{dead_letters, log_json};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
@@ -22,13 +26,17 @@ use zonedb_model::minting::Source;
 use zonedb_model::schema::{Field, Revision, Schema, Table};
 use zonedb_model::{Cells, ColumnSet, Row, ShardId};
 use zonedb_protocol::json::{field_value_to_json, row_to_json};
+use zonedb_script::Signatures;
 use zonedb_server::access::Access;
 use zonedb_server::node::RUN_LIMIT;
-use zonedb_server::printing::json_line;
+use zonedb_server::printing::{json_line, one_line};
 use zonedb_shard::{Limits, Shard};
 
 /// An export of the present gives up once the same thing has held it up for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// It tries later moments for this long, while each has something that it cannot carry.
+const QUIET_WITHIN: Duration = Duration::from_secs(3);
 
 /// The file for the rows whose migration fails. No table's file has this ending.
 const UNMIGRATED: &str = "unmigrated.ndjson";
@@ -45,7 +53,12 @@ A line's `claim` says which account has its key. FOLDER/claims.ndjson has the cl
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
-All the tables are of one moment. A line has `online` if its player was. Timers and messages under way are not exported.";
+All the tables are of one moment. A line has its row's `timers`, `online` if its player was, and under `ticks` the period
+in which each slow tick last ran. FOLDER/keys.ndjson lists the keys that the world has generated, and
+FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
+The export is refused if the world has work that no file carries: a message or an exchange under way, a timer that has
+lost its handler, a start hook that has yet to succeed, or an online player without a row. --rows-only and --tables
+are not refused for that, but --tables then marks its lines `incomplete`, and no world that is being moved takes them.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -59,6 +72,9 @@ pub struct Args {
     /// The tables to write, separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     tables: Vec<String>,
+    /// Write only the rows, for analysis, whatever else the world holds. A world that loads them gets none of the rest.
+    #[arg(long)]
+    rows_only: bool,
     /// Read the backup in this folder or s3:// URL, and not the running cluster.
     #[arg(long, value_name = "LOCATION")]
     from: Option<String>,
@@ -69,40 +85,56 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let store = match &args.from {
-        Some(location) => store::open(location, false)?,
-        None => copy_present(&args.access).await?,
-    };
-    blocking(move || {
-        let backup = args.when.open(&*store)?;
-        let restored = backup.restore(args.when.target())?;
-        restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-        // A damaged record of commands is no reason to withhold the rows.
-        let parent = backup.commands().map(|commands| Command::restored_from(&commands));
-        let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
-        let count = write_tables(&restored, family, &args)?;
-        warn_of_online(&restored.shards);
-        println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
-        Ok(())
-    })
-    .await
+    let (args, began) = (Arc::new(args), Instant::now());
+    loop {
+        let store = match &args.from {
+            Some(location) => store::open(location, false)?,
+            None => copy_present(&args.access).await?,
+        };
+        let shared_args = args.clone();
+        let obstacles = blocking(move || export(&*store, &shared_args)).await?;
+        if obstacles.is_empty() {
+            return Ok(());
+        }
+        let first =
+            if args.from.is_some() { " Restore that moment, and export the restored world." } else { "" };
+        ensure!(
+            args.from.is_none() && began.elapsed() < QUIET_WITHIN,
+            "nothing was exported, because another world could not take over all of this one's work.{first}{}\nTo \
+             get only the rows, as for analysis, give --rows-only",
+            list(&obstacles)
+        );
+    }
 }
 
-fn warn_of_online(shards: &[Shard]) {
-    let mut online = Shard::online_at_cut(shards);
-    if let count @ 1.. = online.len() {
+fn list(sentences: &[String]) -> String {
+    sentences.iter().map(|sentence| format!("\n  {}.", one_line(sentence))).collect()
+}
+
+/// Returns what keeps it from exporting the whole world at this moment, if anything does.
+fn export(store: &dyn Store, args: &Args) -> Result<Vec<String>> {
+    let backup = args.when.open(store)?;
+    let restored = backup.restore(args.when.target())?;
+    let holdings = if args.rows_only { Holdings::default() } else { Holdings::of(&restored) };
+    if args.tables.is_empty() && !holdings.obstacles.is_empty() {
+        return Ok(holdings.obstacles);
+    }
+    restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    // A damaged record of commands is no reason to withhold the rows.
+    let parent = backup.commands().map(|commands| Command::restored_from(&commands));
+    let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
+    let count = write_tables(&restored, &holdings, family, args)?;
+    if !holdings.obstacles.is_empty() {
+        eprintln!("warning: these tables lack some of the world's work.{}", list(&holdings.obstacles));
+    }
+    if let count @ 1.. = holdings.online.len() {
         eprintln!(
             "warning: {count} players were online. A world that loads their rows runs `onDisconnect` for them only if it was \
              published with --for-load"
         );
-        Shard::rows_at_cut(shards).for_each(|row| _ = online.remove(&row.id));
     }
-    if let count @ 1.. = online.len() {
-        eprintln!(
-            "warning: {count} of them have no row, so no other world will run that hook. To move a world, stop its gateways, \
-             and export it again until this warning has gone"
-        );
-    }
+    println!("Exported {count} rows as of {} to {}.", show_time(restored.time), args.folder.display());
+    Ok(Vec::new())
 }
 
 /// A backup with one restore point, which has everything that was committed before this was called.
@@ -137,7 +169,7 @@ async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
 }
 
 /// Returns how many rows it wrote.
-fn write_tables(restored: &Restored, family: Family, args: &Args) -> Result<usize> {
+fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: &Args) -> Result<usize> {
     let (schema, names) = (&restored.game.schema, &args.tables);
     let stored = || schema.declared_tables().filter(|table| !table.is_event());
     for name in names {
@@ -168,22 +200,35 @@ fn write_tables(restored: &Restored, family: Family, args: &Args) -> Result<usiz
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let game = zonedb_script::code_checksum(&restored.game).filter(|_| schema.has_tags());
     let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family, game));
-    let mut shared_source = minters.plain_source();
+    let (mut shared_source, mut shared_timers) = (minters.plain_source(), Vec::new());
+    let is_whole = names.is_empty() && !args.rows_only;
+    let dead = if is_whole { write_past(restored, &minters, &mut folder)? } else { 0 };
     for table in tables {
         let rows = &mut rows[usize::from(table.id.0)];
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
         let migrations = schema.exported_past(table.id);
         shared_migrations.extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
-        folder.write(&file_name(table), |out| write_table(schema, table, rows, &minters, &claims, out))?;
+        folder.write(&file_name(table), |out| {
+            write_table(schema, table, rows, (&minters, &claims, holdings), out)
+        })?;
         count += rows.len();
         if schema.is_shared(table.id) {
-            shared_source.minters.extend(rows.iter().flat_map(|row| minters.source(table, row).minters));
+            for row in rows.iter() {
+                let (timers, named) = holdings.timers_of(schema, row.id);
+                shared_source.minters.extend(minters.source(table, row, &named).minters);
+                if !timers.is_empty() {
+                    shared_timers.push(SharedTimers { table: table.name.clone(), key: row.id.key(), timers });
+                }
+            }
             shared.insert(table.name.clone(), rows.iter().map(|row| whole_row(schema, table, row)).collect());
         }
     }
     if !shared_migrations.is_empty() {
         shared.insert(Source::MIGRATIONS_MEMBER.into(), shared_migrations.into());
+    }
+    if !shared_timers.is_empty() {
+        shared.insert(Source::TIMERS_MEMBER.into(), json!(shared_timers));
     }
     if !shared.is_empty() {
         shared.insert(Source::MEMBER.into(), json!(shared_source));
@@ -197,11 +242,19 @@ fn write_tables(restored: &Restored, family: Family, args: &Args) -> Result<usiz
         let mut lines = kept.iter().chain(&failures);
         folder.write(UNMIGRATED, |out| lines.try_for_each(|line| writeln!(out, "{}", json_line(line))))?;
     }
-    // Readers take these two files for part of the export, whoever has written them.
+    // Readers take these files for part of the export, whoever has written them.
     let mut outdated = BTreeSet::from([CLAIMS_FILE, UNMIGRATED].map(String::from));
+    outdated.extend(is_whole.then(|| KEYS_FILE.into()));
     outdated.extend(folder.own_files().iter().filter(|_| names.is_empty()).cloned());
     if let Some(earlier) = folder.finish(outdated, args.replace)? {
         eprintln!("The files of the earlier export are now in {}. --replace keeps none.", earlier.display());
+    }
+    if dead > 0 {
+        let path = args.folder.join(dead_letters::EXPORTED_FILE);
+        eprintln!(
+            "The world's {dead} dead letters are in {}. No load takes them, so keep that file.",
+            path.display()
+        );
     }
     let name = unmigrated.display();
     ensure!(
@@ -210,6 +263,25 @@ fn write_tables(restored: &Restored, family: Family, args: &Args) -> Result<usiz
         failures.len()
     );
     Ok(count)
+}
+
+/// Writes the keys that the world has generated, and its dead letters. Returns how many letters it has.
+fn write_past(restored: &Restored, minters: &Minters, folder: &mut ExportFolder) -> Result<usize> {
+    if minters.minted().next().is_some() {
+        folder
+            .write(KEYS_FILE, |out| minters.minted().try_for_each(|keys| writeln!(out, "{}", json!(keys))))?;
+    }
+    let of_shards = restored.shards.iter().map(|it| it.stored_dead_letters().map(|letter| (it.id(), letter)));
+    let (letters, signatures) = (Vec::from_iter(of_shards.flatten()), Signatures::of(&restored.game));
+    if !letters.is_empty() {
+        folder.write(dead_letters::EXPORTED_FILE, |out| {
+            letters.iter().try_for_each(|(shard, letter)| {
+                let line = log_json::dead_letter(&restored.game.schema, &signatures, *shard, letter);
+                writeln!(out, "{}", json_line(line))
+            })
+        })?;
+    }
+    Ok(letters.len())
 }
 
 /// The unmigrated rows that an earlier export has left of other tables than these. Those tables' files stay, so they do too.
@@ -273,23 +345,36 @@ fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
 }
 
-/// Every line has its source, its migrations and its claim, so that they stay with any lines that are picked out.
+/// Every line has its source, its migrations, its claim and the ticks, so that they stay with any lines that are picked out.
 fn write_table(
     schema: &Schema,
     table: &Table,
     rows: &[Row],
-    minters: &Minters,
-    claims: &Claims,
+    (minters, claims, holdings): (&Minters, &Claims, &Holdings),
     out: &mut impl Write,
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
     let migrations = format!(r#","migrations":{}"#, json!(had));
+    let ticks =
+        holdings.ticks.as_ref().map(|it| format!(r#","ticks":{}"#, json_line(json!(it)))).unwrap_or_default();
+    let incomplete = if holdings.obstacles.is_empty() { "" } else { r#","incomplete":true"# };
     rows.iter().try_for_each(|row| {
-        let source = serde_json::to_string(&minters.source(table, row))?;
+        let (timers, named) = holdings.timers_of(schema, row.id);
+        let source =
+            Source { online: holdings.online.contains(&row.id), ..minters.source(table, row, &named) };
+        let source = serde_json::to_string(&source)?;
+        let timers = if timers.is_empty() {
+            String::new()
+        } else {
+            format!(r#","timers":{}"#, json_line(json!(timers)))
+        };
         let claim =
             claims.get(row.id.key()).map(|it| format!(r#","claim":{}"#, json!(it))).unwrap_or_default();
         let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
-        writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}{claim}}}"#)
+        writeln!(
+            out,
+            r#"{{"table":{name},"row":{row},{source}{migrations}{claim}{timers}{ticks}{incomplete}}}"#
+        )
     })
 }
 

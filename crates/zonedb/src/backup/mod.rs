@@ -4,6 +4,7 @@ mod driver;
 pub mod export;
 mod export_folder;
 mod prune;
+mod export_holdings;
 pub mod restore;
 mod run;
 mod salvage;
@@ -95,7 +96,7 @@ impl When {
 }
 
 /// Reads a time in RFC 3339 form. One without an offset is in UTC.
-fn time(text: &str) -> Result<Timestamp> {
+pub(crate) fn time(text: &str) -> Result<Timestamp> {
     const ADVICE: &str = "write it like 2027-01-05T09:30:00Z or 2027-01-05T11:30:00+02:00";
     const DATE_BYTES: usize = "2027-01-05T".len();
     let ends_clock = |(at, char): &(usize, char)| *at >= DATE_BYTES && !matches!(char, '0'..='9' | ':' | '.');

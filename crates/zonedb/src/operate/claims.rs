@@ -147,10 +147,10 @@ impl Claims {
     }
 
     /// Notes the keys that an exported row names, for `add_beside`.
-    pub fn note_named(&mut self, table: &Table, row: &NewRow) {
-        keys_in_fields(&table.columns, &row.cells, &mut |key| {
-            self.named.extend((key.0 < HASHED_KEYS.end).then_some(key))
-        });
+    pub fn note_named(&mut self, table: &Table, row: &NewRow, in_timers: &[Key]) {
+        let mut note = |key: Key| self.named.extend((key.0 < HASHED_KEYS.end).then_some(key));
+        keys_in_fields(&table.columns, &row.cells, &mut note);
+        in_timers.iter().copied().for_each(note);
     }
 
     /// All the claims in a file such as `CLAIMS_FILE`.

@@ -24,6 +24,8 @@ Each line is a message, with the shard that keeps it, the position at which it d
 Its `named_args` has its arguments by name. The numbers in `args` depend on the game's history, not on its source.
 A message may carry something of value, so save what --clear prints. A letter is cleared only once it has been
 printed, and is on the disk if that is to a file, or has been read if that is to a pipe or a local socket.";
+/// In an export's folder: the lines that this command would print.
+pub const EXPORTED_FILE: &str = "dead-letters.ndjson";
 const READER_ENDED: &str = "the program that was to read them has ended";
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 

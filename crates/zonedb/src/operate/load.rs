@@ -4,20 +4,22 @@
 
 use super::claims::{Accounts, CLAIMS_FILE, Claim, Claims, ONLY_CLAIMED};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
-use anyhow::{Context, Result, anyhow, bail};
+use super::timers::{self, ExportedTimer, Time};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::Value as Json;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_model::family::Destination;
-use zonedb_model::minting::{Minter, Source};
+use zonedb_model::minting::{Minted, Minter, Source};
 use zonedb_model::schema::{Game, Schema};
-use zonedb_model::{HistoryId, NewRow};
-use zonedb_operator::{Error, JobFile, Operator, ParsedRow};
+use zonedb_model::{HistoryId, Timestamp};
+use zonedb_operator::{Error, FileRow, JobFile, Operator, ParsedRow};
 use zonedb_protocol::json;
+use zonedb_script::{Handlers, Pause};
 use zonedb_server::access::Access;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -28,11 +30,16 @@ Leave a key out to have one minted.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
 migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
-To move a whole world, publish its game with --for-load, so that no hook makes rows of its own. Then first load
+A line's `timers` are set along with its row, which needs a key. Those that are overdue fire at once, unless the game
+is paused. Each is like {"handler": "end", "due": "2027-01-05T09:30:00Z", "args": {}}, with `interval_micros` if it repeats.
+To move a whole world, publish its game with --for-load, so that nothing runs before all is there. Then first load
 claims.ndjson itself with --accounts keep, which makes all its accounts known.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
+
+/// In an export's folder: all the keys that its world has generated.
+pub const KEYS_FILE: &str = "keys.ndjson";
 
 const UNCHANGED: &str = "nothing was loaded";
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -105,7 +112,13 @@ pub async fn run(mut args: Args) -> Result<()> {
              here, give --accounts release with its {CLAIMS_FILE}"
         );
     }
-    let (mut claims, mut is_export) = (Claims::default(), false);
+    if file_name.is_some_and(|name| name == KEYS_FILE || name == super::dead_letters::EXPORTED_FILE) {
+        bail!(
+            "that file has no rows. A load reads {KEYS_FILE} from beside a table's file, and dead letters are only to be read"
+        );
+    }
+    let (mut notes, mut is_export) = (Notes::default(), false);
+    let (handlers, pause) = (Handlers::of(&map.game), zonedb_script::pause_of(&map.game));
     let spinner = ProgressBar::new_spinner()
         .with_style(ProgressStyle::with_template("{msg} {human_pos} rows {spinner}")?)
         .with_finish(ProgressFinish::AndClear);
@@ -130,24 +143,46 @@ pub async fn run(mut args: Args) -> Result<()> {
                     }
                     row
                 });
-                Box::new(rows.fuse().map(|(line, row)| (line, row.map(|row| (row, None)))))
+                Box::new(rows.fuse().map(|(line, row)| (line, row.map(FileRow::from))))
             }
             None => Box::new(json_lines(
                 decode_json(input),
-                schema,
+                (schema, &handlers),
                 &args.ignore_migrations,
                 destination,
-                &mut claims,
+                &mut notes,
             )),
         };
-    let rows =
-        rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
+    let rows = rows.map(|(line, mut row)| {
+        spinner.inc(1);
+        if let Ok(FileRow { source: Some(source), .. }) = &mut row {
+            is_export = true;
+            // This world has had its own hooks for the players of its own past.
+            source.online &= !source.cluster.is_related_to(map.world.history);
+        }
+        (line, row)
+    });
     let mut load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
-    // A world in play has had its own hooks for these players.
-    if !zonedb_script::is_at_rest(&map.game) {
-        load.online.clear();
-    }
+    let Notes { mut claims, ticks, is_incomplete } = notes;
     if load.missing > 0 {
+        ensure!(
+            !is_incomplete || pause != Some(Pause::ForLoad),
+            "{UNCHANGED}: these lines are marked `incomplete`, because their world had work that no file carries. Export it \
+             without --tables, which says what to do, or with --rows-only to give that work up"
+        );
+        if pause.is_none() && !load.online.is_empty() {
+            ensure!(
+                !operator.was_moved().await.context(UNCHANGED)?,
+                "{UNCHANGED}: {} of these players were online at the export and are owed their `onDisconnect`, but this \
+                 world's game has been published since --for-load. Run `zonedb publish --pause`, finish the loads, and \
+                 publish again. If the hook has run for them here, delete `online` from their lines",
+                load.online.len()
+            );
+            load.online.clear();
+        }
+        let is_beside_export = is_export && file_name.is_some() && pause == Some(Pause::ForLoad);
+        let minted =
+            if is_beside_export { minted_beside(&args.file).context(UNCHANGED)? } else { Vec::new() };
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
         }
@@ -159,6 +194,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         } else {
             UNCHANGED
         })?;
+        if pause == Some(Pause::ForLoad) {
+            operator.take_over(ticks, &minted).await.context("no row was loaded: run this again")?;
+        }
         super::commands::record(&operator, "load", &args.file.display().to_string()).await;
         spinner.set_message("Loading");
         operator.finish_load(&load).await.map_err(|error| {
@@ -168,12 +206,25 @@ pub async fn run(mut args: Args) -> Result<()> {
     }
     spinner.finish_and_clear();
     println!("Loaded {} rows.", load.missing);
+    if let (1.., timers @ 1..) = (load.missing, load.timers.values().map(Vec::len).sum::<usize>()) {
+        eprintln!("The file's rows have {timers} timers.");
+    }
     if let (Some(job), earlier @ 1..) = (job, load.count - load.missing) {
         eprintln!(
             "Earlier runs of the job `{job}` had made {earlier} of its rows. To load them again, give another --job."
         );
     }
     Ok(())
+}
+
+/// The keys in the [`KEYS_FILE`] beside this file, if there is one.
+fn minted_beside(file: &Path) -> Result<Vec<Minted>> {
+    let path = file.with_file_name(KEYS_FILE);
+    let read = || {
+        let text = if path.try_exists()? { zonedb_script::read_text(&path)? } else { String::new() };
+        anyhow::Ok(serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// The world that runs this game, as an export is compared with it.
@@ -197,20 +248,29 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
     }
 }
 
-/// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names. The lines' claims
-/// are added to `claims`.
+/// What the lines of a file say of their world.
+#[derive(Default)]
+pub struct Notes {
+    claims: Claims,
+    /// The period in which each slow tick last ran, if any line says so.
+    ticks: Option<Vec<(String, Timestamp)>>,
+    /// The world had work that the export lacks.
+    is_incomplete: bool,
+}
+
+/// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names.
 pub fn json_lines(
     input: impl BufRead,
-    schema: &Schema,
+    game: (&Schema, &Handlers),
     ignored: &[String],
     destination: Destination,
-    claims: &mut Claims,
+    notes: &mut Notes,
 ) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema, ignored, destination, claims).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, game, ignored, destination, notes).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -235,6 +295,11 @@ struct Line {
     online: bool,
     migrations: Option<Vec<String>>,
     claim: Option<Claim>,
+    #[serde(default)]
+    timers: Vec<ExportedTimer>,
+    ticks: Option<BTreeMap<String, Time>>,
+    #[serde(default)]
+    incomplete: bool,
 }
 
 /// Gives a line's table and members their present names. A member that the row has under both stays, and is refused.
@@ -253,11 +318,11 @@ fn update_names(schema: &Schema, name: &mut String, row: &mut Json) {
 
 fn row(
     line: &str,
-    schema: &Schema,
+    (schema, handlers): (&Schema, &Handlers),
     ignored: &[String],
     destination: Destination,
-    claims: &mut Claims,
-) -> Result<(NewRow, Option<Source>)> {
+    notes: &mut Notes,
+) -> Result<FileRow> {
     let Line {
         mut table,
         mut row,
@@ -269,6 +334,9 @@ fn row(
         online,
         migrations,
         claim,
+        timers,
+        ticks,
+        incomplete,
     } = serde_json::from_str(line).map_err(|why| {
         anyhow!(
             "{}: see `zonedb load --help` for the format",
@@ -300,9 +368,15 @@ fn row(
         bail!("`row` must be an object: see `zonedb load --help` for the format")
     };
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
-    row.key.zip(claim).map_or(Ok(()), |(key, claim)| claims.add(key, claim))?;
-    if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {
-        claims.note_named(table, &row);
+    let timers = timers::read(schema, handlers, timers)?;
+    let timers_keys = timers::keys_in(handlers, &timers);
+    notes.is_incomplete |= incomplete;
+    if notes.ticks.is_none() {
+        notes.ticks = ticks.map(|ticks| ticks.into_iter().map(|(name, period)| (name, period.0)).collect());
     }
-    Ok((row, source))
+    row.key.zip(claim).map_or(Ok(()), |(key, claim)| notes.claims.add(key, claim))?;
+    if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {
+        notes.claims.note_named(table, &row, &timers_keys);
+    }
+    Ok(FileRow { row, source, timers, timers_keys })
 }

@@ -10,13 +10,14 @@ pub mod finalize;
 pub mod found;
 pub mod load;
 pub mod log;
-mod log_json;
+pub mod log_json;
 pub mod publish;
 pub mod share;
 pub mod sole_issuer;
 pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;
+pub mod timers;
 mod word;
 
 use anyhow::{Result, bail, ensure};

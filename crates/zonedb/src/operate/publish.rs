@@ -4,8 +4,9 @@ use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_model::Position;
+use zonedb_model::schema::Schema;
 use zonedb_operator::Operator;
-use zonedb_script::{Consent, Sources, Waivers, World};
+use zonedb_script::{Consent, Pause, Sources, Waivers, World};
 use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
@@ -16,10 +17,13 @@ pub struct Args {
     /// Only check that it compiles and may follow the running game.
     #[arg(long)]
     check: bool,
-    /// Publish a new world's first game with its start hooks used up and its ticks idle, so that it makes no rows
-    /// before another world's export is loaded. Publish it again without this flag after the last load.
+    /// Publish a new world's first game with its start hooks used up and its timers and ticks paused, so that it does
+    /// nothing before another world's export is loaded. Publish it again without this flag after the last load.
     #[arg(long)]
     for_load: bool,
+    /// Pause the game's timers and ticks until the next publish, so that the messages under way can end before an export.
+    #[arg(long, conflicts_with = "for_load")]
+    pause: bool,
     /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
@@ -43,9 +47,15 @@ pub async fn run(args: Args) -> Result<()> {
     let mut map = operator.latest_map().await?;
     let consent = Consent { drops: args.drop, spent: args.spent };
     let waivers = Waivers::Named { handlers: args.break_handlers, ticks: args.new_ticks };
+    let pause = args.for_load.then_some(Pause::ForLoad).or(args.pause.then_some(Pause::InPlay));
+    if let Some(pause) = pause {
+        let mut hooks = Schema::default();
+        if args.for_load {
+            hooks = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?.schema;
+        }
+        sources = sources.paused(pause, &hooks);
+    }
     if args.for_load {
-        let whole = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?;
-        sources = sources.at_rest(&whole.schema);
         ensure!(
             map.game_version == 0 || zonedb_script::compile(&sources, None).is_ok_and(|it| it == *map.game),
             "--for-load is for a world that has had no game, so nothing was published"
@@ -72,6 +82,12 @@ pub async fn run(args: Args) -> Result<()> {
             println!("This game may be published.");
         } else {
             println!("Published as version {}.", operator.publish(game.clone(), version).await?);
+        }
+        if args.for_load && !args.check {
+            operator.record_move().await?;
+        }
+        if pause.is_some() && !args.check {
+            eprintln!("No timer or tick runs until the game is published again, without this flag.");
         }
         for (_, name) in zonedb_script::removed_migrations(&map.game, &game) {
             eprintln!(

@@ -1,13 +1,19 @@
 //! `zonedb share`: sets the rows of shared tables from a file.
 
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
+use super::timers::{self, SharedTimers};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, anyhow, ensure};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use zonedb_format::shard::timers::Timer;
+use zonedb_model::minting::Source;
+use zonedb_model::schema::Game;
+use zonedb_model::{Key, RowId};
 use zonedb_operator::{Operator, Shared};
 use zonedb_protocol::json::SharedRows;
+use zonedb_script::Handlers;
 use zonedb_server::access::Access;
 use zonedb_server::printing::one_line;
 
@@ -85,6 +91,13 @@ pub async fn share(
     let destination = super::load::destination(operator, &map.game).await?;
     let mut rows = SharedRows { destination, ..SharedRows::new(&map.game.schema) };
     read(&mut rows)?;
+    let source = rows.contents.source.as_ref();
+    // The rows of this world, or of one that it is restored from, have kept their timers or have had them.
+    if source.is_some_and(|it| it.cluster.is_related_to(map.world.history)) {
+        rows.timers.clear();
+    }
+    let (timers, named) =
+        read_timers(&rows, &map.game).with_context(|| format!("{file}: {}", Source::TIMERS_MEMBER))?;
     let Shared { version, written, deleted, losses } = match only_check {
         true => operator.check_share(&rows.contents, discarded).await?,
         false => operator.share(&rows.contents, discarded).await?,
@@ -102,7 +115,30 @@ pub async fn share(
         super::commands::record(operator, "share", &details).await;
         format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.{losses}")
     };
+    if !timers.is_empty() {
+        let loaded = operator.load_shared_timers(timers, &named, source).await;
+        loaded.context("the rows are shared, but may lack their timers: run this again")?;
+    }
     // The change is recorded first, since it is in effect even if this fails.
     operator.wait_for_copies(version).await?;
     Ok(report)
+}
+
+type RowTimers = (RowId, Vec<Timer>);
+
+/// The timers that an export gives the rows, and the keys in their arguments. A row that has left the file has none.
+fn read_timers(rows: &SharedRows, game: &Game) -> Result<(Vec<RowTimers>, Vec<Key>)> {
+    let (mut all, mut named) = (Vec::new(), Vec::new());
+    for json in &rows.timers {
+        let handlers = Handlers::of(game);
+        for SharedTimers { table, key, timers } in serde_json::from_str::<Vec<_>>(json)? {
+            let id = game.schema.table_named(&table).map(|table| RowId::new(table.id, key));
+            let Some(id) = id.filter(|id| rows.contents.rows.contains_key(id)) else { continue };
+            let timers =
+                timers::read(&game.schema, &handlers, timers).with_context(|| format!("{table} {key}"))?;
+            named.extend(timers::keys_in(&handlers, &timers));
+            all.push((id, timers));
+        }
+    }
+    Ok((all, named))
 }

@@ -178,7 +178,7 @@ pub async fn begin_load(cluster: &Cluster, trees: usize) -> String {
     let rows = vec![tree(None); trees].into_iter().chain([tree(Some(key.0))]);
     let parse = |(table, row): (&str, Json)| {
         let Json::Object(row) = row else { unreachable!() };
-        Ok((zonedb_protocol::json::new_row(&cluster.game().schema, table, row)?, None))
+        Ok(zonedb_protocol::json::new_row(&cluster.game().schema, table, row)?.into())
     };
     let checked = operator.check_load(Some("unfinished"), (1..).zip(rows.clone().map(parse))).await.unwrap();
     operator.begin_load(&checked).await.unwrap();

@@ -207,7 +207,7 @@ fn no_file_with_one_slip_is_read_as_fewer_rows() {
     let lines = |file: &str| {
         crate::operate::load::json_lines(
             file.as_bytes(),
-            schema,
+            (schema, &Default::default()),
             &[],
             zonedb_model::family::Destination::UNKNOWN,
             &mut Default::default(),

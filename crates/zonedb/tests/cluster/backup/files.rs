@@ -198,9 +198,8 @@ async fn a_moved_world_sees_off_the_players_who_were_online_once_it_is_published
     assert_eq!(hooks(&live).await, ["+", "", "+"], "a world in play has seen its players off already");
 }
 
-/// This part of crew-5 is open. The game is published when only the first player has been loaded.
+/// Bug crew-5. The game is published when only the first player has been loaded.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the player who was loaded late")]
 async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
     let game = "import { onDisconnect } from 'zonedb';
         export const player = table({ id: t.key(), at: t.position(), left: t.bool().default(false) });
@@ -222,14 +221,13 @@ async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
     stdout(publish(&moved, game, &["--for-load"]).await);
     stdout(give(&moved, &["load", "early.jsonl"], early).await);
     stdout(publish(&moved, game, &[]).await);
-    stdout(give(&moved, &["load", "late.jsonl"], late).await);
-    stdout(
-        publish(&moved, &format!("{game} export const again = call(player, {{}}, () => {{}});"), &[]).await,
-    );
+    assert!(stderr_of_failure(give(&moved, &["load", "late.jsonl"], late).await).contains("--pause"));
+    stdout(moved.cli(&["load", "early.jsonl"]).await);
+    stdout(publish(&moved, game, &["--pause"]).await);
+    stdout(moved.cli(&["load", "late.jsonl"]).await);
+    stdout(publish(&moved, game, &[]).await);
     let seen_off = async || rows(&moved, "player").await.iter().filter(|it| it["left"] == true).count();
-    eventually("the first hook", async || (seen_off().await > 0).then_some(())).await;
-    let is_owed = exported(&moved, "player.jsonl").await.contains("online");
-    assert!(is_owed || seen_off().await == 2, "the player who was loaded late will never be seen off");
+    eventually("both hooks", async || (seen_off().await == 2).then_some(())).await;
 }
 
 /// Bugs backups-11 and leads-25.
@@ -406,7 +404,7 @@ async fn finish_after_a_migration(padding: usize) {
     std::io::read_to_string(file.reader(text.as_bytes())).unwrap();
     let schema = &cluster.operator.latest_map().await.unwrap().game.schema;
     let parsed = |id| zonedb_protocol::json::new_row(schema, "tree", tree(id).as_object().unwrap().clone());
-    let parsed = (1..=1500).rev().map(|id| (id, parsed(id).map(|row| (row, None))));
+    let parsed = (1..=1500).rev().map(|id| (id, parsed(id).map(Into::into)));
     let load = cluster.operator.check_load_of(Some("trees"), Some(&file), parsed).await.unwrap();
     cluster.operator.begin_load(&load).await.unwrap();
     stdout(give(&cluster, &["load", "taken"], line(1)).await);

@@ -9,6 +9,7 @@ mod looking_back;
 mod lost_site;
 mod migrations;
 mod mishaps;
+mod moving;
 mod operating;
 mod relatives;
 mod undoing;

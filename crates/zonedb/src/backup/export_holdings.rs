@@ -1,0 +1,104 @@
+//! What a world holds beside its rows: the part that an export carries, and why it cannot carry the rest.
+
+use crate::operate::timers::{self, ExportedTimer, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_backup::Restored;
+use zonedb_format::shard::timers::Timer;
+use zonedb_model::schema::Schema;
+use zonedb_model::ticks::Schedule;
+use zonedb_model::{FastMap, FastSet, Key, RowId};
+use zonedb_script::Handlers;
+use zonedb_shard::Shard;
+
+/// A period that is shorter than this has ended before a world's rows can be exported and loaded.
+const SHORTEST_MOVE: Duration = Duration::from_secs(5);
+
+/// The default is that of an export which has only rows.
+#[derive(Default)]
+pub struct Holdings {
+    handlers: Handlers,
+    /// Only those of rows that are exported.
+    timers: FastMap<RowId, Vec<Timer>>,
+    /// The players who are online, and have rows.
+    pub online: FastSet<RowId>,
+    /// The last period in which each slow tick has changed something, if the game has any such tick.
+    pub ticks: Option<BTreeMap<String, Time>>,
+    /// A sentence for each kind of thing that cannot be carried, with what to do about it.
+    pub obstacles: Vec<String>,
+}
+
+impl Holdings {
+    pub fn of(restored: &Restored) -> Self {
+        let (shards, schema) = (&restored.shards[..], &restored.game.schema);
+        let (mut all_timers, mut rowless) = (Shard::timers_at_cut(shards), Shard::online_at_cut(shards));
+        let mut holdings = Self { handlers: Handlers::of(&restored.game), ..Self::default() };
+        if !all_timers.is_empty() || !rowless.is_empty() {
+            for id in Shard::rows_at_cut(shards).map(|row| row.id).filter(|id| !schema.is_dropped(id.table()))
+            {
+                holdings.timers.extend(all_timers.remove_entry(&id));
+                holdings.online.extend(rowless.take(&id));
+            }
+        }
+        holdings.ticks = slow_ticks(restored);
+        holdings.find_obstacles(restored, rowless);
+        holdings
+    }
+
+    /// A row's timers, and the keys that they name.
+    pub fn timers_of(&self, schema: &Schema, row: RowId) -> (Vec<ExportedTimer>, Vec<Key>) {
+        let timers = self.timers.get(&row).map_or(&[][..], Vec::as_slice);
+        (timers::write(schema, &self.handlers, timers), timers::keys_in(&self.handlers, timers))
+    }
+
+    fn find_obstacles(&mut self, restored: &Restored, mut rowless: FastSet<RowId>) {
+        let (shards, schema) = (&restored.shards[..], &restored.game.schema);
+        if let Some(messages) = tally(Shard::messages_at_cut(shards).map(|it| &it.handler)) {
+            self.obstacles.push(format!(
+                "Messages or exchanges are under way: {messages}. Stop the gateways, and stop the timers and ticks with \
+                 `zonedb publish --pause`. If `zonedb status` lists a function that waits, publish a correction"
+            ));
+        }
+        let unfit =
+            self.timers.values().flatten().filter(|it| timers::params_of(&self.handlers, it).is_none());
+        if let Some(timers) = tally(unfit.map(|timer| &timer.handler)) {
+            self.obstacles.push(format!(
+                "The game has no handler that takes these timers: {timers}. Publish a game that does, or wait until they \
+                 have become dead letters"
+            ));
+        }
+        let zones = &shards[..restored.world.grid.zone_count()];
+        let hooks = schema.ticks().filter(|it| it.schedule == Schedule::ZoneStart).map(|it| &it.name);
+        let owed = hooks.flat_map(|hook| zones.iter().filter(|it| !it.has_started(hook)).map(move |_| hook));
+        if let Some(hooks) = tally(owed) {
+            self.obstacles.push(format!(
+                "Start hooks have yet to succeed in some zones: {hooks}. `zonedb status` says why"
+            ));
+        }
+        rowless.retain(|row| self.handlers.has_disconnect && schema.presence == Some(row.table()));
+        if !rowless.is_empty() {
+            self.obstacles.push(format!(
+                "{} players without a row are online, and are owed their `onDisconnect`. Stop the gateways, and wait \
+                 until it has run",
+                rowless.len()
+            ));
+        }
+    }
+}
+
+fn slow_ticks(restored: &Restored) -> Option<BTreeMap<String, Time>> {
+    let periods = Shard::ticks_at_cut(&restored.shards);
+    let ticks = restored.game.schema.ticks();
+    let mut slow =
+        ticks.filter(|it| it.schedule.period().is_some_and(|it| it.duration() >= SHORTEST_MOVE)).peekable();
+    slow.peek()?;
+    Some(slow.filter_map(|it| Some((it.name.clone(), Time(*periods.get(it.name.as_str())?)))).collect())
+}
+
+/// Says how often each name comes, unless none does.
+fn tally<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    names.for_each(|name| *counts.entry(name).or_default() += 1);
+    let counts = Vec::from_iter(counts.iter().map(|(name, count)| format!("{count} for `{name}`")));
+    (!counts.is_empty()).then(|| counts.join(", "))
+}
