@@ -638,7 +638,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tally-4](bugs/tally-4-expired-token-expires-a-good-one.md) | One client's expired token got another's good token reset | fixed |
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | partly fixed |
 | [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | partly fixed |
-| [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | partly fixed |
+| [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | fixed |
 | [shift-5](bugs/shift-5-empty-cells-take-a-new-default.md) | The rest of an interrupted CSV load takes a new default for its empty cells | a slip in the changelog |
 | [shift-3](bugs/shift-3-status-forgets-a-dead-agent.md) | The status forgets a dead agent when nodes restart, and called a healthy standby dead | partly fixed |
 | [shift-2](bugs/shift-2-upgrade-fails-a-published-migration.md) | The upgrade made a migration of release 0.3 fail | fixed |

@@ -1,6 +1,6 @@
 # crew-5: A moved world never runs `onDisconnect` for those who were online at its export
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -16,22 +16,16 @@ An export marks the line of each player who is online, also between two zones. A
 
 A world in play ignores the mark. Its lines come from its own past, as when a bad publish is undone, and it has run the hook already.
 
-## What is left
+A player who is online and has no row in the hooks' table has no line to mark. If the game has an `onDisconnect`, such a player refuses the export.
 
-A player who is online and has no row in the hooks' table has no line to mark. A line without a row would break every reader of exports, and a file beside them is lost when lines are picked out or piped. The export counts such players in a warning. A file of its own for them has not been tried.
-
-A line that is loaded after the real game has been published loses its mark in silence, as when an operator publishes before an interrupted load has been finished. Another tester (a model) found that by reading, and a test confirmed it.
-The new world is in play by then, and nothing records that it was filled by a move, so the command cannot tell it from a world that has run the hook. A fix needs such a record, and has not been tried.
-By reading, the mark is also lost in a world at cluster version 1, whose nodes lack the request.
+A line that was loaded after the real game had been published lost its mark in silence, as when an operator published before an interrupted load had been finished.
+`publish --for-load` now leaves a record in the first zone. A world with that record refuses another world's marked lines while it is in play, and takes them under `publish --pause`.
+See [moving a world](../moving-a-world.md).
 
 ## Test
 
-`backup::files::a_moved_world_sees_off_the_players_who_were_online_once_it_is_published` and `an_export_warns_of_players_who_are_owed_their_disconnect_hook`. `testing/known-bugs/crew/5_moved_world_never_disconnects_its_players.py` showed the bug for a player with a row. It now has one without, and is expected to fail. So is `backup::files::a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish`.
+`backup::files::a_moved_world_sees_off_the_players_who_were_online_once_it_is_published`, `a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish` and `backup::moving::work_that_no_file_carries_refuses_the_export`.
 
 ## Cost
 
-Cluster version 2 has one more request and one more status of a lease. An export of a world in play prints a warning.
-
-## Release 0.5
-
-No cluster runs at version 1 any more, so what is said above of release 0.3 and of the time before a finalizing no longer applies.
+One more status of a lease. A whole export of a world in play can be refused, and then needs `--rows-only`.

@@ -12,12 +12,12 @@ The fix of crew-3 logged each period of each tick under `--for-load`.
 
 ## Fix
 
-Only ticks with an interval of 5 s or more are logged.
+At first, only ticks with an interval of 5 s or more were logged. Now no tick runs under `--for-load`, and the load records the periods that are used up ([moving a world](../moving-a-world.md)).
 
 ## Test
 
-`a_game_at_rest_logs_only_its_slow_ticks`, in `crates/script/tests/logic`.
+`backup::moving::a_moved_world_repeats_no_call_key_or_period_and_skips_none` fails if a tick runs before the publish.
 
 ## Cost
 
-A faster tick can repeat a period if the export, the load, the publish and a failover all happen within it.
+A tick with an interval of under 5 s can repeat a period if the export, the load and the publish all happen within it.

@@ -68,7 +68,7 @@ async def restore_moment(cluster, name, moment):
     times["end"] = time.time()
     for shard, position in enumerate(result["positions"]):
         parts["log"] += await tool("log", shard, "--after", position) or ""
-    await cluster.tool("export", f"{name}-export", "--from", "backup", "--at", moment, seconds=120)
+    await cluster.tool("export", f"{name}-export", "--rows-only", "--from", "backup", "--at", moment, seconds=120)
     parts["export"] = "".join(path.read_text() for path in (cluster.folder / f"{name}-export").glob("*.jsonl"))
     shutil.rmtree(cluster.folder / f"{name}-export", ignore_errors=True)
     for part, text in parts.items():

@@ -76,7 +76,7 @@ def every_moment_within_keep_can_be_read(stage):
     ended = time.time()
     for ago in range(3, 9):
         at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment := int(ended) - ago + 1))
-        done, said = stage.run("export", f"out{ago}", "--from", "backup", "--at", at)
+        done, said = stage.run("export", f"out{ago}", "--rows-only", "--from", "backup", "--at", at)
         expect(done or moment > ended - 3, f"the moment {ended - moment:.1f} s before the end is gone: {said}")
         if done:
             lines = (stage.folder / f"out{ago}/receipt.jsonl").read_text().splitlines()

@@ -36,7 +36,7 @@ def copies_of_a_world_are_told_apart(stage):
     receipts |= world.player(world.gateway()).walk(60).receipts
     world.back_up().kill()
     verified = json.loads(world.must("backup", "verify", "--from", "backup", "--json"))
-    world.must("export", "out")
+    world.must("export", "out", "--rows-only")
     minted = {row["id"] for row in world.rows("receipt")}
     world.kill(*world.servers)
     twin.start_nodes()

@@ -133,7 +133,7 @@ def a_migration_throws_and_is_mended_after_a_restore(stage):
     )
     other = world.player(gateway, 8).call("step", tag=1, to={"x": 1, "y": 1}, name="+")
     expect(other["outcome"] == "committed", f"a sound row's call ends as {other}")
-    expect(not world.tool("export", "out")[0], "an export has a row that is not migrated")
+    expect(not world.tool("export", "out", "--rows-only")[0], "an export has a row that is not migrated")
     world.back_up().kill()
     for each in world, World(stage, "copy").restore("--from", "backup"):
         expect(

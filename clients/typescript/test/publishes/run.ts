@@ -230,7 +230,7 @@ export class Run {
   private async compare(): Promise<void> {
     const folder = join(this.dev.folder, "export");
     rmSync(folder, { recursive: true, force: true });
-    assert.equal(await this.cli("export", folder), undefined);
+    assert.equal(await this.cli("export", folder, "--rows-only"), undefined);
     for (const [slot, model] of this.models.entries()) {
       if (!model.table) continue;
       const text = readFileSync(join(folder, `${model.table.name}.jsonl`), "utf8");

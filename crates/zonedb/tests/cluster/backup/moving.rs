@@ -63,8 +63,13 @@ async fn timers_move_with_their_rows_and_wait_for_the_publish() {
     let (mut old, mut new) = two_worlds(&last).await;
     stdout(publish(&old, &game("note: t.string(), prize: Prize"), &[]).await);
     call(&mut old, "offer").await;
-    let opened =
-        post(old.gateways[0].address, "open", &headers(json!(["designer"]), "a"), json!({ "id": 1 })).await;
+    let opened = post(
+        old.gateways[0].address,
+        "open",
+        &headers(json!(["service", "designer"]), "a"),
+        json!({ "id": 1 }),
+    )
+    .await;
     assert_eq!(opened.unwrap().0, 200);
     stdout(publish(&old, &game("note: t.string(), prize: Prize"), &["--pause"]).await);
     let paused = now();
@@ -173,7 +178,7 @@ async fn an_interrupted_load_sets_each_timer_once_and_a_bad_timer_loads_nothing(
     stdout(give(&cluster, &["load", "taken"], line(1, json!([]))).await);
     cluster.operator.finish_load(&load).await.unwrap_err();
     call(&mut cluster, "clear").await;
-    let other_times = text.replace("2020", "2021");
+    let other_times = text.replace("2020-", "2021-");
     assert!(stderr_of_failure(give(&cluster, &["load", "lots"], other_times).await).contains("other rows"));
     assert!(!stdout(give(&cluster, &["load", "lots"], &text).await).contains("6000"));
     let ended = async || Some(exported(&cluster, "lot.jsonl").await).filter(|it| !it.contains("timers"));
@@ -251,7 +256,7 @@ async fn a_moved_world_repeats_no_call_key_or_period_and_skips_none() {
     eventually("the pay", async || (rows(&old, "player").await[0]["gold"] == 1).then_some(())).await;
     old.add_gateway().start();
     old.wait_ready().await;
-    let order = headers(json!(["shop"]), "order");
+    let order = headers(json!(["service", "shop"]), "order");
     assert_eq!(post(old.gateways[0].address, "grant", &order, &key).await.unwrap().0, 200);
     let letters = eventually("a dead letter", async || {
         Some(stdout(old.cli(&["dead-letters"]).await)).filter(|it| !it.is_empty())
