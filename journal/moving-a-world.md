@@ -1,0 +1,55 @@
+# Moving a world
+
+An export and a load are the only way to give a world another grid, and they carried only rows. In a world with 50 auctions, every command succeeded, and all 50 stayed open for good.
+Only the manual said that an export had no timers.
+
+We went through every field of a shard's system state. Each is now carried, refuses the export, or means nothing outside its world.
+
+| State | Verdict |
+|---|---|
+| Timers, in a shard or in an envelope | Carried on their row's line, and for shared rows in `shared-tables.json` |
+| The cursor of idle runs | Folded into each repeating timer's time, as a new writer does. Otherwise a timer would fire twice for one time |
+| Ticks' last runs | Carried, as the latest period of each slow tick |
+| Leases | Carried as `online`. Without a row, they refuse the export if the game has an `onDisconnect` |
+| Records of calls | Replaced by one time: the new world answers *unknown* to calls that were born before its last load. A shop's retried HTTP call had run in both worlds |
+| Counters and histories of keys | Carried in `keys.ndjson`. Only keys that rows still named had been reserved |
+| The registry of accounts | Carried, as before |
+| Dead letters | Written to a file. All that a world can do with one is print it |
+| Messages in outboxes, deferred, parked, set aside or early | Refuse the export |
+| Start hooks that have not succeeded | Refuse the export, since `--for-load` would use them up |
+| Rows in transit, withheld owners, staged uploads | Resolved by the cut, as before |
+| Trails, pointers, numbers of envelopes, acknowledgements of ordered messages, events, pending kicks, jobs | They concern only the old grid or its connections |
+
+## Where the timers go
+
+| Option | Verdict |
+|---|---|
+| A file of timers, loaded after the rows | It needs a job of its own, must chase rows that have left their homes, and is forgotten by every script that loads the `.jsonl` files |
+| **On the row's line, committed with the row** | Chosen. The record that makes a row once makes its timers once, and they travel to the row's zone as any row's do |
+
+Arguments go by name, since each world numbers a handler's parameters by its own history. Keys in them are reserved like those in columns.
+The parts of a job keep their encoding, and the timers travel beside them, so a job that an earlier release began can be finished.
+A shared row's timers are a held job that is named by their hash, so sharing the file again does not set them again.
+
+## Holding them until the last load
+
+A timer that fires while other tables are missing loses its work, and may generate a key that a later file has.
+We first thought of making every handler of the `--for-load` game throw, since a single timer then waits for a publish. But a repeating one would have used up its time, and 200,000 timers would each have failed in the log.
+So the writer knows that a game is paused, and fires no timer and runs no tick.
+
+That replaced a trick in JavaScript, by which each slow tick used up every period that it saw under `--for-load`. A world that was exported at 23:58 and published at 00:05 lost the new day's payout by it.
+Now the load records the period in which the tick last changed something in the old world. That is what a failover goes by too.
+
+## Messages are refused, not carried
+
+Carrying them needs a lossless form for a reply's untyped value and its stack of open requests, chains of ordered messages under new ids, and a line for a message whose two rows are both gone.
+All that would serve work which ends by itself in milliseconds. But a game whose ticks send messages may never have a quiet moment, so a refusal alone would have made it immovable.
+The same pause, as `publish --pause`, lets such a world come to rest. A handler that sends to itself for ever must still be changed first.
+
+The export tries later moments for 3 s before it refuses. `--tables` is how scripts read a live world, so it is not refused. Its lines say that they are incomplete, and a world that is being moved refuses them.
+
+## Not covered
+
+- A pass of `everyRow` that the pause or the export cuts in half is not finished in the new world. Runs that change nothing leave no record, so an export cannot tell that from a finished pass. T1 allows the skip.
+- The old world is not stopped by its export. What it does afterwards is lost, which is why the manual stops its gateways and pauses it first.
+- `zonedb status` does not say that a game is paused.
