@@ -53,3 +53,22 @@ The export tries later moments for 3 s before it refuses. `--tables` is how scri
 - A pass of `everyRow` that the pause or the export cuts in half is not finished in the new world. Runs that change nothing leave no record, so an export cannot tell that from a finished pass. T1 allows the skip.
 - The old world is not stopped by its export. What it does afterwards is lost, which is why the manual stops its gateways and pauses it first.
 - `zonedb status` does not say that a game is paused.
+
+## What it costs
+
+These are times of the command on three nodes, from 4 by 4 zones to 6 by 6, with rows of about 100 bytes of JSON and a timer on every fifth. The build was the tests', and the 32 cores had a load of over 100, so only the ratios mean much.
+
+| Rows | Timers | Export, three runs | With `--rows-only` | Load |
+|---|---|---|---|---|
+| 1,000 | 200 | 6.8, 0.32 and 0.28 s. The first was not traced | 0.23 to 0.26 s | 0.21 s |
+| 100,000 | 20,000 | 1.0 to 1.2 s | 0.9 s | 1.9 s |
+| 1,000,000 | 0 | 8.5 to 9.6 s, 650 MB | | 17.9 s, 105 MB |
+| 1,000,000 | 200,000 | 8.7 to 9.2 s, 820 MB | 6.7 s | 14.4 s, 220 MB |
+
+We killed a load of the largest after 122,000 rows, and ran it again. After the publish, each of the 200,000 timers had fired exactly once.
+
+For a million rows without timers, in two alternating runs against the build before, the load took 26.6 and 25.8 s against 23.3 and 22.7, and the export of the loaded world 660 MB against 450.
+By reading, that is the price of the time before which calls are *unknown*. A row of a table that has calls takes it along, as an empty record, when it leaves its home for its zone. Any row that moves in an old world does the same.
+Leaving that record out would need each shard to know that all others have the same time, which is one more special case in every departure. We kept the cost.
+
+Of 52 variants of a file with timers, as editors and other programs save it, none was misread. One fair one was refused, with an interval of `5000000.0`, and is now read.

@@ -23,6 +23,7 @@ pub use shared::{SharedRows, shared_contents};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;
 pub use unambiguous::{Unambiguous, read_unambiguous};
+pub use whole::whole;
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
 use bookmark::{Bookmark, BookmarkText};

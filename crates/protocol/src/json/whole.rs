@@ -13,7 +13,7 @@ pub(super) fn integer(json: &Json) -> Option<i64> {
 }
 
 /// Deserializes a member that is an integer, or an object of integers.
-pub(super) fn whole<'de, D: Deserializer<'de>, T: DeserializeOwned>(deserializer: D) -> Result<T, D::Error> {
+pub fn whole<'de, D: Deserializer<'de>, T: DeserializeOwned>(deserializer: D) -> Result<T, D::Error> {
     let respell = |json: &mut Json| integer(json).into_iter().for_each(|number| *json = number.into());
     let mut json = Json::deserialize(deserializer)?;
     match &mut json {

@@ -3,8 +3,8 @@
 mod driver;
 pub mod export;
 mod export_folder;
-mod prune;
 mod export_holdings;
+mod prune;
 pub mod restore;
 mod run;
 mod salvage;

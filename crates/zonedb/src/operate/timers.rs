@@ -42,12 +42,12 @@ pub struct ExportedTimer {
     due: Time,
     #[serde(default, deserialize_with = "arguments")]
     args: Json,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "json::whole")]
     interval_micros: Option<u64>,
     /// See [`Timer::unfired`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unfired: Vec<(Time, Time)>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "json::whole")]
     payer: Option<Key>,
 }
 

@@ -155,7 +155,7 @@ async fn an_interrupted_load_sets_each_timer_once_and_a_bad_timer_loads_nothing(
         (with("args", json!({ "by": "one" })), "`by` is not valid"),
         (with("due", json!("tomorrow")), "not a time"),
         (with("due", json!("1970-01-01T00:00:00Z")), "no valid time"),
-        (with("interval_micros", json!(0)), "interval"),
+        (with("interval_micros", json!(0.0)), "an interval of less"),
         (with("unfired", json!([["2021-01-01T00:00:00Z", "2020-01-01T00:00:00Z"]])), "unfired"),
         (json!([timer, timer]), "twice"),
     ] {
