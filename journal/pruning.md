@@ -18,6 +18,7 @@ That argument proves that no rule can tell them apart. It does not prove that th
 
 `zonedb backup prune` does the rest. It shows its plan unless it is given `--delete`, and refuses at a fork. Its `--keep` defaults to the longest that is recorded, so a copy's short one cannot become the default.
 It covers the newest timeline too, which let us delete `make_room`: an agent that could not start in a full store used to delete before it had proved anything.
+That first broke [leads-19](bugs/leads-19-full-backup-cannot-expire.md) again, since the test of conditional writes kept any agent from starting in a full store. A full store now passes that test, and the agent makes room in its own timeline as usual.
 
 ## Branches
 

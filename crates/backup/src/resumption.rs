@@ -147,7 +147,12 @@ fn check_store(root: &dyn Store, cluster: HistoryId) -> Result<()> {
     }
     // The first write may only replace a lost object. A store that ignores the condition writes the same bytes again.
     let object = root.get(CLUSTER)?.unwrap_or(object);
-    if root.create(CLUSTER, object.clone())? && root.create(CLUSTER, object)? {
+    let create = || match root.create(CLUSTER, object.clone()) {
+        // An agent must be able to start there, in order to delete what has expired.
+        Err(error) if error.is_full() => Ok(false),
+        other => other,
+    };
+    if create()? && create()? {
         return refuse(
             "the store does not honour conditional writes (If-None-Match), so two agents could overwrite each other's \
              objects: use a store that does"

@@ -50,19 +50,26 @@ fn a_full_store_gives_up_what_has_expired() {
 
 /// Bug leads-19.
 #[test]
-fn room_is_made_in_a_store_that_is_too_full_for_an_agent_to_start() {
-    for has_restarted in [false, true] {
-        let (mut rig, timeline, row) = live();
-        rig.run(30);
-        if has_restarted {
-            rig.begin_timeline();
-        }
-        let store = Full::of(&rig);
-        assert!(rig.resumption(&store, &mut Inspection::default()).is_err());
-        prune(&store, 5).unwrap();
-        rig.resumption(&store, &mut Inspection::default()).unwrap();
-        assert_eq!(newest_rows(&rig, timeline), [row]);
-    }
+fn an_agent_takes_up_its_timeline_in_a_full_store_and_may_then_delete_from_it() {
+    let (mut rig, ..) = live();
+    let resumption = rig.resumption(&Full::of(&rig), &mut Inspection::default()).unwrap();
+    rig.agent = zonedb_backup::Agent::new(rig.settings.clone(), rig.map.clone(), resumption, rig.now, 7);
+    assert!(!rig.agent.may_delete());
+    (0..10).for_each(|_| _ = rig.step_withholding_segment());
+    assert!(rig.agent.may_delete());
+}
+
+/// Bug leads-19.
+#[test]
+fn an_operator_makes_room_in_a_store_that_is_too_full_for_a_new_timeline() {
+    let (mut rig, timeline, row) = live();
+    rig.run(30);
+    rig.begin_timeline();
+    let store = Full::of(&rig);
+    assert!(rig.resumption(&store, &mut Inspection::default()).is_err());
+    prune(&store, 5).unwrap();
+    rig.resumption(&store, &mut Inspection::default()).unwrap();
+    assert_eq!(newest_rows(&rig, timeline), [row]);
 }
 
 /// Bugs stores-2 and stores-10.

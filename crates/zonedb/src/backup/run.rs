@@ -192,7 +192,6 @@ async fn keep_going(
             None => {
                 tracing::error!("part of the backup is damaged or has gone from the store: starting over")
             }
-            Some(error) if error.is_full() => tracing::warn!("{error}: `zonedb backup prune` can make room"),
             Some(error @ Error::Store(_)) => tracing::warn!("{error}"),
             Some(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
         }

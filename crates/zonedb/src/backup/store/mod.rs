@@ -126,7 +126,7 @@ fn convert(error: object_store::Error) -> Error {
         object_store::Error::NotImplemented { .. } => {
             Error::Unusable(format!("the store cannot hold a backup: {error}"))
         }
-        _ if has_no_room(&error) => Error::full(&error.to_string()),
+        _ if has_no_room(&error) => Error::full(&format!("{error}. `zonedb backup prune` can make room")),
         _ => Error::Store(error.to_string()),
     }
 }
