@@ -253,7 +253,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [tools-7](bugs/tools-7-held-up-load-runs-twice.md) | A load from standard input that is held up makes its rows twice | fixed |
 | [tools-9](bugs/tools-9-restored-world-reports-the-old-worlds-backup.md) | A restored world reports the old world's backup as its own | fixed |
 | [tally-1](bugs/tally-1-lost-shared-rows-pass-at-a-cold-gateway.md) | A token of lost shared rows was believed if their mirror came late | fixed |
-| [tally-3](bugs/tally-3-events-lost-behind-an-unmigrated-row.md) | A query that was aimed through an unmigrated row lost events in silence | partly fixed |
+| [tally-3](bugs/tally-3-events-lost-behind-an-unmigrated-row.md) | A query that was aimed through an unmigrated row lost events in silence | fixed |
 | [streams-3](bugs/streams-3-closings-can-validate-a-lost-token.md) | In a world that was rolled back, a token from the lost history can on rare occasions look valid | fixed |
 | [gates-4](bugs/gates-4-refused-drain-takes-effect.md) | A drain that was reported as refused took effect | fixed |
 | [kits-2](bugs/kits-2-late-file-writes-to-a-typed-array.md) | A lazily required file's writes to a typed array are wiped | fixed |
@@ -602,7 +602,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | fixed |
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
-| [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | open |
+| [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | fixed |
 | [proof-3](bugs/proof-3-old-search-cuts-the-next-short.md) | A search for history gave up before it had asked every replica | fixed |
 | [proof-4](bugs/proof-4-fast-row-gets-calls-refused.md) | Calls were refused while their row kept crossing borders | fixed |
 | [proof-5](bugs/proof-5-throttled-hook-holds-up-kicks.md) | A throttled `onDisconnect` held up the repeats of other players' kicks | fixed |

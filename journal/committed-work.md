@@ -36,3 +36,20 @@ A zone that was full of waiting replies used to bury further ones. It now refuse
 - A cured step may wait for as long again as it has waited, up to four minutes, and for its turn behind other failing steps.
 - A new writer, a publish and a row's next zone each try a waiting step at once, within the share for slow runs.
 - Timers that throw, and failed requests of which nobody hears, now take room as dead letters, and `ctx.setTimer` is under that quota.
+
+## A bug does not end it either
+
+A throw used to end a step, so a slip in a `.replied()` lost half of a trade ([W11](bugs/W11.md)). It is now one more obstacle, `Threw`, with the long rest of a limit. That needed no new record: the timer stays on its row and the reply stays parked, so both survive a failover, a move and a restore, and the room for parked messages bounds them.
+
+| Option | Verdict |
+|---|---|
+| A command that runs dead letters again | The exchange has ended by then, and a timer's chain has stood still until somebody looked |
+| Try again only at a publish | It needs a stored mark, or a failover would try anyway. A reply that throws because its row is away for a moment would also wait for a person |
+| Keep the old rule for games that are already published | Their bugs are the ones that lose data today. A throw that was meant as an early return now shows in the status, and costs one retry a second. This also deleted the special case for games of release 0.3 |
+| Let hooks wait too | Rejected. An `onDisconnect` that throws for a guest who never made a row is common, and would keep every such guest online. A throwing `onConnect` would lock everybody out |
+| Let a repeating timer wait | It has another time, and would only run less often |
+
+One bug can make ten thousand timers throw. With one queue and one retry a second, a step of another function that had met a passing limit would have waited for three hours behind them. So each function now has its own queue, and they take turns.
+
+An outage also made correct code throw: `ctx.setTimer(..., due - ctx.now)` was an error once `due` had passed. With the new rule alone, that timer would have waited for ever. A delay below zero now counts as none, as in `setTimeout`.
+`NaN` stays an error, although `setTimeout` takes it, because a chain that had lost its time would then spin at a thousand runs a second. So does an interval below 1, and `Infinity`.

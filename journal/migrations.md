@@ -53,6 +53,33 @@ To such a subscription, a row that is behind matches nothing within the frame th
 
 Mirrors assume that no update takes a cell away, so a dropped cell becomes a null, of one byte.
 
+## A migration is its own transaction
+
+A run's write used to carry its row's migration, so the migrated value was in no log ([tally-3](bugs/tally-3-events-lost-behind-an-unmigrated-row.md)).
+
+| Option | Verdict |
+|---|---|
+| Have the run wait for the sweep | Every call of a zone with a million rows would wait for 20 s |
+| Migrate a row when a run reads it | The draft cannot log, and a search would rewrite all that it visits |
+| Log the migration and keep the plan | The plan has the position in its messages' ids, and cells that were patched against the old row |
+| Log which columns the run has written | It changes the log, and gives no value to a row that is deleted |
+| **Give the plan up, log the migration, and run again** | Chosen. The writer puts its random numbers back, so a run that picks rows at random picks the same ones, and is made just twice |
+
+The repeat is inside `Transaction::run`, so no kind of run knows of it. The caller may already have noted that it takes a message. So the migration must not close its batch, or a failover between the two batches would lose that message.
+
+A deletion reads no row, so no budget bounds what it would have migrated. One attempt therefore migrates for at most 100 ms or 8 MiB, and the run waits for the rest. Rows that merely travel with their owner are left to the sweep, since their values do not change.
+
+We first took the writer's part for the whole fix. But a node may get the game after a gateway, and goes on changing old rows meanwhile. The gateway must therefore notice a change that is not a migration, and say so.
+
+| Where a result is replaced | Verdict |
+|---|---|
+| If any zone of the frontier has such a change | A view of one corner of a lagging zone would be replaced at every frame |
+| In the walk, as each change is judged | Filters hide those changes before the walk, and crowds share their sections. It would also cost the hottest loop a test |
+| If a row comes into the scope that way | Built first. Two tests showed that it reset a client for a row that had only walked in, and that its migration would have shown |
+| **If the mirror's index of old rows has such a change anywhere that the scope has been in the frame** | Chosen. A frame pays one test of an empty list |
+
+A run that deletes a failed row and inserts its key again logs an update that raises the mark, just as a migration does. A query would be aimed by it too early, so that run is refused.
+
 ## Numbers
 
 A million rows had a name split in two and a number doubled, on 3 nodes and a gateway that shared 9 cores with 8 Python clients, with the data in `/dev/shm`. Other cores were busy with builds.

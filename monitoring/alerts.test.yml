@@ -330,8 +330,8 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "One of the game's ticks fails or runs late."
-              description: "Run `zonedb status`, which names the tick and its zone."
+              summary: "One of the game's ticks fails or runs late, or a timer or reply waits."
+              description: "Run `zonedb status`, which names the function and its zone."
               runbook: docs/operating/monitor.md#the-game
   - interval: 1m
     input_series:

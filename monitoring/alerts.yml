@@ -193,8 +193,8 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "One of the game's ticks fails or runs late."
-          description: "Run `zonedb status`, which names the tick and its zone."
+          summary: "One of the game's ticks fails or runs late, or a timer or reply waits."
+          description: "Run `zonedb status`, which names the function and its zone."
           runbook: docs/operating/monitor.md#the-game
 
   - name: zonedb-secrets

@@ -1,6 +1,6 @@
 # W11: A reply that throws leaves the two sides of an exchange at odds
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,11 +8,18 @@ A reviewer of the repository and its history (a model) listed it. If a `.replied
 
 The promises concerned: K2, C9; documented.
 
-## What is left to try
+## Cause
 
-The request has committed in another zone, where players have seen it and later transactions may rest on it. So only the game can undo it.
-Running `.returned()` after the `.replied()` would break C11, and would undo the wrong side. Waiting for a publish, as at a limit, would break C11's promise that an exchange ends once its zones are running, and C9 says that a timer which throws has fired.
+A throw ended the step, as `ctx.reject` does. The request had committed in another zone, where players had seen it, so only the game could undo it. Its dead letter could be printed or cleared, and not run.
+
+## Fix
+
+A reply, a returned message or a single timer that throws now waits, as at a limit, and only `ctx.reject` ends it. C9 and C11 say so. [The decision](../committed-work.md#a-bug-does-not-end-it-either) has the options that lost, and the reason that hooks keep their rule.
 
 ## Test
 
-`the_two_sides_of_an_exchange_agree_although_its_reply_throws`, in `crates/shard/tests/shard/shortfalls.rs`, is expected to fail.
+The shard's `throwing`.
+
+## Cost
+
+A step that throws as a matter of course now stays until a publish, and its caller is told `unknown` after 30 s.

@@ -20,7 +20,7 @@ Results at a frontier are judged as before, so a gateway that left such a row ou
 
 Seed 72000300 of `--focus migrations` broke R1 on `2b2f7e5c` with a change that "was not owed". Within one frame, a view of the nearest five passed row 0/5, which lacked a migration, at 68 m. Row 0/3 then came in at 70 m, and the gateway sent that as an insert.
 The checker's search of an area skipped the rule above for a select without filters, so it gave row 0/5 one of the five places. It now applies the rule there too, as the definition says, and the seed passes on that commit with no other change. An independent tester (a model) read the change and found it as strict.
-That the client never hears of row 0/5 is the open part of [tally-3](tally-3-events-lost-behind-an-unmigrated-row.md).
+The client never hears of row 0/5, as of any row that enters and leaves within a frame and does not change ([tally-3](tally-3-events-lost-behind-an-unmigrated-row.md)).
 
 ## Test
 

@@ -150,6 +150,18 @@ pub enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
+    /// The name of the handler or request that this is a part of.
+    pub fn handler(self) -> Option<&'a str> {
+        match self {
+            Self::Handler(name)
+            | Self::Returned(name, _)
+            | Self::Request(name)
+            | Self::Replied(name, _)
+            | Self::Failed(name, _) => Some(name),
+            _ => None,
+        }
+    }
+
     /// The name of the call or request, if a client may be told this run's result or failure.
     pub fn answering(self) -> Option<&'a str> {
         match self {

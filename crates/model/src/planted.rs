@@ -108,6 +108,8 @@ pub enum Bug {
     StartZoneAgain,
     /// A writer takes a row that arrives for migrated, and so never migrates it unasked.
     MissArrivalsInMigration,
+    /// A run's write carries its row's migration.
+    MigrateAlongWithRun,
     /// A row that is migrated unasked keeps its old mark.
     MigrateWithoutMarking,
     /// The game's logic is given a search's rows as they are stored.
@@ -161,7 +163,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 76] = [
+    pub const ALL: [Self; 77] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -215,6 +217,7 @@ impl Bug {
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,
         Self::MissArrivalsInMigration,
+        Self::MigrateAlongWithRun,
         Self::MigrateWithoutMarking,
         Self::ReadUnmigratedRows,
         Self::ShowNeighboursUncommitted,

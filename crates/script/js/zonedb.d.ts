@@ -221,7 +221,10 @@ declare module "zonedb" {
      * Whoever waits for this run's result gets the result of that instead. A run may ask once.
      */
     ask<F extends Fields, R>(table: AnyTable, key: Key, request: Request<F, R>, args?: Given<F>): void;
-    /** Runs `handler` on a row of this zone later, wherever it is by then. Setting it again replaces it. */
+    /**
+     * Runs `handler` on a row of this zone later, wherever it is by then. Setting it again replaces it. A delay below
+     * zero counts as none. If the handler throws, it is tried again until it returns or calls `ctx.reject`.
+     */
     setTimer<F extends Fields>(
       table: AnyTable,
       key: Key,

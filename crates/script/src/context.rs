@@ -342,7 +342,9 @@ impl<'a> Run<'a> {
     /// A timer's delay or interval, which is the fourth argument.
     fn delay(&self, args: &Args, least_ms: f64, rule: &str) -> JsResult<Duration> {
         match args.at(3).as_number().filter(|ms| *ms >= least_ms) {
-            Some(ms) if ms <= DELAY_LIMIT_MS => Ok(Duration::from_micros((ms * 1000.0).round() as u64)),
+            Some(ms) if ms <= DELAY_LIMIT_MS => {
+                Ok(Duration::from_micros((ms.max(0.0) * 1000.0).round() as u64))
+            }
             Some(_) => self.convert.fail_at_limit(rule),
             None => self.convert.fail(rule),
         }
@@ -538,7 +540,9 @@ fn ask(run: &Run, args: &Args) -> JsResult<Owned> {
 
 fn set_timer(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
-    let delay = run.delay(args, 0.0, "a timer's delay is in milliseconds, from none to a hundred years")?;
+    // A time that has passed is no mistake: a delay that is worked out from `ctx.now` has one after any outage.
+    let rule = "a timer's delay is a number of milliseconds, of at most a hundred years";
+    let delay = run.delay(args, f64::NEG_INFINITY, rule)?;
     let cells = run.arguments_for(handler, &args.at(4))?;
     run.cancel_timers(on, &handler.other_names)?;
     let set = run.host().set_timer(on, &handler.params.title, delay, cells);

@@ -228,7 +228,10 @@ impl Logic for Runtime {
     }
 
     fn accepts(&self, handler: &str, args: &Cells) -> bool {
-        self.bindings.handlers.iter().any(|it| it.params.title == handler && it.params.admits(args))
+        self.bindings
+            .handlers
+            .iter()
+            .any(|it| it.params.title == handler && it.params.admits(&args.view().only(!it.marks)))
     }
 
     fn edition(&self) -> Edition {

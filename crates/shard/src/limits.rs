@@ -231,7 +231,10 @@ pub const SHORT_REST_MAX: Duration = Duration::from_secs(5);
 /// But it rests for at least this many times as long as its run took.
 pub const REST_PER_RUN_TIME: u32 = 100;
 
-/// A step that has gone beyond a limit may have used a whole budget. It rests for as long as it has waited, within these.
+/// The migrations that come before a run may take this long at once. The run waits if they need longer.
+pub const MIGRATING_FOR_A_RUN_MAX: Duration = Duration::from_millis(100);
+
+/// A step that has thrown or gone beyond a limit may have used a whole budget. It rests for as long as it has waited, within these.
 pub const LONG_REST_MIN: Duration = Duration::from_secs(30);
 
 pub const LONG_REST_MAX: Duration = Duration::from_secs(240);

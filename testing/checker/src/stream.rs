@@ -2,7 +2,7 @@
 //!
 //! This only keeps track of what the client had asked for and been given. The promises judge the steps.
 
-use crate::truth::{Cut, Debt, Dependency, History, Lens, QueryBinding};
+use crate::truth::{Cut, Debt, Dependency, History, Lens, QueryBinding, Timeline};
 use crate::{Event, Transcript};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -10,7 +10,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Schema, Type};
-use zonedb_model::{Cells, Frontier, HistoryId, Key, Moment, Row, SessionId, ShardId, Value};
+use zonedb_model::{
+    Cells, Frontier, HistoryId, Key, Moment, Position, Row, SessionId, ShardId, Stamp, Value,
+};
 use zonedb_protocol::{
     ClientMessage, ErrorCode, Frame, Hello, Section, ServerMessage, Subscription, SubscriptionId, Token,
 };
@@ -166,6 +168,9 @@ pub struct Stream<'h> {
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
     /// or so that they failed.
     was_redefined: Vec<SubscriptionId>,
+    /// The subscriptions that the present frame ends or replaces, of whose tables a row has changed before its migration
+    /// since the last frame.
+    pub unreadable: Vec<SubscriptionId>,
     /// Whether its last hello asked for partial resets.
     pub takes_partial_resets: bool,
     /// The history that its last hello's positions were of.
@@ -238,6 +243,7 @@ impl<'h> Stream<'h> {
             schema: None,
             game_version: 0,
             was_redefined: Vec::new(),
+            unreadable: Vec::new(),
             takes_partial_resets: false,
             claimed_history: None,
             first_history: None,
@@ -263,7 +269,24 @@ impl<'h> Stream<'h> {
 
     /// Whether a frame may replace or drop this result alone.
     pub fn may_replace(&self, id: SubscriptionId) -> bool {
-        self.takes_partial_resets && self.redefined().any(|other| other == id)
+        self.takes_partial_resets
+            && (self.redefined().any(|other| other == id) || self.unreadable.contains(&id))
+    }
+
+    fn has_missed_unreadable_change(&self, watch: &Watch, now: Moment) -> bool {
+        self.history.timelines().any(|timeline| {
+            let (from, to) = self.missed(timeline, now);
+            let mut edits = timeline.edits_between(from, to).map(|index| timeline.edit(index));
+            edits.any(|edit| watch.lenses_within_frames.iter().any(|lens| lens.cannot_read(timeline, edit)))
+        })
+    }
+
+    /// The position that its frontier stands for in any shard, and the last that a gateway can have heard by `now`.
+    pub fn missed(&self, timeline: &Timeline, now: Moment) -> (Position, Position) {
+        let history = self.history;
+        let stamp = history.edges_of(&self.frontier).0.map_or(Stamp(0), |at| history.stamp(at));
+        let had = self.frontier.get(timeline.shard).unwrap_or_else(|| timeline.position_by_stamp(stamp));
+        (had, timeline.position_at(history.setting.wall(now) + history.setting.clock_error))
     }
 
     fn is_outdated(&self, watch: &Watch) -> bool {
@@ -411,6 +434,12 @@ impl<'h> Stream<'h> {
         skimmed: Option<&[u32]>,
         look: &mut impl FnMut(Sight<'_, 'h>),
     ) {
+        let renewed =
+            frame.sections.iter().filter(|it| it.fresh).map(|it| &it.subscription).chain(&frame.ended);
+        let is_unreadable = |id: &&SubscriptionId| {
+            self.watches.get(id).is_some_and(|(watch, _)| self.has_missed_unreadable_change(watch, now))
+        };
+        self.unreadable = renewed.filter(is_unreadable).copied().collect();
         let mut put_off = Vec::new();
         for watch in self.put_off_by(frame).cloned().collect::<Vec<_>>() {
             put_off.push(watch.subscription.id);

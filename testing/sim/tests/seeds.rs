@@ -222,13 +222,16 @@ fn games_that_grow_at_each_publish_pass() {
 #[test]
 fn games_that_migrate_at_each_publish_pass() {
     let summary = all_pass_with(Some(Focus::Migrations), &Vec::from_iter(1..=12));
-    assert!(summary.rare["shard: a run waits for a migration"].0 > 0, "{summary}");
+    for path in ["shard: a run waits for a migration", "shard: rows are migrated before a run"] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
 }
 
 #[test]
 fn it_finds_rows_that_are_migrated_never_twice_or_too_late() {
     is_found_with(Some(Focus::Migrations), Bug::MissArrivalsInMigration, &["migrated"]);
     is_found_with(Some(Focus::Migrations), Bug::MigrateWithoutMarking, &["migrated and not marked"]);
+    is_found_with(Some(Focus::Migrations), Bug::MigrateAlongWithRun, &["migrated by a run"]);
     is_found_with(Some(Focus::Migrations), Bug::ReadUnmigratedRows, &["not migrated exactly once"]);
 }
 

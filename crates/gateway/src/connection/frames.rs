@@ -462,7 +462,7 @@ impl Connection {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
-            Wait::UnknownAim(id) => self.stream.replace_result(id),
+            Wait::Unreadable(id) => self.stream.replace_result(id),
             Wait::FalseToken => self.stream.disown_token(),
             Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {

@@ -53,6 +53,10 @@ impl World {
         self.update(row);
     }
 
+    fn aim(&mut self, key: u64, next: Value) {
+        self.update(self.row("letter", key, &[("next", next)]));
+    }
+
     #[track_caller]
     fn expect(&mut self, stalled: &[ShardId], heard: &[&str]) {
         self.pass(3);
@@ -298,43 +302,85 @@ fn a_result_that_meets_a_failed_row_misses_no_change_itself() {
     assert!(world.heard().contains(&"passing".to_owned()), "an unchanged query has missed a change");
 }
 
-/// Bug tally-3. Letter 1 comes to name letter 2, which lacks the migration, and which names letter 3.
+/// Letter 1 comes to name letter 2, which lacks the migration, and whose migration will name letter 3.
+fn aimed_through_an_unmigrated_row(named_before: i64) -> World {
+    let mut world = World::with_letters(&[(HERE, 9, ""), (HERE, 9, ""), (HERE, 9, "first")]);
+    world.aim(2, Value::Int(named_before));
+    world.publish_migration(FIRST);
+    [1, 3].into_iter().for_each(|key| world.migrate(key, &[]));
+    world.subscribe("chain", []);
+    world.pass(1);
+    world.aim(1, Value::Int(2));
+    ["passing", "lasting"].into_iter().for_each(|words| world.write(3, words));
+    world
+}
+
+/// Bug tally-3.
 #[test]
-fn a_query_that_is_aimed_through_an_unmigrated_row_misses_nothing_in_silence() {
-    for (comes_and_goes, is_altered) in [(false, false), (true, false), (false, true), (true, true)] {
-        let mut world = World::with_letters(&[(HERE, 9, ""), (HERE, 9, ""), (HERE, 9, "first")]);
-        let aim = |world: &mut World, key, next| world.update(world.row("letter", key, &[("next", next)]));
-        aim(&mut world, 2, Value::Int(if is_altered { 4 } else { 3 }));
-        world.publish_migration(FIRST);
-        [1, 3].into_iter().for_each(|key| world.migrate(key, &[]));
-        world.subscribe("chain", []);
-        world.pass(1);
-        aim(&mut world, 1, Value::Int(2));
-        ["passing", "lasting"].into_iter().for_each(|words| world.write(3, words));
+fn a_query_that_is_aimed_through_an_unmigrated_row_goes_by_its_migrated_value_and_misses_nothing() {
+    for (comes_and_goes, named_before) in [(false, 3), (true, 3), (false, 4), (true, 4)] {
+        let mut world = aimed_through_an_unmigrated_row(named_before);
         if comes_and_goes {
-            aim(&mut world, 1, Value::Null)
-        } else {
-            world.pass(1)
+            world.aim(1, Value::Null);
         }
+        world.pass(1);
         world.migrate(2, &[("next", Value::Int(3))]);
         world.pass(2);
-        assert_eq!(world.heard().contains(&"passing".to_owned()), !is_altered);
-        assert_eq!(world.frames().any(|frame| frame.reset.is_some()), is_altered);
+        assert!(world.heard().contains(&"passing".to_owned()), "{comes_and_goes} {named_before}");
+        assert!(world.frames().all(|frame| frame.reset.is_none()));
     }
 }
 
-/// This part of tally-3 is open.
+/// Only a zone that lacks the game makes such a change.
 #[test]
-#[should_panic(expected = "it was never shown")]
-fn a_row_that_comes_and_goes_before_its_migration_is_shown() {
-    let mut world = World::with_letters(&[(HERE, 9, "passing")]);
-    world.publish_migration(FIRST);
-    world.subscribe("texts", []);
-    world.pass(1);
-    [500, 9].into_iter().for_each(|x| world.update(world.row("letter", 1, &[("at", at(x))])));
-    world.migrate(1, &[]);
-    world.pass(1);
-    assert_eq!(world.heard(), ["passing"], "it was never shown");
+fn a_query_is_reset_if_the_row_that_aims_it_changes_before_its_migration() {
+    let mut world = aimed_through_an_unmigrated_row(4);
+    world.aim(2, Value::Int(3));
+    world.migrate(2, &[]);
+    world.pass(2);
+    assert!(!world.heard().contains(&"passing".to_owned()) && world.frames().any(|it| it.reset.is_some()));
+}
+
+/// Bug tally-3. A zone that has the game migrates the row first.
+#[test]
+fn a_row_that_comes_and_goes_is_shown_unless_it_does_so_before_its_migration_and_the_client_is_then_told() {
+    for (query, path, is_migrated_first, is_told) in [
+        ("texts", [500, 9], true, false),
+        ("texts", [500, 9], false, true),
+        ("texts", [8, 9], false, false),
+        ("around", [500, 9], false, true),
+        ("around", [8, 9], false, false),
+    ] {
+        let mut world = World::with_letters(&[(HERE, 500, ""), (HERE, 9, "passing")]);
+        world.publish_migration(FIRST);
+        world.migrate(1, &[]);
+        world.subscribe(query, []);
+        world.pass(1);
+        if is_migrated_first {
+            world.migrate(2, &[]);
+        }
+        path.into_iter().for_each(|x| world.update(world.row("letter", 2, &[("at", at(x))])));
+        world.migrate(2, &[]);
+        world.pass(2);
+        assert_eq!(world.heard().contains(&"passing".to_owned()), is_migrated_first);
+        assert_eq!(world.frames().any(|frame| frame.reset.is_some()), is_told, "{query} {path:?}");
+    }
+}
+
+#[test]
+fn a_query_is_told_of_an_unmigrated_row_that_has_changed_while_it_passed_by() {
+    for query in ["around", "reply"] {
+        let mut world = World::with_letters(&[(HERE, 500, ""), (HERE, 507, "")]);
+        world.publish_migration(FIRST);
+        world.migrate(1, &[]);
+        world.subscribe(query, []);
+        world.pass(1);
+        world.update(world.row("letter", 1, &[("at", at(503)), ("next", Value::Int(2))]));
+        world.write(2, "passing");
+        world.update(world.row("letter", 1, &[("at", at(500)), ("next", Value::Null)]));
+        world.pass(2);
+        assert!(world.frames().any(|frame| frame.reset.is_some()), "{query}");
+    }
 }
 
 /// Bug surge-2. Pongs that were sent before the publish still arrive.

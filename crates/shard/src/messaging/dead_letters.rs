@@ -32,7 +32,7 @@ pub fn serve_page(mut tx: Transaction, after: Position, clear: bool) -> Held {
 }
 
 /// Whether to keep a failure that the game may have as a matter of course, and that must therefore never fill the zone.
-pub fn has_spare_room(tx: &Transaction) -> bool {
+pub(super) fn has_spare_room(tx: &Transaction) -> bool {
     !tx.writer.dead_letters.is_full(tx.writer.limits.dead_letter_bytes / DEAD_LETTER_SPARE_DIVISOR)
 }
 

@@ -128,7 +128,7 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
         Obstacle::Quota | Obstacle::RowNotReady | Obstacle::FailedMigration | Obstacle::Stay => {
             Decline::Overloaded
         }
-        Obstacle::Limit => {
+        Obstacle::Threw | Obstacle::Limit => {
             tx.log_failure(Entry::Connect, row, &format!("{}. Its player is turned away", hindrance.reason));
             tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));
             turned_away

@@ -17,6 +17,7 @@ use crate::state::shared_tables::SharedTables;
 use crate::timers::firing::skip_unlogged_times;
 use crate::timers::ticks::{Ticks, run_start_hooks};
 use crate::txn::context::Context;
+use crate::txn::migrating;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::txn::versions::needs_game;
@@ -556,7 +557,7 @@ impl Shard {
     /// Writer: what any row will be once it is migrated. It changes nothing.
     pub fn migrated(&mut self, schema: &Schema, logic: &mut dyn Logic, row: &Row) -> Result<Cells, String> {
         let (state, writer) = self.writing();
-        migrations::migrated(state, writer, schema, logic, row)
+        migrating::migrated(state, writer, schema, logic, row)
     }
 
     /// Writer: what callers have cost since this was last called, beside the runs of their calls.

@@ -26,7 +26,7 @@ use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
 use zonedb_format::shard::timers::{Timer, insert_timer};
-use zonedb_model::logic::{Edition, Entry, HandlerName, RunError, RunErrorKind};
+use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
 
@@ -86,7 +86,7 @@ fn bring_forward(mut tx: Transaction, row: RowId, due: Timestamp) {
     }
 }
 
-/// Fires a row's next timer, unless that has to wait. It has fired even if its handler throws.
+/// Fires a row's next timer, unless that has to wait. One that repeats has fired even if its handler throws.
 pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
     if tx.state.is_withheld(row) {
         return tx.writer.agenda.put_off(tx.state, row, tx.wall + SHORT_REST_MIN);
@@ -124,7 +124,7 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
         tx.finish(Cause::Upkeep);
         return;
     }
-    let ending = match run_timer(&mut tx, context, row, &timer, interval.is_some()) {
+    let ending = match run_timer(&mut tx, context, row, &timer) {
         Ok(ending) => ending,
         Err(hindrance) => return wait(tx, row, &timer, before, hindrance),
     };
@@ -157,7 +157,7 @@ enum Ending {
     Done(Plan),
     /// The game has said no, or the timer repeats and will have another time.
     Failed(String),
-    /// Its handler has thrown or is gone, so an operator must be able to see what was not done.
+    /// Its handler is gone or no longer takes its arguments, so an operator must be able to see what was not done.
     Dead(String),
 }
 
@@ -166,19 +166,14 @@ fn run_timer(
     context: &mut Context,
     row: RowId,
     timer: &Timer,
-    repeats: bool,
 ) -> Result<Ending, Hindrance> {
-    let scene = Scene { row, follower: Some(Follower::Timer(timer.due)), ..Scene::default() };
-    let run = tx.run(context, Entry::Handler(&timer.handler), &timer.args, scene);
-    let RunError { kind, reason } = match run {
+    let (follower, repeats) = (Some(Follower::Timer(timer.due)), timer.repeat_micros.is_some());
+    let scene = Scene { row, follower, repeats, ..Scene::default() };
+    let reason = match Failure::split(tx.run(context, Entry::Handler(&timer.handler), &timer.args, scene))? {
         Ok((_, plan)) => return Ok(Ending::Done(plan)),
-        Err(Failure::NotNow(hindrance)) => return Err(hindrance),
-        Err(Failure::Rejected(error)) => error,
+        Err(reason) => reason,
     };
-    // A game of release 0.3 may end its timers by throwing.
-    let is_ended = kind == RunErrorKind::Rejected
-        || tx.writer.edition < Edition::Release04 && !dead_letters::has_spare_room(tx);
-    if repeats || is_ended && context.logic.accepts(&timer.handler, &timer.args) {
+    if context.logic.accepts(&timer.handler, &timer.args) {
         return Ok(Ending::Failed(reason));
     }
     // Timers are refused only where they are set, and this one may have come with its row.

@@ -6,6 +6,9 @@
 //! every limit, until the rows or the game have changed. The limits on what a row owns and on the size of a transaction do
 //! not apply to it at all.
 //!
+//! A bug must not end such a step either, so it also waits if it throws, and only `ctx.reject` ends it. That does not go for
+//! a repeating timer, which has another time, nor for a hook, which would keep its player offline or online.
+//!
 //! A message or request that goes beyond a limit is sent back, so that its sender can undo its part. It waits only if it
 //! has not had a fair try.
 //!
@@ -38,6 +41,8 @@ pub struct Hindrance {
 /// cause of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
+    /// An error that the game has not caught.
+    Threw,
     /// A limit of a run, a row or a value.
     Limit,
     /// A quota that others' work or time will free: the room for messages, or the rate of large moves.
@@ -59,6 +64,7 @@ impl Obstacle {
     pub fn holds_up(self, entry: Entry, scene: &Scene) -> bool {
         let is_completing = scene.is_completing(entry);
         match self {
+            Self::Threw => is_completing && entry.handler().is_some() && !scene.repeats,
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
             Self::RowNotReady | Self::FailedMigration => {
@@ -84,13 +90,13 @@ impl Transaction<'_> {
     /// Records that a step of the game's `function` waits, and returns how it rests until its next try.
     pub fn wait(&mut self, step: Step, function: &str, hindrance: Hindrance) -> Rest {
         let Hindrance { obstacle, reason, took } = hindrance;
-        let is_at_limit = obstacle == Obstacle::Limit;
-        if is_at_limit {
+        let may_need_publish = obstacle <= Obstacle::Limit;
+        if may_need_publish {
             let key = step.row().key();
             let line = format!("`{function}` failed on key {key}: {reason}. It will be tried again");
             self.writer.log_details(self.wall, &line);
         }
-        self.writer.waits.on_hindered(step, (function, reason), is_at_limit, took, self.wall)
+        self.writer.waits.on_hindered(step, (function, reason), may_need_publish, took, self.wall)
     }
 }
 

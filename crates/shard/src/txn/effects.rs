@@ -18,6 +18,8 @@ pub struct Scene {
     pub is_ordered: bool,
     /// The message that it takes, or the timer that it fires.
     pub follower: Option<Follower>,
+    /// Whether that timer repeats.
+    pub repeats: bool,
 }
 
 /// All that a run has asked for.
@@ -51,6 +53,7 @@ impl Scene {
             origin,
             follower: Some(Follower::Message(row_message.id)),
             is_ordered: matches!(row_message.leg, Leg::Ordered { .. }),
+            repeats: false,
         }
     }
 }

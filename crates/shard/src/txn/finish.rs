@@ -1,7 +1,9 @@
 //! The ways in which a transaction ends: appended to the log, or dropped with a reply.
 
 use crate::outputs::Held;
+use crate::state::State;
 use crate::txn::transaction::Transaction;
+use crate::writer::Writer;
 use zonedb_format::log::{Cause, Change, Lull, Story};
 use zonedb_format::request::{Answer, Decline, Outcome, RowsSent};
 use zonedb_format::shard::system_change::SystemChange;
@@ -11,10 +13,18 @@ use zonedb_model::usage::Cost;
 impl<'a> Transaction<'a> {
     pub fn finish(mut self, cause: Cause) -> Position {
         self.prune_if_due();
-        self.settle_shared();
         if self.writer.agenda.idle_runs.has_notes(self.state) {
-            self.note_idle_runs();
+            self.spare_payer(Self::note_idle_runs);
         }
+        let (state, writer) = self.append(cause);
+        writer.tail.close_if_full(state);
+        state.position
+    }
+
+    /// Logs the transaction and leaves its batch open, so that it commits along with any steps of the next one.
+    #[inline]
+    pub(super) fn append(mut self, cause: Cause) -> (&'a mut State, &'a mut Writer) {
+        self.settle_shared();
         self.note_lull(&cause);
         let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, payer, .. } =
             self;
@@ -26,12 +36,12 @@ impl<'a> Transaction<'a> {
         if let Some(borders) = &mut writer.borders {
             borders.observe(state, &txn);
         }
-        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
+        writer.tail.append(&txn, &Story { time: wall, cause, sent, timers, reads, searches });
         if let Some((payer, before)) = payer {
             let bytes = writer.tail.bytes().saturating_sub(before) as u64;
             writer.payers.charge(payer, Cost { bytes, ..Cost::default() }, wall);
         }
-        state.position
+        (state, writer)
     }
 
     /// A closing or a search begins or lengthens a lull, and any other transaction ends it.
@@ -55,12 +65,10 @@ impl<'a> Transaction<'a> {
     }
 
     fn note_idle_runs(&mut self) {
-        let (agenda, before) = (&mut self.writer.agenda, self.writer.tail.bytes());
+        let agenda = &mut self.writer.agenda;
         let notes = agenda.idle_runs.notes(self.state, |row| agenda.timers(self.state, row));
         agenda.idle_runs.on_noted();
         notes.into_iter().for_each(|note| self.note(note));
-        // They are not the doing of this transaction's payer.
-        self.payer.iter_mut().for_each(|(_, bytes)| *bytes += self.writer.tail.bytes() - before);
     }
 
     pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {

@@ -18,6 +18,7 @@ pub mod draft;
 pub mod effects;
 mod finish;
 mod following;
+pub mod migrating;
 mod overlay;
 pub mod plan;
 mod pruning;

@@ -1,12 +1,12 @@
 //! Runs the game's logic on a draft, and turns the result into a plan.
 
 use crate::limits::{LARGE_MOVE_BYTES, RESULT_BYTES, shorten};
-use crate::migrations::migrated;
 use crate::state::sizes::{length, owner_of, timer_bytes};
 use crate::txn::completing::{Failure, Hindrance, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::draft::Draft;
 use crate::txn::effects::{Effects, Scene};
+use crate::txn::migrating::migrated;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
@@ -51,8 +51,10 @@ impl<'a> Transaction<'a> {
         }
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
+        let mut has_migrated = false;
         loop {
             let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
+            let (random, searches) = (self.writer.random.clone(), self.searches.len());
             let (result, took) = if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene)
             {
                 let reason = "its row is still being moved or deleted".into();
@@ -65,6 +67,14 @@ impl<'a> Transaction<'a> {
             }
             let obstacle = met.as_ref().map(|(obstacle, _)| *obstacle);
             match &result {
+                _ if !self.to_migrate.is_empty() => {
+                    self.writer.lines.truncate(lines);
+                    self.searches.truncate(searches);
+                    self.writer.random = random;
+                    if self.migrate_first(context) && !std::mem::replace(&mut has_migrated, true) {
+                        continue;
+                    }
+                }
                 _ if obstacle == Some(Obstacle::Unserved) => {
                     self.writer.lines.truncate(lines);
                     self.writer.has_been_unserved = true;
@@ -146,6 +156,13 @@ impl<'a> Transaction<'a> {
             };
             draft.meet(obstacle, error.reason.clone());
         }
+        // If a publish has broken its arguments, the operator has ordered that it become a dead letter.
+        if let Some(error) = value.as_ref().err().filter(|it| it.kind == RunErrorKind::Threw)
+            && Obstacle::Threw.holds_up(entry, &scene)
+            && entry.handler().is_some_and(|name| context.logic.accepts(name, args))
+        {
+            draft.meet(Obstacle::Threw, error.reason.clone());
+        }
         // A game may catch the error of a limit, and do without what it was refused.
         *met = draft.obstacle.take().filter(|(obstacle, _)| value.is_err() || *obstacle != Obstacle::Limit);
         // A rejection, too, may rest on what the run has read.
@@ -176,10 +193,9 @@ impl<'a> Transaction<'a> {
         }
         let effects: Effects = draft.effects;
         if let Some(name) = entry.answering().filter(|_| value != Value::Null && effects.has_asked()) {
-            return Err(format!(
-                "`{name}` both asks and returns a value: return it from the request's .replied()"
-            )
-            .into());
+            let reason =
+                format!("`{name}` both asks and returns a value: return it from the request's .replied()");
+            return Ok(stop_at(met, Obstacle::Threw, reason)?);
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
@@ -225,6 +241,7 @@ impl<'a> Transaction<'a> {
                 "it sends much from or to a zone in which too many messages wait".into(),
             );
         }
+        self.check_migrated(&plan).or_else(|(obstacle, reason)| stop_at(met, obstacle, reason.into()))?;
         for moved in moves {
             let mover = if moved.row == scene.row { Mover::Itself } else { Mover::Anybody };
             self.writer.move_budgets.charge(moved.row.key(), mover, moved.bytes, self.wall);

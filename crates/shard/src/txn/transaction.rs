@@ -1,7 +1,8 @@
 //! One transaction being made: the steps that every kind is put together from.
 //!
 //! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
-//! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
+//! has been taken the transaction must be finished. `run` takes none, and may be walked away from. It may
+//! log a migration, which then takes the position before this transaction's.
 
 use crate::state::State;
 use crate::writer::Writer;
@@ -43,6 +44,8 @@ pub struct Transaction<'a> {
     pub payer: Option<(Payer, usize)>,
     /// The message that it takes, if that had been set aside and has had its wait.
     pub resumed: Option<RowMessageId>,
+    /// The rows that must be migrated before its run is made again. See `migrating`.
+    pub(super) to_migrate: Vec<RowId>,
 }
 
 impl<'a> Transaction<'a> {
@@ -64,6 +67,7 @@ impl<'a> Transaction<'a> {
             shared_version: None,
             payer: None,
             resumed: None,
+            to_migrate: Vec::new(),
         }
     }
 
@@ -75,7 +79,14 @@ impl<'a> Transaction<'a> {
         self.payer = Some((payer, self.writer.tail.bytes()));
     }
 
-    /// Puts this transaction after one of another shard. It must come before any envelope is posted.
+    /// Logs something that is not the doing of this transaction's payer.
+    pub(super) fn spare_payer(&mut self, log: impl FnOnce(&mut Self)) {
+        let before = self.writer.tail.bytes();
+        log(self);
+        self.payer.iter_mut().for_each(|(_, bytes)| *bytes += self.writer.tail.bytes() - before);
+    }
+
+    /// Puts this transaction after another. It must come before any envelope is posted.
     pub fn follow(&mut self, stamp: Stamp) {
         self.txn.stamp = self.txn.stamp.max(Stamp(stamp.0 + 1));
     }

@@ -24,7 +24,7 @@ pub struct Agenda {
     put_off: FastMap<RowId, Timestamp>,
     /// Those of them whose first timer waits for its payer's turn. See `delays`.
     aside: FastSet<RowId>,
-    /// The timers that have gone beyond a limit. Their rows' other timers go on meanwhile. See `waits`.
+    /// The timers that have thrown or gone beyond a limit. Their rows' other timers go on meanwhile. See `waits`.
     asleep: FastMap<RowId, Vec<Sleeper>>,
     /// The repeating timers that are due too late, by their rows and times, and when to look at each again.
     pub doubted: FastSet<(RowId, Timestamp)>,

@@ -96,11 +96,15 @@ impl Tail {
         self.open.news.kicks.push(kick);
     }
 
-    /// Logs the transaction that has brought `state` to its position.
-    pub fn append(&mut self, state: &State, txn: &Txn, story: &Story) {
+    pub fn append(&mut self, txn: &Txn, story: &Story) {
         codec::append(txn, &mut self.open.txns);
         codec::append(story, &mut self.open.stories);
         self.open.count += 1;
+    }
+
+    /// `state` is as the last transaction has left it.
+    #[inline]
+    pub fn close_if_full(&mut self, state: &State) {
         if self.open.bytes() >= BATCH_BYTES {
             self.close(state);
         }

@@ -73,6 +73,21 @@ impl Unmigrated {
         }
     }
 
+    /// Records that a row's migration has failed. Returns whether that is the failure to show for its table.
+    pub fn on_failed(&mut self, id: RowId, why: &str) -> bool {
+        let backlog = self.tables.get_mut(&id.table()).expect("the row is from a backlog");
+        backlog.waiting.remove(&id);
+        backlog.failed.insert(id);
+        let is_first = backlog.failure.is_none();
+        backlog.failure.get_or_insert_with(|| (id, why.into()));
+        is_first
+    }
+
+    #[inline]
+    pub fn has_rows(&self) -> bool {
+        self.tables.values().any(|backlog| !backlog.waiting.is_empty() || !backlog.failed.is_empty())
+    }
+
     /// When the sweep next has work.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
         let has_work = self.tables.values().any(|backlog| !backlog.waiting.is_empty());

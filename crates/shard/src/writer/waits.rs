@@ -3,8 +3,9 @@
 //! The steps themselves stay where they were in the shard's state, so a new writer, or the next zone of a row, simply tries
 //! them again. Rests grow with the time that a step has waited, and a publish ends them all.
 //!
-//! A step that has gone beyond a limit may be an endless loop, and a zone can have any number of those. So they are woken
-//! one at a time, and each that fails again makes the rest pause. Those that succeed follow each other at once.
+//! A step that has thrown or gone beyond a limit may fail until a publish, and a zone can have any number of those. So they
+//! are woken one at a time, and each that fails again makes the rest pause. Those that succeed follow each other at once.
+//! The functions take turns, so that a bug in one does not keep the steps of another waiting.
 
 use crate::limits::{
     LONG_REST_MAX, LONG_REST_MIN, PAUSE_PER_RUN_TIME, REST_PER_RUN_TIME, RETRY_PAUSE, SHORT_REST_DIVISOR,
@@ -35,9 +36,7 @@ pub enum Rest {
 #[derive(Default)]
 pub struct Waits {
     steps: BTreeMap<Step, Wait>,
-    /// The steps that have yet to be woken, by the ends of their rests.
-    asleep: BTreeSet<(Moment, Step)>,
-    /// How many of those are messages to each row.
+    /// How many of the steps that have yet to be woken are messages to each row.
     messages_asleep: FastMap<RowId, usize>,
     paused_until: Moment,
     by_function: BTreeMap<String, Summary>,
@@ -67,6 +66,9 @@ struct Summary {
     steps: usize,
     tries: u64,
     last_reason: String,
+    /// Its steps that have yet to be woken, by the ends of their rests.
+    asleep: BTreeSet<(Moment, Step)>,
+    last_woken: Moment,
 }
 
 impl Step {
@@ -97,21 +99,21 @@ impl Waits {
         &mut self,
         step: Step,
         (function, reason): (&str, String),
-        is_at_limit: bool,
+        may_need_publish: bool,
         took: Duration,
         wall: Timestamp,
     ) -> Rest {
         let now = self.now(wall);
         self.clock = (now, wall);
         let summary = self.by_function.entry(function.into()).or_default();
-        *summary = Summary { steps: summary.steps + 1, tries: summary.tries + 1, last_reason: reason };
+        (summary.steps, summary.tries, summary.last_reason) = (summary.steps + 1, summary.tries + 1, reason);
         let (since, stage) = self.remove(&step).map_or((now, Stage::Awake), |wait| (wait.since, wait.stage));
         if stage == Stage::Woken {
             self.paused_until = now + RETRY_PAUSE.max(took * PAUSE_PER_RUN_TIME);
         }
-        let (stage, rest) = if is_at_limit {
+        let (stage, rest) = if may_need_publish {
             let until = now + (now - since).clamp(LONG_REST_MIN, LONG_REST_MAX);
-            self.asleep.insert((until, step.clone()));
+            self.summary(function).asleep.insert((until, step.clone()));
             if let Step::Message(row, _) = step {
                 *self.messages_asleep.entry(row).or_default() += 1;
             }
@@ -141,9 +143,9 @@ impl Waits {
     fn remove(&mut self, step: &Step) -> Option<Wait> {
         let (step, wait) = self.steps.remove_entry(step)?;
         if let Stage::Asleep { until } = wait.stage {
-            self.remove_sleeper(&(until, step));
+            self.remove_sleeper(&wait.function, &(until, step));
         }
-        let summary = self.by_function.get_mut(&wait.function).expect("the step was counted");
+        let summary = self.summary(&wait.function);
         summary.steps -= 1;
         if summary.steps == 0 {
             self.by_function.remove(&wait.function);
@@ -151,8 +153,12 @@ impl Waits {
         Some(wait)
     }
 
-    fn remove_sleeper(&mut self, sleeper: &(Moment, Step)) {
-        self.asleep.remove(sleeper);
+    fn summary(&mut self, function: &str) -> &mut Summary {
+        self.by_function.get_mut(function).expect("its step was counted")
+    }
+
+    fn remove_sleeper(&mut self, function: &str, sleeper: &(Moment, Step)) {
+        self.summary(function).asleep.remove(sleeper);
         if let Step::Message(row, _) = sleeper.1 {
             let count = self.messages_asleep.remove(&row).expect("the message was counted") - 1;
             self.messages_asleep.extend((count > 0).then_some((row, count)));
@@ -169,7 +175,8 @@ impl Waits {
 
     /// When `wake_next` will have a step.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
-        Some(wall + (self.asleep.first()?.0.max(self.paused_until) - self.now(wall)))
+        let first = self.by_function.values().filter_map(|it| Some(it.asleep.first()?.0)).min()?;
+        Some(wall + (first.max(self.paused_until) - self.now(wall)))
     }
 
     /// Ends the rest of the step whose turn it is, if there is one.
@@ -179,17 +186,23 @@ impl Waits {
         if due > wall {
             return None;
         }
-        let sleeper = self.asleep.first()?.clone();
-        self.remove_sleeper(&sleeper);
+        let now = self.clock.0;
+        let rested = self.by_function.iter().filter_map(|(function, summary)| {
+            Some((summary.last_woken, summary.asleep.first().filter(|(until, _)| *until <= now)?, function))
+        });
+        let (sleeper, function) =
+            rested.min().map(|(_, sleeper, function)| (sleeper.clone(), function.clone()))?;
+        self.remove_sleeper(&function, &sleeper);
+        self.summary(&function).last_woken = now;
         let (_, step) = sleeper;
         self.steps.get_mut(&step).expect("it was asleep").stage = Stage::Woken;
-        self.paused_until = self.clock.0 + RETRY_PAUSE;
+        self.paused_until = now + RETRY_PAUSE;
         Some(step)
     }
 
     /// What operators are shown: one entry for each function, for as long as any step of it waits.
     pub fn troubles(&self) -> impl Iterator<Item = TickTrouble> {
-        self.by_function.iter().map(|(function, Summary { steps, tries, last_reason })| {
+        self.by_function.iter().map(|(function, Summary { steps, tries, last_reason, .. })| {
             let waiting = if *steps == 1 { "1 run waits".into() } else { format!("{steps} runs wait") };
             let error = Some(format!("{last_reason} ({waiting}, and will be tried again)"));
             TickTrouble { function: function.clone(), failed: *tries, error, ..TickTrouble::default() }

@@ -75,7 +75,7 @@ pub fn begin(
 }
 
 /// Makes the player `key` in `shard` begin four things that each end in `complete`.
-fn begin_each_kind(world: &mut World, shard: ShardId, key: u64, other: u64) {
+pub fn begin_each_kind(world: &mut World, shard: ShardId, key: u64, other: u64) {
     let nobody = key_at(shard, 50);
     for (name, to) in [("trade", other), ("trade", nobody), ("post", nobody)] {
         begin(world, shard, key, name, &[number(to)]).unwrap();

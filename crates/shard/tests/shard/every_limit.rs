@@ -237,26 +237,31 @@ fn a_step_that_catches_the_error_of_a_limit_and_goes_on_takes_effect() {
 }
 
 #[test]
-fn a_timer_that_throws_is_kept_as_a_dead_letter_within_their_quota() {
-    let mut world =
-        world(Limits { dead_letter_bytes: 1, ..Limits::default() }, "throw new Error('oops');", "");
+fn a_timer_whose_handler_is_gone_is_kept_as_a_dead_letter_within_their_quota() {
+    let mut world = world(Limits { dead_letter_bytes: 1, ..Limits::default() }, "", "");
     let (key, other) = (world.join(A, A), world.join(A, A));
     world.call(key, "arm", &[]).unwrap();
+    world.replace_game(&format!(
+        "{} function complete() {{}}",
+        HEAD.replace("export const ring", "const ring")
+    ));
     world.wait(40);
     assert_eq!(dead_letters(&world), 1);
+    world.replace_game(&format!("{HEAD} function complete() {{}}"));
     assert!(world.call(key, "arm", &[]).unwrap_err().contains("full of dead letters"));
     world.call(other, "arm", &[]).unwrap();
 }
 
 #[test]
 fn timers_that_were_set_elsewhere_wait_once_there_is_no_room_for_their_dead_letters() {
-    let more = "export const bomb = handler({ text: t.string() }, () => { throw new Error('oops'); });
+    let more = "export const bomb = handler({ text: t.string() }, () => {});
         export const plant = call(player, { at: t.point() }, (ctx, { at }) => {
           for (let n = 0; n < 50; n++) ctx.setTimer(player, ctx.insert(player, { at }), bomb, 1000, { text: 'x'.repeat(60000) });
         });";
     let mut world = world(Limits { dead_letter_bytes: 1 << 20, ..Limits::default() }, "", more);
     let key = world.join(B, B);
     world.call(key, "plant", &[middle(A)]).unwrap();
+    world.replace_game(&format!("{HEAD} function complete() {{}}"));
     world.wait(2);
     assert_eq!(dead_letters(&world), 35);
     world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
@@ -289,22 +294,16 @@ fn failures_that_release_0_3_only_logged_never_fill_the_dead_letters() {
           ctx.ask(player, ctx.key, hit);
           ctx.update(player, ctx.key, { count: ctx.get(player, ctx.key).count + 1 });
         });
-        export const bomb = handler({}, () => { throw new Error("oops"); });
         export const provoke = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, attack, 0));
-        export const plant = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, bomb, 0));
         export const count = call(player, {}, (ctx) => ctx.get(player, ctx.key).count);"#;
     let limits = Limits { dead_letter_bytes: 8000, ..Limits::default() };
-    for (mut world, call, attacks) in [
-        (World::upgraded(limits, source), "provoke", 100),
-        (World::running_within(limits, source), "provoke", 100),
-        (World::upgraded(limits, source), "plant", 0),
-    ] {
+    for mut world in [World::upgraded(limits, source), World::running_within(limits, source)] {
         let key = world.join(A, A);
         for _ in 0..100 {
-            world.call(key, call, &[]).unwrap();
+            world.call(key, "provoke", &[]).unwrap();
             world.wait(1);
         }
-        assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(attacks)));
-        assert!((1..10).contains(&dead_letters(&world)), "{call}");
+        assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(100)));
+        assert!((1..10).contains(&dead_letters(&world)));
     }
 }

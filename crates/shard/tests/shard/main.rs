@@ -26,6 +26,7 @@ mod registry;
 mod row_transfers;
 mod shortfalls;
 mod sizes;
+mod throwing;
 mod ticks;
 mod trails;
 mod transactions;

@@ -2,7 +2,7 @@
 
 use crate::game::player;
 use crate::world::{SHARDS, World, key_at, middle, point};
-use zonedb_format::log::Cause;
+use zonedb_format::log::{Cause, Change};
 use zonedb_format::request::{Ask, Decline};
 use zonedb_model::schema::Game;
 use zonedb_model::{RowId, ShardId, Value};
@@ -386,9 +386,8 @@ fn a_migration_whose_result_does_not_fit_is_corrected_by_widening_the_column() {
     scene.assert_gives(A, key, "gold", &(10u64 << 40).to_string());
 }
 
-/// This part of tally-3 is open. A gateway has only the changes, and aims a query by the old value in both histories.
+/// Bug tally-3. A gateway has only the changes.
 #[test]
-#[should_panic(expected = "the two histories look the same")]
 fn the_changes_show_whether_a_call_has_undone_the_migration_of_a_column_that_aims_queries() {
     let source = FIRST.replace("note:", "ally: t.key().default(3), note:")
         + "export const befriend = call(hero, {}, (ctx) => ctx.update(hero, ctx.caller, { ally: 3 }));";
@@ -401,6 +400,105 @@ fn the_changes_show_whether_a_call_has_undone_the_migration_of_a_column_that_aim
         scene.ask(A, key, "befriend", &[]);
         scene.world.last_txn(A).changes
     });
-    assert_eq!(kept.len(), 1);
-    assert_ne!(kept, undone, "the two histories look the same");
+    assert_eq!((kept.len(), undone.len()), (0, 1));
+}
+
+/// The rows that each of a shard's transactions after the first `skipped` has changed, and whether it is a migration.
+fn changed_rows(scene: &mut Scene, skipped: usize) -> Vec<(bool, Vec<RowId>)> {
+    let history = scene.world.history(A).into_iter().skip(skipped);
+    let rows = history.map(|(txn, story)| {
+        (story.cause == Cause::Migration, Vec::from_iter(txn.changes.iter().map(Change::row)))
+    });
+    rows.filter(|(_, rows)| !rows.is_empty()).collect()
+}
+
+const PETS: &str = "export const adopt = call(hero, { count: t.u32() }, (ctx, { count }) => {
+      while (count--) ctx.insert(pet, { at: { owner: ctx.key } });
+    });";
+
+#[test]
+fn the_rows_that_a_run_updates_sends_or_deletes_are_migrated_by_the_transaction_before() {
+    for (name, args, migrated) in [
+        ("pay", vec![Value::Int(3)], 1),
+        ("move", vec![middle(B)], 1),
+        ("respawn", vec![], 3),
+        ("quit", vec![], 3),
+    ] {
+        let mut scene = Scene::new();
+        scene.add(PETS);
+        let [key, _] = [(); 2].map(|()| scene.world.join(A, A));
+        scene.world.call(key, "adopt", &[Value::Int(2)]).unwrap();
+        let before = scene.world.history(A).len();
+        scene.add(&format!("{PETS}{TENFOLD} export const tame = migrate(pet, () => ({{}}));"));
+        assert!(scene.ask(A, key, name, &args).contains("Committed"));
+        let [(true, first), (false, second)] = &changed_rows(&mut scene, before)[..] else {
+            panic!("{name}")
+        };
+        assert!(first.len() == migrated && first.iter().all(|row| second.contains(row)), "{name}");
+    }
+}
+
+#[test]
+fn a_run_that_is_made_again_after_a_migration_draws_the_same_numbers_and_takes_effect_once() {
+    let pick = "export const pick = call(hero, {}, (ctx) => {
+          const all = ctx.all(hero), { id } = all[Math.floor(ctx.random() * all.length)];
+          ctx.log('picked');
+          ctx.update(hero, id, { note: 'picked' });
+          ctx.send(hero, id, bonus);
+        });";
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.world.call(key, "breed", &[Value::Int(200)]).unwrap();
+    scene.add(&format!("{pick}{TENFOLD}"));
+    scene.ask(A, key, "pick", &[]);
+    assert_eq!((scene.behind(), scene.world.zone(A).writer.take_lines().len()), (200, 1));
+    let position = scene.world.zone(A).writer.position();
+    assert_eq!(scene.world.history(A).pop().unwrap().1.sent[0].row_message.id.position, position);
+}
+
+/// The migration fills a batch by itself, and the zone has noted by then that it has taken the message.
+#[test]
+fn a_message_is_not_lost_between_its_run_and_the_migration_before_it() {
+    let more = "export const tax = handler({}, (ctx) => { for (const { id } of ctx.all(hero)) ctx.update(hero, id, { gold: 7 }); });
+        export const levy = call(hero, {}, (ctx) => ctx.send(hero, ctx.key, tax));
+        export const pad = migrate(hero, () => ({ note: 'x'.repeat(60000) }));";
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.world.call(key, "breed", &[Value::Int(3)]).unwrap();
+    scene.add(more);
+    scene.ask(A, key, "levy", &[]);
+    scene.world.tick(A);
+    let zone = scene.world.zone(A);
+    let batch = zone.writer.seal().unwrap();
+    zone.follower.apply(&batch).unwrap();
+    zone.writer.commit(batch.last());
+    scene.world.fail_over(A);
+    scene.world.wait(1);
+    scene.assert_gives(A, key, "gold", "7");
+}
+
+#[test]
+fn a_run_waits_if_it_deletes_more_rows_than_can_be_migrated_at_once() {
+    let source = FIRST.replace("at: t.owner(hero)", "at: t.owner(hero), note: t.string().default('')") + PETS;
+    let mut scene = Scene::new();
+    scene.publish(&source, &[]);
+    let key = scene.world.join(A, A);
+    scene.world.call(key, "adopt", &[Value::Int(200)]).unwrap();
+    scene.publish(
+        &format!("{source} export const pad = migrate(pet, () => ({{ note: 'x'.repeat(60000) }}));"),
+        &[],
+    );
+    assert_eq!(scene.ask(A, key, "quit", &[]), format!("Err({:?})", Decline::Early));
+    assert!((1..200).contains(&scene.behind()));
+    assert!(scene.ask(A, key, "quit", &[]).contains("Committed"));
+}
+
+/// That would be an update, which a gateway could not tell from the migration.
+#[test]
+fn no_run_replaces_a_row_whose_migration_fails() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.add("export const tenfold = migrate(hero, () => { throw new Error('odd'); });");
+    assert!(scene.ask(A, key, "respawn", &[]).contains("its migration fails"));
+    assert!(scene.ask(A, key, "quit", &[]).contains("Committed"));
 }

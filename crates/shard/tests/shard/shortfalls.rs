@@ -65,19 +65,6 @@ fn a_follow_up_runs_although_a_publish_has_removed_it() {
     assert_eq!(count(&world, key), 1, "no follow-up has run");
 }
 
-/// Bug W11.
-#[test]
-#[should_panic(expected = "the two sides disagree")]
-fn the_two_sides_of_an_exchange_agree_although_its_reply_throws() {
-    let more = "export const pay = request({}, (ctx) => add(ctx, 1)).replied((ctx) => { add(ctx, -1); throw new Error('oops'); });
-        export const buy = call(player, { to: t.key() }, (ctx, { to }) => ctx.ask(player, to, pay));";
-    let mut world = world(Limits::default(), "", more);
-    let (key, other) = (world.join(A, A), world.join(B, B));
-    begin(&mut world, A, key, "buy", &[number(other)]).unwrap();
-    world.wait(1);
-    assert_eq!(count(&world, key) + count(&world, other), 0, "the two sides disagree");
-}
-
 /// Bug promises-790.
 #[test]
 #[should_panic(expected = "too many steps")]

@@ -4,11 +4,11 @@
 //! frame, for good. The first question makes an index of such values, and later ones bring it up to date from the
 //! history. A mirror that nobody asks pays nothing.
 
-use super::{Clue, Kind, Mirror, Spot, TransitKey, key_of};
+use super::{Clue, Event, Kind, Mirror, Spot, TransitKey, key_of};
 use crate::work::{Step, Work};
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use zonedb_model::schema::MinRevision;
 use zonedb_model::{Cells, Point, Position, Rect, RowId, TableId};
 
@@ -27,6 +27,9 @@ pub struct Unmigrated {
     lost: VecDeque<(Entry, Range<Position>)>,
     /// Those that are in transit at some position of the history.
     transits: VecDeque<TransitKey>,
+    /// The changes of the history that are [`Event::is_unreadable`], in order. Each has an entry for its old value and one for
+    /// its new value, which is marked `true`.
+    unreadable: VecDeque<(Position, Entry, bool)>,
 }
 
 /// The `y` and `x` of a value's [`Spot::point`], and its row.
@@ -37,7 +40,41 @@ fn entry(id: RowId, cells: &Cells) -> Entry {
     (y, x, id)
 }
 
+impl Event {
+    /// Whether it changes a row that is behind `revision` in another way than by migrating it. No log then has the value that
+    /// a subscription is owed. Only a zone that lacks the game does that, or one that deletes a row whose migration fails.
+    pub fn is_unreadable(&self, revision: MinRevision) -> bool {
+        let mark = |cells: &Cells| cells.view().mark(revision.carrier());
+        let is_behind = |cells: &Cells| !revision.admits(cells.view());
+        match (self.kind, self.old(), &self.new) {
+            (Kind::Emit | Kind::Arrive { .. }, ..) => false,
+            (_, Some(old), Some(new)) => is_behind(old) && mark(old) == mark(new) && !self.changed.is_empty(),
+            (_, old, new) => old.or(new.as_ref()).is_some_and(is_behind),
+        }
+    }
+}
+
 impl Mirror {
+    /// Whether an unreadable change at these positions has a wanted value. `wanted` is given its row, its [`Spot::point`], and
+    /// whether it is the new one. This goes by what the last call of [`Mirror::unmigrated`] has found.
+    #[inline]
+    pub fn has_unreadable(
+        &self,
+        (table, revision): (TableId, MinRevision),
+        positions: impl FnOnce() -> RangeInclusive<Position>,
+        mut wanted: impl FnMut(RowId, Point, bool) -> bool,
+    ) -> bool {
+        let all = self.unmigrated.0.borrow();
+        let index =
+            all.iter().find(|it| !it.unreadable.is_empty() && (it.table, it.revision) == (table, revision));
+        index.is_some_and(|index| {
+            let positions = positions();
+            let changes = index.unreadable.iter().rev().take_while(|(at, ..)| at >= positions.start());
+            let mut changes = changes.filter(|(at, ..)| at <= positions.end());
+            changes.any(|&(_, (y, x, id), is_new)| wanted(id, Point { x, y }, is_new))
+        })
+    }
+
     /// `None` if no value of the table has been behind `revision` at `position` or since.
     pub fn unmigrated(
         &self,
@@ -73,6 +110,7 @@ impl Unmigrated {
             upto,
             present: rows.map(|(id, row)| (entry(*id, &row.cells), row.since)).collect(),
             lost: VecDeque::new(),
+            unreadable: VecDeque::new(),
             transits: transits.map(key_of).collect(),
         }
     }
@@ -84,6 +122,12 @@ impl Unmigrated {
                 continue;
             }
             let (id, event) = (mark.id, hits.event());
+            if event.is_unreadable(revision) {
+                let values = [event.old(), event.new.as_ref()].into_iter().zip([false, true]);
+                let entries =
+                    values.filter_map(|(it, is_new)| Some((event.at.position, entry(id, it?), is_new)));
+                self.unreadable.extend(entries);
+            }
             if let Some(old) = event.old.as_ref().filter(|old| !revision.admits(old.cells.view())) {
                 self.present.remove(&entry(id, &old.cells));
                 self.lost.push_back((entry(id, &old.cells), old.since..event.at.position));
@@ -99,6 +143,7 @@ impl Unmigrated {
             |key: &TransitKey| mirror.departed.contains_key(key) || mirror.release_numbers.contains_key(key);
         while self.transits.pop_front_if(|key| !is_kept(key)).is_some() {}
         while self.lost.pop_front_if(|(_, held)| held.end <= mirror.history.oldest()).is_some() {}
+        while self.unreadable.pop_front_if(|(at, ..)| *at <= mirror.history.oldest()).is_some() {}
     }
 
     /// Whether a row that the shard held at `position` had such a value, at a wanted [`Spot::point`]. No point outside

@@ -283,8 +283,8 @@ impl Draft {
                 false => Resolution::new(stream, self, end, request.mirrors.grid())?,
             });
             migrations::check_live_queries(stream, end, self, request.mirrors.grid())
+                .and_then(|()| self.findings.unknown_aim.take().map_or(Ok(()), Err))
                 .map_err(|wait| with_closing(wait, end, request))?;
-            self.findings.unknown_aim.map_or(Ok(()), |id| Err(Wait::UnknownAim(id)))?;
             if stream.anchor_count() > 1 {
                 request.check_budget()?;
             }

@@ -3,17 +3,22 @@
 //! A gateway runs no script, so it cannot know what such a row will become, nor whether that passes a filter. A snapshot
 //! therefore waits until every row in its scope has been rewritten. So does the frame of a live query, which may meet such
 //! a row at any time, since rows and views move. That frame then has all the changes since the last.
+//! A writer logs a row's migration before it changes the row, so those changes have every value that the query is owed. If
+//! the scope has had an unreadable change all the same, a snapshot replaces the result.
 //! While the gateway may lack the game of a new subscription, any row may lack a migration.
 
 use super::area::Region;
 use super::binding::{Binding, Target};
-use super::cut::Cut;
+use super::cut::{Cut, counted_marks};
 use super::draft::Draft;
-use super::follow::Anchor;
+use super::follow::{Anchor, point_of};
 use super::part::Part;
+use super::walk::Walk;
 use super::{Query, Stream, Wait};
-use crate::mirror::{Mirror, Spot, Unmigrated};
+use crate::mirror::{Clue, Mirror, Spot, Unmigrated};
 use crate::plan::{Requirement, Scope, Selection};
+use crate::work::Step;
+use std::cell::LazyCell;
 use zonedb_model::{Grid, Point, Position, Rect, RowId, ShardId, TableId, rare};
 use zonedb_protocol::SubscriptionId;
 
@@ -54,8 +59,72 @@ pub(super) fn check_live_queries(stream: &Stream, end: &Cut, draft: &Draft, grid
             rare!("gateway: a frame waits for a migration");
             return Err(Wait::Migration { shard, live: Some(query.subscription.id) });
         }
+        if has_had_unreadable_change(query, moved, draft, end, grid) {
+            rare!("gateway: a row has changed before its migration");
+            return Err(Wait::Unreadable(query.subscription.id));
+        }
     }
     Ok(())
+}
+
+/// Whether the frame has such a change anywhere that the query's scope has been. A row that has only come into the present
+/// scope is no loss, since its migration shows it.
+fn has_had_unreadable_change(query: &Query, moved: &[Anchor], draft: &Draft, end: &Cut, grid: &Grid) -> bool {
+    query.plan.requirements.iter().filter(|it| !it.aims).any(|requirement| {
+        let scopes = LazyCell::new(|| scopes_during(query, requirement.selection, moved, draft, end, grid));
+        let is_lost = |id, point, is_new: bool| {
+            end.work.add(Step::Point, scopes.len());
+            let first = scopes.iter().position(|scope| covers(scope, requirement.table, id, point));
+            first.is_some_and(|index| index > 0 || !is_new)
+        };
+        end.iter().any(|(mirror, upto)| {
+            let positions = || start_in(mirror, draft, end).next()..=upto;
+            mirror.has_unreadable((requirement.table, requirement.revision), positions, is_lost)
+        })
+    })
+}
+
+/// Every scope that a selection has had in the frame. The first is that of its end.
+#[cold]
+fn scopes_during(
+    query: &Query,
+    index: usize,
+    moved: &[Anchor],
+    draft: &Draft,
+    end: &Cut,
+    grid: &Grid,
+) -> Vec<Target> {
+    let (selection, base) = (&query.plan.selections[index], &query.bindings[index]);
+    let walk = walk_of(query, index, &draft.parts);
+    let last = whole_target(selection, walk.map_or(base, |walk| &walk.binding), moved, grid);
+    let mut scopes = vec![last, whole_target(selection, base, &[], grid)];
+    let named = walk.into_iter().flat_map(|walk| walk.once_named.iter().copied());
+    match selection.reference.as_ref().and_then(|it| it.owner) {
+        Some(_) => scopes.extend(named.map(Target::Owner)),
+        None => scopes.push(Target::Keys(named.collect())),
+    }
+    if let Some((centre, radius)) = selection.walks_with() {
+        let steps = end.iter().flat_map(|(mirror, upto)| {
+            counted_marks(&mirror.history, start_in(mirror, draft, end), upto, Clue::Row(centre), end.work)
+        });
+        let path =
+            steps.filter(|(mark, _)| mark.id == centre).filter_map(|(_, it)| point_of(it.new.as_ref()));
+        scopes.extend(path.map(|point| Target::Area(Region::around(point, radius, None, grid))));
+    }
+    scopes
+}
+
+/// A shard's position at the time of the frame's start, even if it joins later.
+fn start_in(mirror: &Mirror, draft: &Draft, end: &Cut) -> Position {
+    draft.start.get(mirror.shard).unwrap_or_else(|| {
+        let stamps = end.since(&draft.start).filter_map(|(it, start, _)| Some(it.history.stamp_at(start?)));
+        mirror.history.position_by_stamp(stamps.max().unwrap_or_default())
+    })
+}
+
+/// A steady frame may have none.
+fn walk_of<'p>(query: &Query, selection: usize, parts: &'p [Part]) -> Option<&'p Walk> {
+    parts.iter().find(|part| part.id == query.subscription.id)?.walks.get(selection)
 }
 
 /// A shard in which the query's scope at `end` has a row that is behind. A steady frame's parts lack some bindings, so
@@ -73,8 +142,7 @@ fn unmigrated_shard(
             end.iter().find_map(|(mirror, position)| {
                 let index = mirror.unmigrated((table, revision), position, end.work)?;
                 let scope = scope.get_or_insert_with(|| {
-                    let part = parts.iter().find(|part| part.id == query.subscription.id);
-                    let walk = part.and_then(|part| part.walks.get(selection));
+                    let walk = walk_of(query, selection, parts);
                     let binding = walk.map_or(&query.bindings[selection], |walk| &walk.binding);
                     match &binding.named {
                         Some(named) if requirement.aims => Target::Keys(named.through[..].into()),

@@ -317,7 +317,7 @@ impl Stream {
         }
     }
 
-    /// After `Wait::UnknownAim`. The next frame has a snapshot in the place of the changes that it may have missed.
+    /// After `Wait::Unreadable`. The next frame has a snapshot in the place of the changes that it may have missed.
     pub fn replace_result(&mut self, id: SubscriptionId) {
         self.discard_work();
         if !self.takes_partial_resets {

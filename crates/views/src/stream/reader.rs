@@ -88,8 +88,8 @@ impl Time {
 /// What the selections of one draft have found out together.
 #[derive(Default)]
 pub struct Findings {
-    /// See `Wait::UnknownAim`.
-    pub unknown_aim: Option<zonedb_protocol::SubscriptionId>,
+    /// Why it is not known what a row has named, which aimed a query while it lacked a migration.
+    pub unknown_aim: Option<Wait>,
     /// The mirrors that the frame must read, and that its end lacks or has too narrow a feed filter for.
     pub mirrors: Vec<Want>,
     /// The rows that columns name, and that no search has found yet.

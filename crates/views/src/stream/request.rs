@@ -57,8 +57,8 @@ pub enum Wait {
     Rows(Vec<RowId>),
     /// A column names more rows than this subscription, or its stream, may follow.
     TooManyRows(SubscriptionId),
-    /// A row that lacked a migration has aimed this subscription for a time, and nothing shows what it named.
-    UnknownAim(SubscriptionId),
+    /// A row that concerns this subscription has changed before its migration, so nothing shows what the client is owed.
+    Unreadable(SubscriptionId),
     /// The token that the stream began with is of transactions that the logs do not have.
     FalseToken,
 }

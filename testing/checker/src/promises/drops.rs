@@ -3,8 +3,6 @@
 //! It must have held up another subscription, and either a stall was told or the missed changes may not have fitted.
 
 use crate::stream::Step;
-use crate::truth::Timeline;
-use zonedb_model::{Position, Stamp};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes that one frame of a guest holds. Other clients' frames hold more.
@@ -30,15 +28,9 @@ fn may_not_fit(step: &Step, id: SubscriptionId) -> bool {
     let (stream, history) = (step.stream, step.stream.history);
     let others = stream.watches.iter().filter(|(other, _)| **other != id);
     let lenses = Vec::from_iter(others.flat_map(|(_, (watch, _))| watch.lenses()));
-    let stamp = history.edges_of(&stream.frontier).0.map_or(Stamp(0), |at| history.stamp(at));
-    let latest = history.setting.wall(step.now) + history.setting.clock_error;
-    let missed = |timeline: &Timeline| -> (Position, Position) {
-        let had = stream.frontier.get(timeline.shard).unwrap_or_else(|| timeline.position_by_stamp(stamp));
-        (had, timeline.position_at(latest))
-    };
     let (mut bytes, mut changes) = (0, 0);
     for timeline in history.timelines() {
-        let (had, head) = missed(timeline);
+        let (had, head) = stream.missed(timeline, step.now);
         for version in timeline.versions.iter().filter(|it| had < it.until && it.from <= head) {
             bytes += version.cells.view().bytes().len() + CHANGE_BYTES;
             changes += usize::from(had < version.from);

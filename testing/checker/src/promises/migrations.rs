@@ -8,9 +8,10 @@ use crate::{Promise, Verdict};
 use zonedb_format::log::{Cause, Change};
 use zonedb_model::{Cells, ColumnId};
 
-/// M1. A row's mark never goes back, and the sweep changes a row only together with its mark, and moves none.
+/// M1. A row's mark never goes back. Only a migration or a load raises it, and a migration changes a row only together with
+/// its mark, and moves none.
 pub fn m1_migrated_once(transaction: &Transaction, verdict: &mut Verdict) {
-    let is_sweep = matches!(transaction.story.cause, Cause::Migration);
+    let is_migration = matches!(transaction.story.cause, Cause::Migration);
     let mark = |cells: &Cells| cells.view().marks().next().map_or(0, |(_, mark)| mark);
     for change in &transaction.txn.changes {
         let (old, new) = match change {
@@ -20,9 +21,11 @@ pub fn m1_migrated_once(transaction: &Transaction, verdict: &mut Verdict) {
         };
         let what = if mark(new) < mark(old) {
             "a row lost the mark of a migration that it has had"
-        } else if is_sweep && mark(new) == mark(old) {
+        } else if mark(new) > mark(old) && !is_migration && transaction.story.cause != Cause::Load {
+            "a row was migrated by a run"
+        } else if is_migration && mark(new) == mark(old) {
             "a row was migrated and not marked"
-        } else if is_sweep && new.view().columns().contains(ColumnId::PLACE) {
+        } else if is_migration && new.view().columns().contains(ColumnId::PLACE) {
             "a migration moved a row"
         } else {
             continue;

@@ -98,6 +98,10 @@ pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
         _ => None,
     });
     for part in step.parts.iter().filter(|part| !part.is_fresh()) {
+        if part.debt.as_ref().is_some_and(|debt| debt.is_unreadable) {
+            let what = format!("subscription {} was not told of a change before a migration", part.id().0);
+            verdict.add(step.breaks(Promise::S2, what));
+        }
         for &(row, shard) in part.debt.iter().flat_map(|debt| &debt.unread) {
             let what = format!("subscription {} reached shard {shard}, which was not read", part.id().0);
             verdict.add(Violation { row, ..step.breaks(Promise::S2, what) });
@@ -109,7 +113,7 @@ pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     for &id in step.frame.ended.iter().filter(is_wanted) {
         if !stream.may_replace(id) {
             verdict.add(step.breaks(Promise::S2, format!("subscription {} was ended unasked", id.0)));
-        } else if !drops::had_cause(step, id) {
+        } else if !stream.unreadable.contains(&id) && !drops::had_cause(step, id) {
             let what = format!("the result of subscription {} was dropped without cause", id.0);
             verdict.add(step.breaks(Promise::S2, what));
         }
@@ -231,7 +235,7 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
             (!may_have_expired(step) && !was_late(step)).then_some("all that it lacked was within retention")
         }
         Some(Reset::BadToken) => Some("it presented no bad token"),
-        Some(Reset::Redefined) => Some("none of its queries was redefined"),
+        Some(Reset::Redefined) => stream.unreadable.is_empty().then_some("none of its queries was redefined"),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a query matches, as `testing/checker/frames.md` defines it.
 
-use super::{Cut, Held, Version};
+use super::timeline::Edit;
+use super::{Cut, Held, Timeline, Version};
 use std::cmp::Ordering;
 use zonedb_model::query::{Centre, Filter, Operand, Scope, Select, Source, Test};
 use zonedb_model::schema::{Field, MinRevision, Schema};
@@ -256,15 +257,40 @@ impl Lens {
     /// `point` is the version's own.
     #[inline]
     pub fn matches(&self, query_binding: &QueryBinding, version: &Version, point: Option<Point>) -> bool {
-        let in_scope = match self.shape(query_binding) {
+        let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
+        self.has_in_scope(query_binding, version, point)
+            && self.admits(version)
+            && query_binding.cutoff.as_ref().is_none_or(is_within)
+    }
+
+    /// Whether the select's filters and its limit choose among a value.
+    pub fn has_in_scope(
+        &self,
+        query_binding: &QueryBinding,
+        version: &Version,
+        point: Option<Point>,
+    ) -> bool {
+        match self.shape(query_binding) {
             Shape::All => true,
             Shape::Around { nearest: Some(0), .. } => false,
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
             _ => point.is_some_and(|point| query_binding.area.covers(version.id, point)),
+        }
+    }
+
+    /// Whether an edit makes, changes or deletes a row that this lens hides as unmigrated, and is not that row's migration.
+    pub fn cannot_read(&self, timeline: &Timeline, edit: &Edit) -> bool {
+        let shown = self.tables.iter().find(|shown| shown.table == edit.id.table());
+        let Some(min) = shown.and_then(|shown| shown.min_revision) else { return false };
+        let values = [edit.before(), edit.after()].map(|it| Some(timeline.version(it?).cells.view()));
+        let is_change = match values {
+            [Some(old), Some(new)] => {
+                !edit.altered.is_empty() && old.mark(min.carrier()) == new.mark(min.carrier())
+            }
+            _ => !edit.is_arrival(),
         };
-        let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
-        in_scope && self.admits(version) && query_binding.cutoff.as_ref().is_none_or(is_within)
+        is_change && values.into_iter().flatten().any(|cells| !min.admits(cells))
     }
 
     /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.

@@ -64,6 +64,8 @@ pub struct Debt<'a> {
     pub was_rebound: bool,
     /// Whether a column stopped naming some row.
     pub has_dropped_a_name: bool,
+    /// Whether a row in a select's scope has changed before its migration, so that no log has what is owed.
+    pub is_unreadable: bool,
     /// The rows that a select has named by key throughout the frame.
     pub always_named: BTreeSet<RowId>,
 }
@@ -79,6 +81,7 @@ impl<'a> Debt<'a> {
         self.followed.append(&mut more.followed);
         self.unread.append(&mut more.unread);
         self.always_named.append(&mut more.always_named);
+        self.is_unreadable |= more.is_unreadable;
         self.was_rebound |= more.was_rebound;
         self.has_dropped_a_name |= more.has_dropped_a_name;
     }

@@ -191,6 +191,10 @@ impl<'a, 'b> Walk<'a, 'b> {
         let edit = timeline.edit(index);
         let Some(shown) = self.lens.columns(edit.id.table()) else { return };
         let is_keyed = matches!(self.lens.shape(&self.query_binding), Shape::Rows(_));
+        let is_in_scope =
+            |old| self.lens.has_in_scope(&self.query_binding, timeline.version(old), edit.points()[0]);
+        self.debt.is_unreadable |=
+            self.lens.cannot_read(timeline, edit) && edit.before().is_some_and(is_in_scope);
         let verb = match (was, self.is_in_result(at)) {
             _ if edit.is_arrival() && (was_in_state || is_keyed) => return,
             (false, true) if edit.kind == Kind::Emit => Verb::Event,

@@ -25,6 +25,7 @@ use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::Followed;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use zonedb_model::{FastSet, Rect, RowId, ShardId};
 use zonedb_protocol::SubscriptionId;
@@ -52,6 +53,8 @@ pub struct Walk {
     pub is_stirred: bool,
     /// Everywhere that its owner has a row at the frame's end. It is empty if all are known to be with that owner.
     pub owned: Vec<Whereabouts>,
+    /// The keys or owners that its columns have named during the frame, if it may require a migration.
+    pub once_named: BTreeSet<RowId>,
     /// Every transaction up to this time has been taken.
     cursor: Time,
     step: Option<Box<Step>>,
@@ -117,6 +120,7 @@ impl Walk {
             has_moved: false,
             is_stirred: false,
             owned: Vec::new(),
+            once_named: BTreeSet::new(),
             cursor,
             step: None,
             binding_row: SmallVec::new(),

@@ -10,7 +10,7 @@ use super::super::reader::{Reader, Time};
 use super::super::request::Stop;
 use super::state::Followed;
 use super::{Context, Walk};
-use crate::mirror::{Clue, Event, Mirror};
+use crate::mirror::{Clue, Event, Kind, Mirror};
 use crate::plan::{Resolved, Selection};
 use crate::ring::Ring;
 use crate::work::Step;
@@ -143,6 +143,9 @@ impl Walk {
         next.target = self.reach_target(&next, time, &cut, cx)?;
         cx.reader.findings.anchor_count = others + count(&next);
         self.binding_row.retain(|it| in_use.contains(&it.anchor.row));
+        if next.named.is_some() && selection.is_filtered {
+            self.once_named.extend(next.target.rows());
+        }
         self.binding = next;
         if let Target::Keys(_) = self.binding.target {
             for index in 0..self.keys.len() {
@@ -206,18 +209,14 @@ impl Walk {
         let Some(reference) = &cx.selection.reference else { return Ok(None) };
         let mut columns = reference.columns.iter();
         let named = reference.resolve(|row| -> Result<_, Stop> {
-            let (_, column, min_revision) = columns.next().expect("each row is read for one column");
+            let (.., min_revision) = columns.next().expect("each row is read for one column");
             let Some(anchor) = self.bind_by(row, time, cut, cx)? else { return Ok(None) };
             let cells = anchor.whereabouts.find(row, whole_cut(cut, time, cx.reader));
             match cells.zip(*min_revision) {
                 Some((cells, min)) if time != Time::END && !min.admits(cells.view()) => {
-                    // A call may have written the column along with the migration, so only an unchanged value is certain.
-                    let migrated = once_migrated(anchor, min, time, cx.reader);
-                    let same = migrated.filter(|migrated| column.read(migrated) == column.read(cells));
-                    if same.is_none() {
-                        cx.reader.findings.unknown_aim = Some(cx.subscription);
-                    }
-                    Ok(same)
+                    let migrated = once_migrated(anchor, min, time, cx);
+                    let findings = &mut *cx.reader.findings;
+                    Ok(migrated.map_err(|wait| findings.unknown_aim = Some(wait)).ok())
                 }
                 _ => Ok(cells),
             }
@@ -378,25 +377,33 @@ impl Walk {
     }
 }
 
-/// A row's first value after `time` that has been through a revision, if the mirror of its shard has one yet.
+/// The value that its migration gives a row which is behind at `time`, or why that is not known.
 fn once_migrated<'a>(
     anchor: Anchor,
     revision: MinRevision,
-    time: Time,
-    reader: &Reader<'_, 'a>,
-) -> Option<&'a Cells> {
-    let shard = anchor.whereabouts.shard();
-    let (Mirror { history, .. }, _) = reader.end.get(shard)?;
-    let later = counted_marks(
-        history,
-        reader.position(shard, time),
-        history.head(),
-        Clue::Row(anchor.row),
-        reader.end.work,
-    );
-    let mut values =
-        later.filter(|(mark, _)| mark.id == anchor.row).map_while(|(_, event)| event.new.as_ref());
-    values.find(|cells| revision.admits(cells.view()))
+    mut time: Time,
+    cx: &Context<'_, '_, 'a>,
+) -> Result<&'a Cells, Wait> {
+    let (reader, unreadable) = (&*cx.reader, Wait::Unreadable(cx.subscription));
+    let mut shard = anchor.whereabouts.shard();
+    'shards: while let Some((mirror, _)) = reader.end.get(shard) {
+        let (history, clue) = (&mirror.history, Clue::Row(anchor.row));
+        let after = time.position_in(mirror, history.oldest(), history.head());
+        let later = counted_marks(history, after, history.head(), clue, reader.end.work);
+        for (_, event) in later.filter(|(mark, _)| mark.id == anchor.row) {
+            match (&event.new, event.kind) {
+                _ if event.is_unreadable(revision) => break 'shards,
+                (Some(cells), _) if revision.admits(cells.view()) => return Ok(cells),
+                (_, Kind::Depart { to, .. }) => {
+                    (shard, time) = (to, Time::of(event));
+                    continue 'shards;
+                }
+                _ => {}
+            }
+        }
+        return Err(Wait::Migration { shard, live: Some(cx.subscription) });
+    }
+    Err(unreadable)
 }
 
 /// All the shards of the frame's end, as they were at `time`.
@@ -407,7 +414,7 @@ fn whole_cut<'c, 'a>(cut: &'c OnceCell<Cut<'a>>, time: Time, reader: &Reader<'_,
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::mirror::{Kind, Version};
+    use crate::mirror::Version;
     use zonedb_model::schema::Type;
     use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Position, ShardId, Stamp, TableId, Value};
 

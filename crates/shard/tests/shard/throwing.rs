@@ -1,0 +1,163 @@
+//! Replies, returned messages and single timers wait if they throw, and an outage makes none of them throw.
+
+use crate::completing::{HEAD, begin, begin_each_kind, count, dead_letters, number, troubles, world};
+use crate::game::player;
+use crate::world::{SHARDS, World, middle};
+use std::time::Duration;
+use zonedb_model::ShardId;
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const C: ShardId = SHARDS[2];
+
+const THROWS: &str = "add(ctx, 100); throw new Error('oops');";
+
+fn mend(world: &mut World, more: &str) {
+    world.replace_game(&format!("{HEAD} function complete(ctx) {{ add(ctx, 1); }} {more}"));
+    world.wait(1);
+}
+
+#[test]
+fn each_kind_of_step_that_throws_waits_through_failovers_moves_and_restores_and_runs_once_after_a_publish() {
+    for body in [THROWS, "add(ctx, 0.5);", "ctx.update(player, 999999, { count: 1 });", "null.count;"] {
+        let mut world = world(Limits::default(), body, "");
+        let (key, other) = (world.join(A, A), world.join(B, B));
+        begin_each_kind(&mut world, A, key, other);
+        world.wait(100);
+        let listed = troubles(&mut world);
+        assert!(
+            ["`swap`", "2 runs wait", "`parcel`", "`ring`"].iter().all(|it| listed.contains(it)),
+            "{listed}"
+        );
+        world.fail_over(A);
+        world.wait(1);
+        assert!(troubles(&mut world).contains("`ring`"));
+        world.call(key, "move", &[middle(C)]).unwrap();
+        world.wait(2);
+        assert_eq!((troubles(&mut world), world.zone(C).writer.tick_troubles().len()), (String::new(), 3));
+        world.restore();
+        world.wait(300);
+        assert_eq!((count(&world, key), dead_letters(&world)), (0, 0), "{body}");
+        mend(&mut world, "");
+        assert_eq!(count(&world, key), 4);
+        world.wait(300);
+        assert_eq!((count(&world, key), world.zone(C).writer.tick_troubles().len()), (4, 0));
+    }
+}
+
+#[test]
+fn a_game_of_an_earlier_release_has_the_same_rule() {
+    let mut world =
+        World::upgraded(Limits::default(), &format!("{HEAD} function complete(ctx) {{ {THROWS} }}"));
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    begin_each_kind(&mut world, A, key, other);
+    world.wait(2);
+    mend(&mut world, "");
+    assert_eq!((count(&world, key), dead_letters(&world)), (4, 0));
+}
+
+#[test]
+fn a_rejection_ends_each_kind_of_step() {
+    let mut world = world(Limits::default(), "ctx.reject('no');", "");
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    begin_each_kind(&mut world, A, key, other);
+    world.wait(2);
+    assert_eq!((troubles(&mut world), dead_letters(&world)), (String::new(), 3));
+    mend(&mut world, "");
+    assert_eq!(count(&world, key), 0);
+}
+
+#[test]
+fn a_reply_that_both_asks_and_returns_a_value_waits() {
+    let more = |body: &str| {
+        format!(
+            "export const pay = request({{}}, () => {{}}).replied((ctx) => {{ add(ctx, 1); {body} }});
+            export const buy = call(player, {{ to: t.key() }}, (ctx, {{ to }}) => ctx.ask(player, to, pay));"
+        )
+    };
+    let mut world = world(Limits::default(), "", &more("ctx.ask(player, ctx.key, swap); return 1;"));
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    begin(&mut world, A, key, "buy", &[number(other)]).unwrap();
+    world.wait(1);
+    mend(&mut world, &more(""));
+    assert_eq!((count(&world, key), dead_letters(&world)), (1, 0));
+}
+
+const CROWD: &str = "export const bomb = handler({}, (ctx) => { ctx.log('tried'); throw new Error('oops'); });
+    export const plant = call(player, {}, (ctx) => {
+      for (let n = 0; n < 500; n++) ctx.setTimer(player, ctx.insert(player, { at: ctx.zone.centre }), bomb, 0);
+    });";
+
+#[test]
+fn a_crowd_of_timers_that_throw_logs_nothing_is_tried_once_a_second_and_holds_up_no_other_function() {
+    let mut world = world(
+        Limits::default(),
+        "if (!ctx.get(player, ctx.key).count) null.count; add(ctx, 1);",
+        &format!("{CROWD} export const cure = call(player, {{}}, (ctx) => add(ctx, 1));"),
+    );
+    let key = world.join(A, A);
+    world.call(key, "plant", &[]).unwrap();
+    world.wait(10);
+    world.call(key, "arm", &[]).unwrap();
+    world.wait(2);
+    world.call(key, "cure", &[]).unwrap();
+    assert!(troubles(&mut world).contains("500 runs wait"));
+    world.zone(A).writer.take_lines();
+    let (position, mut tries) = (world.zone(A).writer.position(), 0);
+    for _ in 0..400 {
+        world.wall = world.wall + Duration::from_millis(100);
+        world.tick(A);
+        tries += world.zone(A).writer.take_lines().iter().filter(|line| *line == "tried").count();
+    }
+    world.commit(A);
+    assert!((15..=25).contains(&tries), "{tries} tries");
+    assert_eq!((count(&world, key), world.zone(A).writer.position()), (2, position.next()));
+}
+
+#[test]
+fn a_timer_that_waits_holds_up_no_other_timer_of_its_row_and_ends_with_that_row() {
+    let more = "export const chime = handler({}, (ctx) => add(ctx, 1));
+        export const wind = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, chime, 2000));";
+    let mut world = world(Limits::default(), THROWS, more);
+    let key = world.join(A, A);
+    ["arm", "wind"].into_iter().for_each(|name| _ = world.call(key, name, &[]).unwrap());
+    world.wait(3);
+    assert!(count(&world, key) == 1 && troubles(&mut world).contains("oops"));
+    world.call(key, "quit", &[]).unwrap();
+    assert_eq!((world.find(player(key)), troubles(&mut world)), (None, String::new()));
+}
+
+#[test]
+fn a_chain_of_timers_catches_up_after_an_outage() {
+    let more = "export const harvest = handler({ due: t.float() }, (ctx, { due }) => {
+          add(ctx, 1);
+          ctx.setTimer(player, ctx.key, harvest, due + 2000 - ctx.now, { due: due + 2000 });
+        });
+        export const sow = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, harvest, 2000, { due: ctx.now + 2000 }));";
+    let mut world = world(Limits::default(), "", more);
+    let key = world.join(A, A);
+    world.call(key, "sow", &[]).unwrap();
+    world.wall = world.wall + Duration::from_secs(10);
+    world.fail_over(A);
+    world.wait(11);
+    assert_eq!((count(&world, key), troubles(&mut world)), (10, String::new()));
+}
+
+#[test]
+fn only_a_single_timer_may_be_set_for_the_past_and_none_for_no_time_at_all() {
+    for (timer, is_set) in [
+        ("setTimer(player, ctx.key, ring, -1e300)", true),
+        ("setTimer(player, ctx.key, ring, -Infinity)", true),
+        ("setTimer(player, ctx.key, ring, NaN)", false),
+        ("setTimer(player, ctx.key, ring, Infinity)", false),
+        ("setInterval(player, ctx.key, ring, -1)", false),
+    ] {
+        let more = format!("export const set = call(player, {{}}, (ctx) => ctx.{timer});");
+        let mut world = world(Limits::default(), "add(ctx, 1);", &more);
+        let key = world.join(A, A);
+        assert_eq!(world.call(key, "set", &[]).is_ok(), is_set, "{timer}");
+        world.wait(1);
+        assert_eq!(count(&world, key), i64::from(is_set));
+    }
+}
