@@ -87,6 +87,26 @@ A backup's segments store the field and a restore copies it. Otherwise every res
 `postcard` has no optional fields, and a directory's snapshot has commands right behind the map, so the field could not go at the end. A map's version comes first and is never 0, so a leading 0 now announces the field (`model/src/map/encoding.rs`).
 The zones' lists still decode, and are ignored.
 
+## No period is lost
+
+`elapsed` used to count from the writer's previous pass. A row that was in transit as a pass began, or that arrived between two zones' passes, lost that period for good. So did every row in a failover. Twenty players who crossed a border twice a second lost payments with no fault anywhere.
+
+| Option | Verdict |
+|---|---|
+| Run a row when it arrives, if it has missed the pass | It does nothing for a long transit or an outage, and a pass would no longer be in order, which the record of its last run relies on |
+| Store each row's last turn | An idle run would have to log it, or a million idle rows would all be out of date |
+| Count from the last run that changed something | A player who had stood still for an hour would make an hour's step |
+| Only a row that has moved counts from its own turn | A daily reward would survive an outage only for those who had just crossed a border |
+| **Spans of rows for the zone, and an entry for each row that differs** | Chosen. The spans are noted once for each batch, so an idle world still logs nothing |
+
+A note for each transaction would have doubled what a pass logs beside its changes. Notes belong to batches anyway, so the writer adds this one as it closes a batch, and only the spans that have changed.
+
+Two cases were not obvious. A row that is made just after an outage must not be paid for that outage, so it gets an entry too. And a zone whose clock is behind must skip the periods that another zone's `elapsed` has covered, though no run took place in them. It does so for up to 10 s, which is the bound on clocks.
+
+A run that throws uses up its turn. Otherwise a step that had left the world would grow with each period, and never succeed.
+
+This gives up a documented rule, that the world does not jump after a failover. A game can bound a long `elapsed`, but could never recover a short one. One history cannot be told from an outage: a zone whose runs change nothing, that commits nothing else, and that then fails over. Its next run stands for that time again, of which nothing had taken effect.
+
 ## Checking
 
 T1 and T2 are in the checker. A log cannot show a run that is missing, since idle runs are not logged. So each function of the simulator's game (`--focus ticks`) changes something a fixed number of times,
@@ -95,7 +115,7 @@ Seeds draw this game only under that focus, so that the stored seeds keep their 
 
 ## Not covered
 
-- A row that is in transit as a pass begins misses that period. One that comes from a zone whose clock is ahead waits out the periods that it has had there.
+- A row that is in transit as a pass begins has no run in that period, and its next run stands for it. One that comes from a zone whose clock is ahead waits out the periods that it has had there.
 - A tick that a failover has skipped is not counted as late, because the new writer cannot tell it from one that was idle.
 - At about 75 bytes a step, 10,000 NPCs add 7.5 MB a second to the log. Once a zone's retained log is over 1 GiB, its ticks are slowed to fit the room that is left.
 - A search in a run looks at every row that the run has written, so an `everyZone` that searches and writes for each of thousands of rows takes quadratic time.

@@ -104,6 +104,8 @@ pub enum Bug {
     SeeRowInTransitAfterArrival,
     /// A new writer runs a tick in a period in which the last writer has run it.
     RepeatTickAfterFailover,
+    /// A row that changes zones leaves its last turn in a tick behind.
+    ForgetLastTurnInMove,
     /// A new writer runs its zone's start hooks again.
     StartZoneAgain,
     /// A writer takes a row that arrives for migrated, and so never migrates it unasked.
@@ -163,7 +165,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 77] = [
+    pub const ALL: [Self; 78] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -215,6 +217,7 @@ impl Bug {
         Self::ForgetEarlierPeriods,
         Self::SeeRowInTransitAfterArrival,
         Self::RepeatTickAfterFailover,
+        Self::ForgetLastTurnInMove,
         Self::StartZoneAgain,
         Self::MissArrivalsInMigration,
         Self::MigrateAlongWithRun,

@@ -10,7 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// A function of the game that no call, message or timer has to ask for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TickDef {
     /// The name under which the game exports it.
     pub name: String,
@@ -26,7 +26,7 @@ impl Schema {
 }
 
 /// When a [`TickDef`] runs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Schedule {
     /// Once in the life of each zone.
     ZoneStart,
@@ -47,7 +47,7 @@ impl Schedule {
 }
 
 /// The length of a tick's period, in milliseconds. It is at least 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Interval(pub u64);
 

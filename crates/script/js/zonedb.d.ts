@@ -383,8 +383,8 @@ declare module "zonedb" {
    */
   export function onZoneStart(run: (ctx: Context) => void): unknown;
   /**
-   * Runs in every zone once in each interval, as one transaction. `elapsedMs` is the interval, unless runs were
-   * skipped.
+   * Runs in every zone once in each interval, as one transaction. `elapsedMs` is the time since the last turn,
+   * which is the interval unless runs were skipped, as in an outage.
    *
    * After a publish or a failover, a tick runs at once for the current period, unless that period's run has taken
    * effect. A zone knows a tick by its exported name, so a new name ends the wait of a tick that has run by a clock
@@ -403,7 +403,7 @@ declare module "zonedb" {
    *
    * A pass takes the rows that are in the zone as it begins. If it goes on into a later period, its remaining runs
    * count for that period, and the next pass leaves those rows out. Each row's `elapsedMs` counts from its own
-   * previous turn.
+   * previous turn, in whichever zone that was.
    */
   export function everyRow<T extends AnyTable>(
     table: T,

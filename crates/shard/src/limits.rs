@@ -330,7 +330,7 @@ pub const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(30);
 pub const TICK_REST_MAX: Duration = Duration::from_millis(250);
 
 /// A row keeps its `TickTurn` while one of the periods is this near, so that only that row skips the period if the clock goes
-/// back a little.
+/// back a little. A row also skips the periods up to its last turn, if that is no further ahead than this.
 pub const TICK_TURN_KEPT_WITHIN: Duration = Duration::from_secs(10);
 
 /// A departing row takes along this many spans of each tick's periods.

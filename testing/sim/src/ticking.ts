@@ -6,7 +6,8 @@ import { everyRow, everyZone, onZoneStart } from "zonedb";
 
 const count = t.u8().default(0);
 export const tower = table({ id: t.key(), at: t.position(), beats: count, chimes: count, inSight: count }).visibleAcross(64);
-export const wolf = table({ id: t.key(), at: t.position(), steps: count, howls: count, nips: count }).visibleAcross(12);
+const books = { meals: count, fedUntil: t.float().default(0) };
+export const wolf = table({ id: t.key(), at: t.position(), steps: count, howls: count, nips: count, ...books }).visibleAcross(12);
 
 function stumble(ctx: Context) {
   if (ctx.random() < 0.05) throw new Error("stumbled");
@@ -45,6 +46,16 @@ export const prowl = everyRow(wolf, 100, (ctx, { id, at, steps }) => {
   ctx.update(wolf, id, { at: { x: step(at.x, ctx.world.max.x), y: step(at.y, ctx.world.max.y) }, steps: steps + 1 });
   stumble(ctx);
 });
+
+// This one never throws, so each run must stand for just the time since the last.
+export const feed = everyRow(wolf, 150, (ctx, { id, meals, fedUntil }, elapsed) => {
+  if (meals >= 45) return;
+  const period = ctx.now - (ctx.now % 150);
+  if (fedUntil && fedUntil + elapsed !== period) ctx.setTimer(wolf, id, misfed, 0);
+  ctx.update(wolf, id, { meals: meals + 1, fedUntil: period });
+});
+
+export const misfed = handler({}, () => {});
 
 export const nip = handler({}, (ctx) => ctx.update(wolf, ctx.key, { nips: (ctx.get(wolf, ctx.key)!.nips + 1) % 256 }));
 

@@ -556,6 +556,11 @@ fn it_finds_a_tick_that_an_exception_ends() {
 }
 
 #[test]
+fn it_finds_a_row_that_loses_a_period_as_it_crosses_a_border() {
+    is_found_with(Some(Focus::Ticks), Bug::ForgetLastTurnInMove, &["(T4)"]);
+}
+
+#[test]
 fn it_finds_a_tick_that_runs_twice_in_a_period() {
     is_found_with(Some(Focus::Ticks), Bug::RepeatTickAfterFailover, &["ran twice in one period"]);
 }

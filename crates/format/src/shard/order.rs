@@ -5,7 +5,8 @@ use crate::shard::ticks::TickTurn;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::RowId;
+use zonedb_model::ticks::TickDef;
+use zonedb_model::{RowId, Timestamp};
 
 /// A row's state for ordered messages. Most rows have none.
 pub type Order = BTreeMap<Slot, OrderEntry>;
@@ -21,6 +22,8 @@ pub enum Slot {
     After(RowMessageId),
     /// For `OrderEntry::Turns`.
     Turns,
+    /// For `OrderEntry::LastTurns`.
+    LastTurns,
 }
 
 /// One fact about a row's ordered messages.
@@ -37,4 +40,6 @@ pub enum OrderEntry {
     Early(Arc<RowMessage>),
     /// This one orders ticks and not messages: see `tick_turns`.
     Turns(Vec<TickTurn>),
+    /// The periods of the row's last turns, for the ticks in which `SystemState::last_turns` does not speak for it.
+    LastTurns(Vec<(TickDef, Timestamp)>),
 }

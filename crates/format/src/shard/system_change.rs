@@ -11,13 +11,13 @@ use crate::shard::order::{OrderEntry, Slot};
 use crate::shard::payers::Payer;
 use crate::shard::row_metadata::{Pointer, Trail};
 use crate::shard::tick_past::Past;
-use crate::shard::ticks::{LastRun, OldTick};
+use crate::shard::ticks::{LastRun, OldTick, Splice};
 use crate::shard::timers::Timer;
 use crate::shared::Version;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use zonedb_model::shared::RowEdit;
-use zonedb_model::ticks::Interval;
+use zonedb_model::ticks::{Interval, TickDef};
 use zonedb_model::{Frontier, Key, Position, RowId, ShardId, TableId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +112,7 @@ pub enum SystemChange {
     Giver((RowId, Option<zonedb_model::CallId>), bool),
     /// An entry of `SystemState::earlier_lulls`. It takes cluster version 2.
     EarlierLull(Position, Option<Lull>),
+    LastTurns(TickDef, Splice),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

@@ -15,7 +15,7 @@ use crate::shard::row_metadata::{Pointer, Trail};
 use crate::shard::sessions::Earlier;
 use crate::shard::system_change::{Exchange, Loaded, LostHistory, SystemChange, UploadProgress};
 use crate::shard::tick_past::Past;
-use crate::shard::ticks::LastRun;
+use crate::shard::ticks::{LastRun, TurnSpans};
 use crate::shard::timers::Timer;
 use crate::shared::Version;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::Malformed;
 use zonedb_model::shared::RowEdit;
-use zonedb_model::ticks::Interval;
+use zonedb_model::ticks::{Interval, TickDef};
 use zonedb_model::{
     CallId, Cells, CowMap, FastMap, Frontier, Key, Position, RowId, SessionId, ShardId, TableId, Timestamp,
 };
@@ -107,6 +107,8 @@ pub struct SystemState {
     /// The calls whose gifts have reached each withheld owner. They are kept only for an owner that has an entry without a
     /// call.
     pub givers: BTreeSet<(RowId, Option<CallId>)>,
+    /// For each of the game's ticks: when the zone and its rows have last had their turns. None is empty.
+    pub last_turns: BTreeMap<TickDef, TurnSpans>,
 }
 
 /// How to take back one step. They are applied last first.
@@ -214,6 +216,11 @@ impl SystemState {
             }
             SystemChange::TickTable(at, new) => {
                 Undo::SystemChange(SystemChange::TickTable(at, put(&mut self.tick_tables, at, new)))
+            }
+            SystemChange::LastTurns(tick, splice) => {
+                let undo = splice.apply(self.last_turns.entry(tick.clone()).or_default());
+                self.last_turns.retain(|_, spans| !spans.is_empty());
+                Undo::SystemChange(SystemChange::LastTurns(tick, undo?))
             }
             SystemChange::OldTicks(_) => Undo::SystemChange(SystemChange::OldTicks(None)),
             SystemChange::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,

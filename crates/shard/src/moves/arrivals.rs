@@ -74,6 +74,7 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
         tx.put_row(id, Some(cells.clone()));
         tx.txn.changes.push(Change::Arrive(Row { id, cells: cells.clone() }));
         take_over(tx, row_metadata);
+        tx.writer.begin_turns(tx.state, id, tx.wall);
         for timer in row_metadata.timers.iter().take_while(|it| tx.wall - it.due > FOLLOWING_TIMER_DELAY_MIN)
         {
             tx.writer.stays.on_missed(

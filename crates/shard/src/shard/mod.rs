@@ -293,6 +293,7 @@ impl Shard {
             followed_game: 0,
             edition: Edition::LATEST,
             tick_health: TickHealth::default(),
+            last_turns: Default::default(),
             borders: None,
             unmigrated: None,
             lease_watch: LeaseWatch::new(&self.state),
@@ -508,7 +509,11 @@ impl Shard {
 
     /// The next batch to replicate. Call it until it gives `None`: a batch is cut at about 128 KiB.
     pub fn seal(&mut self) -> Option<Batch> {
-        self.writer.as_mut()?.tail.seal(&self.state)
+        let writer = self.writer.as_mut()?;
+        if writer.tail.is_open_batch_next() {
+            writer.close_batch(&mut self.state);
+        }
+        writer.tail.take_batch()
     }
 
     /// Writer: its own batches have committed up to `position`, the last of one of them.
@@ -674,6 +679,7 @@ impl Shard {
         let (state, writer, ticks) = self.ticking();
         writer.edition = context.logic.edition();
         writer.is_paused = context.logic.is_paused();
+        writer.follow_ticks(state, context.game_version, context.schema);
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
     }

@@ -8,7 +8,8 @@
 //! served in the middle of a pass.
 //!
 //! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
-//! it ends, and leaves out the rows that have had their turn in that period.
+//! it ends, and leaves out the rows that have had their turn in that period. A run stands for all the time since its row's last
+//! turn, which `writer::last_turns` keeps.
 
 use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, START_RETRY, TICK_RETRY};
 use crate::state::State;
@@ -21,6 +22,7 @@ use crate::txn::effects::Scene;
 use crate::txn::tick_turns::convert_turn;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::last_turns::{NO_TURN, has_stood_for};
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
 use std::ops::Range;
@@ -32,7 +34,7 @@ use zonedb_format::shared::Version;
 use zonedb_model::logic::{Entry, Suspended};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::ticks::{Interval, Schedule, TickRun};
+use zonedb_model::ticks::{Interval, Schedule, TickDef, TickRun};
 use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
 
 /// A pass fetches this many rows from memory at once, so that it waits for them together.
@@ -55,7 +57,7 @@ pub struct Ticks {
 }
 
 struct Tick {
-    name: String,
+    declared: TickDef,
     interval: Interval,
     /// The table over whose rows it passes, unless it runs once for the zone.
     table: Option<TableId>,
@@ -77,6 +79,8 @@ struct Pass {
     turns: Turns,
     /// The same, for the previous pass.
     previous: Turns,
+    /// The last row that it has come by.
+    done: Option<RowId>,
     /// The time since the period of the last row's previous turn, and the same as the function's argument.
     elapsed: (Duration, Cells),
     /// When it last made progress.
@@ -95,22 +99,21 @@ impl Ticks {
         (self.starts, self.start_at, self.has_failed, self.is_start_unserved) = Default::default();
         let is_zone = usize::from(state.id.0) < state.grid.zone_count();
         for declared in schema.ticks().filter(|_| is_zone) {
-            let name = declared.name.clone();
             let (interval, table) = match declared.schedule {
                 Schedule::ZoneStart => {
-                    let has_run =
-                        state.system_state.started.contains(&name) && !Bug::StartZoneAgain.is_planted();
-                    self.starts.extend((!has_run).then_some(name));
+                    let has_run = state.system_state.started.contains(&declared.name)
+                        && !Bug::StartZoneAgain.is_planted();
+                    self.starts.extend((!has_run).then(|| declared.name.clone()));
                     continue;
                 }
                 Schedule::EveryZone(interval) => (interval, None),
                 Schedule::EveryRow(interval, table) => (interval, Some(table)),
             };
-            let is_same = |it: &Tick| (&it.name, it.interval, it.table) == (&name, interval, table);
-            let kept = before.iter().position(is_same).map(|index| before.swap_remove(index));
+            let kept =
+                before.iter().position(|it| it.declared == *declared).map(|index| before.swap_remove(index));
             let kept = kept.map(|tick| Tick { runaways: Runaways::default(), ..tick });
             self.ticks.push(kept.unwrap_or(Tick {
-                name,
+                declared: declared.clone(),
                 interval,
                 table,
                 period: None,
@@ -192,14 +195,16 @@ impl Tick {
         }
         let previous = std::mem::take(&mut self.pass.turns);
         if let Some(&(_, began)) = previous.first().filter(|(_, began)| *began < period) {
-            writer.tick_health.on_begun(&self.name, wall - (began + interval), interval, wall);
+            writer.tick_health.on_begun(&self.declared.name, wall - (began + interval), interval, wall);
         }
+        let mut done = None;
         let mut rows = match self.table {
             Some(_) if period < ticks_from => {
+                done = Some(RowId::LAST);
                 if ticks_from > wall + interval {
                     let why =
                         "it waits, because the clock has gone back to before the world's upgrade".into();
-                    writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+                    writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
                 }
                 Vec::new()
             }
@@ -211,33 +216,51 @@ impl Tick {
         {
             rare!("shard: a tick's period was begun by an earlier writer");
             rows.retain(|row| *row > last);
+            done = done.max(Some(last));
             if state
                 .system_state
                 .ticks
                 .iter()
-                .any(|last| last.name == self.name && last.period > period + interval)
+                .any(|last| last.name == self.declared.name && last.period > period + interval)
             {
                 let why = "it waits, because the clock has gone back to periods in which it has run".into();
-                writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+                writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
             }
         }
         rows.reverse();
         self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
         let turns = vec![(RowId::default(), period)];
-        self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
+        self.pass = Pass { rows, turns, previous, done, advanced: wall, ..Pass::default() };
+        if self.pass.rows.is_empty() {
+            self.come_by(writer, RowId::LAST, wall);
+        }
+    }
+
+    /// Counts the present period as the last turn of the rows up to this one, or of all if it is the pass's last. That does
+    /// not go for a row that has a last turn of its own.
+    fn come_by(&mut self, writer: &mut Writer, row: RowId, wall: Timestamp) {
+        let last = if self.pass.rows.is_empty() { RowId::LAST } else { row };
+        let rows = (self.pass.done.replace(last), last);
+        writer.last_turns.pass(&self.declared, rows, self.period.expect("a pass has a period"), wall);
+    }
+
+    /// Uses up a row's turn, whatever its run has done.
+    fn end_turn(&mut self, state: &mut State, writer: &mut Writer, row: RowId, wall: Timestamp) {
+        writer.set_own_turn(state, row, &self.declared, None);
+        self.come_by(writer, row, wall);
     }
 
     /// If the tick last took effect with another interval, for any table or for the zone, bars the periods of this one in
     /// which that may have been. The notes commit with the next transaction, and a writer that does not find them makes
     /// them again.
     fn take_up_interval(&self, state: &mut State, writer: &mut Writer, wall: Timestamp) {
-        let Some(index) = state.system_state.tick_index(&self.name) else { return };
+        let Some(index) = state.system_state.tick_index(&self.declared.name) else { return };
         let stored = state.system_state.tick_tables.iter().filter(|(at, _)| at.0 == index);
         let mut intervals = BTreeMap::from([(interval_key(index, self.table), None)]);
         intervals.extend(stored.map(|(at, interval)| (*at, Some(*interval))));
         for (at, old) in intervals.into_iter().filter(|(_, old)| *old != Some(self.interval)) {
             if let Some(old) = old {
-                let mut past = state.system_state.past_of(&self.name, old, RowId::default());
+                let mut past = state.system_state.past_of(&self.declared.name, old, RowId::default());
                 past.cover_last_period(old, wall + CLOCK_TOLERANCE);
                 writer.tail.note(state, SystemChange::TickPast(index, Some(past)));
             }
@@ -247,7 +270,7 @@ impl Tick {
 
     /// If the tick has taken effect in this period: the row up to which it must not run again.
     fn last_row_run(&self, state: &State, period: Timestamp) -> Option<RowId> {
-        let index = state.system_state.ticks.iter().position(|last| last.name == self.name)?;
+        let index = state.system_state.ticks.iter().position(|last| last.name == self.declared.name)?;
         let (last, past) = (&state.system_state.ticks[index], state.system_state.tick_pasts.get(&index));
         if Bug::RepeatTickAfterFailover.is_planted() {
             return None;
@@ -261,7 +284,7 @@ impl Tick {
         covers(last.period, period, self.interval).then_some(row)
     }
 
-    /// Takes the pass's next row, and works out the time that its run stands for.
+    /// Takes the pass's next row, unless the rest have had their turn in this period.
     fn next_row(&mut self, state: &State, wall: Timestamp) -> Option<RowId> {
         let (row, mut period) = (self.pass.rows.pop()?, self.period?);
         if wall >= period + self.interval.duration() {
@@ -276,27 +299,57 @@ impl Tick {
         }
         let pass = &mut self.pass;
         let before = pass.previous[..pass.previous.partition_point(|(from, _)| *from <= row)].last();
-        let elapsed = match before {
-            Some(&(_, before)) if before == period && !Bug::TickAgainAfterLatePass.is_planted() => {
-                pass.rows.clear();
-                return None;
-            }
-            Some(&(_, before)) if before < period => period - before,
-            _ => self.interval.duration(),
-        };
-        if pass.elapsed.0 != elapsed {
-            pass.elapsed = (elapsed, Cells::numbered([Value::Int(elapsed.as_millis() as i64)]));
+        if before.is_some_and(|(_, before)| *before == period) && !Bug::TickAgainAfterLatePass.is_planted() {
+            pass.rows.clear();
+            return None;
         }
         Some(row)
+    }
+
+    /// Runs the tick for a row, unless that has left or must go without a turn in this period.
+    fn visit(
+        &mut self,
+        state: &mut State,
+        writer: &mut Writer,
+        context: &mut Context,
+        row: RowId,
+        suspended: Suspended,
+    ) {
+        let (period, tick) = (self.period.expect("a pass has a period"), &self.declared);
+        // The clock may have been set back since the pass began, and no run comes before its period.
+        let wall = period.max(context.wall);
+        if !row.is_zone() && !state.rows.contains_key(&row) {
+            return self.come_by(writer, row, wall);
+        }
+        convert_turn(state, writer, row, (&tick.name, self.interval), wall);
+        let last = writer.last_turn(state, row, tick);
+        if has_stood_for(last, period, wall) {
+            return self.come_by(writer, row, wall);
+        }
+        if state.is_withheld(row) || state.had_turn_elsewhere(row, &tick.name, self.interval, wall) {
+            writer.set_own_turn(state, row, tick, Some(last));
+            return self.come_by(writer, row, wall);
+        }
+        // A run that has run away would only take longer if it stood for more time.
+        if self.runaways.leaves_out(row, suspended) {
+            return self.end_turn(state, writer, row, wall);
+        }
+        let elapsed = if last != NO_TURN && last < period { period - last } else { self.interval.duration() };
+        if self.pass.elapsed.0 != elapsed {
+            self.pass.elapsed = (elapsed, Cells::numbered([Value::Int(elapsed.as_millis() as i64)]));
+        }
+        let before = writer.tail.bytes();
+        run_tick(Transaction::new(state, writer, wall), context, self, row);
+        self.pace.charge(writer.tail.bytes() - before, context.wall);
     }
 
     /// Makes a bounded number of the runs that are due. Returns how many.
     fn advance(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
         for count in 0..CHORES_PER_TICK {
-            let suspended = context.logic.suspended(Entry::Tick(&self.name));
+            let suspended = context.logic.suspended(Entry::Tick(&self.declared.name));
             if self.due(context.wall) > context.wall
                 || suspended == Suspended::CulpritsAndRows
-                || context.must_wait(state, Entry::Tick(&self.name))
+                || context.must_wait(state, Entry::Tick(&self.declared.name))
             {
                 return count;
             }
@@ -314,18 +367,8 @@ impl Tick {
                     .filter_map(|row| state.rows.get(row))
                     .for_each(|cells| prefetch(cells.view().bytes()));
             }
-            let is_here =
-                |row: &RowId| row.is_zone() || state.rows.contains_key(row) && !state.is_withheld(*row);
-            if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
-                // The clock may have been set back since the pass began, and no run comes before its period.
-                let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                let is_left_out = self.runaways.leaves_out(row, suspended);
-                convert_turn(state, writer, row, (&self.name, self.interval), wall);
-                if !is_left_out && !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
-                    let before = writer.tail.bytes();
-                    run_tick(Transaction::new(state, writer, wall), context, self, row);
-                    self.pace.charge(writer.tail.bytes() - before, context.wall);
-                }
+            if let Some(row) = self.next_row(state, context.wall) {
+                self.visit(state, writer, context, row, suspended);
             }
         }
         CHORES_PER_TICK
@@ -408,18 +451,20 @@ fn run_start_hook(
 }
 
 fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
-    let Tick { name, interval, pass, .. } = tick;
-    let run = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
+    let scene = Scene { row, ..Scene::default() };
+    let run = tx.run(context, Entry::Tick(&tick.declared.name), &tick.pass.elapsed.1, scene);
     tick.runaways.on_ran(row, matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away()));
     let result = match Failure::split(run) {
         Ok(result) => result,
         Err(hindrance) => {
-            pass.rows.push(row);
+            tick.pass.rows.push(row);
             let is_stay = hindrance.obstacle == Obstacle::Stay;
             return tick.wait =
                 context.wall..if is_stay { tx.writer.stays.end() } else { context.wall + TICK_RETRY };
         }
     };
+    tick.end_turn(tx.state, tx.writer, row, tx.wall);
+    let Tick { declared: TickDef { name, .. }, interval, pass, .. } = tick;
     let ended = tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall);
     if ended.is_none() && Bug::EndTickAtException.is_planted() {
         *interval = Interval(1 << 40);

@@ -57,6 +57,7 @@ impl Transaction<'_> {
 
     fn write(&mut self, id: RowId, new: Cells) {
         let Some(old) = self.put_row(id, Some(new.clone())) else {
+            self.writer.begin_turns(self.state, id, self.wall);
             return self.txn.changes.push(Change::Insert(Row { id, cells: new }));
         };
         let columns = old.view().differences(new.view());
@@ -72,6 +73,7 @@ impl Transaction<'_> {
     fn delete(&mut self, id: RowId, schema: &Schema, tombstones: &mut BTreeMap<ShardId, Vec<RowMetadata>>) {
         let Some(cells) = self.put_row(id, None) else { return };
         self.txn.changes.push(Change::Delete(Row { id, cells }));
+        self.writer.end_turns(self.state, id);
         let home = self.state.home(id.key());
         if home != self.state.id {
             rare!("shard: row deleted away from home");

@@ -59,9 +59,13 @@ impl Transaction<'_> {
     pub fn depart(&mut self, row: Row, to: ShardId, schema: &Schema) -> (Cells, RowMetadata) {
         let (id, cells) = (row.id, row.cells.clone());
         let old = self.put_row(id, None);
+        if old.is_none() {
+            self.writer.begin_turns(self.state, id, self.wall);
+        }
         self.txn.changes.push(Change::Depart { transit: Transit { row, to, seq: self.next_seq(to) }, old });
         let mut row_metadata = self.hand_over(id, to, schema);
         self.add_turns(id, &mut row_metadata.extras.order, schema);
+        self.writer.last_turns.pack(id, &mut row_metadata.extras.order);
         (cells, row_metadata)
     }
 

@@ -17,7 +17,9 @@ impl<'a> Transaction<'a> {
             self.spare_payer(Self::note_idle_runs);
         }
         let (state, writer) = self.append(cause);
-        writer.tail.close_if_full(state);
+        if writer.tail.is_batch_full() {
+            writer.close_batch(state);
+        }
         state.position
     }
 

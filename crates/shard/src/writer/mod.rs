@@ -9,6 +9,7 @@ pub mod dead_letters;
 pub mod detours;
 pub mod idle_runs;
 pub mod index;
+pub mod last_turns;
 pub mod lease_watch;
 pub mod lines;
 pub mod move_budgets;
@@ -68,6 +69,7 @@ pub struct Writer {
     /// See [`zonedb_model::logic::Logic::is_paused`].
     pub is_paused: bool,
     pub tick_health: TickHealth,
+    pub last_turns: last_turns::LastTurns,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,
     pub lease_watch: LeaseWatch,
@@ -94,6 +96,12 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// `state` is as the batch's last transaction has left it, but for notes.
+    pub fn close_batch(&mut self, state: &mut State) {
+        self.note_last_turns(state);
+        self.tail.close(state);
+    }
+
     /// Has the steps tried again at once that have waited for rows, an index or the shared tables.
     pub fn end_short_rests(&mut self, state: &State) {
         self.detours.end_rests();

@@ -102,22 +102,21 @@ impl Tail {
         self.open.count += 1;
     }
 
-    /// `state` is as the last transaction has left it.
     #[inline]
-    pub fn close_if_full(&mut self, state: &State) {
-        if self.open.bytes() >= BATCH_BYTES {
-            self.close(state);
-        }
+    pub fn is_batch_full(&self) -> bool {
+        self.open.bytes() >= BATCH_BYTES
     }
 
-    pub fn seal(&mut self, state: &State) -> Option<Batch> {
-        if self.ready.is_empty() && self.open.count > 0 {
-            self.close(state);
-        }
+    /// Whether the next batch to replicate has yet to be closed.
+    pub fn is_open_batch_next(&self) -> bool {
+        self.ready.is_empty() && self.open.count > 0
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
         self.ready.pop_front()
     }
 
-    fn close(&mut self, state: &State) {
+    pub(super) fn close(&mut self, state: &State) {
         let open = &mut self.open;
         let bytes = open.bytes();
         let all = Bytes::from([&open.txns[..], &open.stories, &open.system_state].concat());

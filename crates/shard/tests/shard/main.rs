@@ -6,6 +6,7 @@ mod calls;
 mod charges;
 mod completing;
 mod crowds;
+mod elapsed;
 mod every_limit;
 mod every_quota;
 mod exchanges;

@@ -393,7 +393,17 @@ fn a_row_that_crosses_a_border_is_not_run_again_by_a_zone_that_is_out_of_step() 
 }
 
 #[test]
-fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_only_the_periods_in_which_it_ran_there() {
+fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_the_periods_that_its_run_there_stood_for() {
+    assert_eq!(seconds_skipped_after_a_visit([5, 3]), (2, vec![1, 2, 3, 4, 5]));
+}
+
+#[test]
+fn a_row_that_has_visited_a_zone_whose_clock_is_far_ahead_skips_only_the_periods_in_which_it_ran_there() {
+    assert_eq!(seconds_skipped_after_a_visit([25, 13]), (3, vec![13, 25]));
+}
+
+/// The other zone comes to the row so many seconds ahead. Returns the count of its runs by then too.
+fn seconds_skipped_after_a_visit(ahead: [u64; 2]) -> (i64, Vec<u64>) {
     let mut world = world("export const beat = everyRow(thing, 1000, (ctx, { id }) => add(ctx, id, 1));");
     world.settle();
     let key = world.join(A, A);
@@ -405,19 +415,20 @@ fn a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_only_the_periods_in_
         world.commit(to);
     };
     step(&mut world, A, B);
-    // The other zone runs it five seconds ahead, and then three ahead.
-    for seconds in [5, -2] {
-        world.wall.0 = world.wall.0.saturating_add_signed(seconds * 1_000_000);
+    let time = world.wall;
+    for seconds in ahead {
+        world.wall = time + Duration::from_secs(seconds);
         world.tick(B);
     }
     step(&mut world, B, A);
-    world.wall.0 -= 3_000_000;
-    let mut seen = Vec::new();
-    for _ in 0..6 {
+    world.wall = time;
+    let runs = counts(&world, A)[0];
+    let is_skipped = |_: &u64| {
+        let before = counts(&world, A)[0];
         world.wait(1);
-        seen.extend(counts(&world, A));
-    }
-    assert_eq!(seen, [4, 5, 5, 6, 6, 7]);
+        counts(&world, A) != [before + 1]
+    };
+    (runs, (1..30).filter(is_skipped).collect())
 }
 
 /// A world whose clock has been a minute fast for over a minute, and has just been corrected.
@@ -779,7 +790,7 @@ fn a_tick_says_that_it_waits_if_the_clock_is_far_behind_the_time_of_the_upgrade(
 fn a_checkpoint_that_lists_old_ticks_still_opens() {
     let mut world = world(WAGE);
     world.join(A, A);
-    let image = world.zone(A).follower.image().encode();
+    let image = without_last_turns(&world.zone(A).follower).image().encode();
     let checkpoint = include_bytes!("format-4/old-ticks.bin");
     assert_eq!(Shard::restore(A, GRID, checkpoint).unwrap().image().encode(), image);
 }
@@ -827,9 +838,17 @@ fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     }
     world.call(builder, "build", &[middle(B)]).unwrap();
     world.keep_busy(B, 60);
-    world.fail_over(B);
+    let follower = without_last_turns(&world.zone(B).follower);
+    world.start_from(follower);
     world.wait(1);
     assert_eq!(counts(&world, B).iter().sum::<i64>(), 3);
+}
+
+/// The shard as a release would have it that did not record how far its passes had come.
+fn without_last_turns(shard: &Shard) -> Shard {
+    let mut checkpoint = Checkpoint::decode(&shard.image().encode()).unwrap();
+    checkpoint.system_state.last_turns.clear();
+    Shard::restore(shard.id(), GRID, &checkpoint.encode()).unwrap()
 }
 
 /// Bug logic-1582.

@@ -1,0 +1,160 @@
+//! The `elapsed` of a row's runs adds up to the time that has passed, with no period left out or counted twice (T4).
+
+use crate::completing::{begin, limits, number};
+use crate::game::{int, player};
+use crate::world::{SHARDS, World, middle};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+use zonedb_format::request::Ask;
+use zonedb_model::{ColumnId, ShardId};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+
+/// `paid` adds up the `elapsed` of all runs, and `began` is where the first of those begins.
+const HEAD: &str = r#"import { call, everyRow, everyZone, t, table } from "zonedb";
+const books = { paid: t.int().default(0), began: t.int().default(0), last: t.int().default(0) };
+export const player = table({ id: t.key(), at: t.position(), ...books, rests: t.bool().default(false) });
+export const item = table({ id: t.key(), at: t.owner(player), ...books });
+export const join = call(player, { at: t.point() }, (ctx, { at }) => { ctx.insert(player, { id: ctx.key, at }); });
+export const move = call(player, { at: t.point() }, (ctx, { at }) => ctx.update(player, ctx.key, { at }));
+export const quit = call(player, {}, (ctx) => ctx.delete(player, ctx.key));
+export const rest = call(player, {}, (ctx) => ctx.update(player, ctx.key, { rests: !ctx.get(player, ctx.key).rests }));
+export const give = call(player, { to: t.key(), count: t.u32() }, (ctx, { to, count }) => {
+  while (count-- > 0) ctx.insert(item, { at: { owner: to } });
+});
+const pay = (table) => (ctx, { id, paid, began, rests }, elapsed) => {
+  const last = Math.floor(ctx.now / 500) * 500;
+  if (!rests) ctx.update(table, id, { paid: paid + elapsed, began: began || last - elapsed, last });
+};
+"#;
+const TICKS: &str =
+    "export const wage = everyRow(player, 500, pay(player)), rust = everyRow(item, 500, pay(item));";
+
+fn world(limits: Limits) -> World {
+    World::running_within(limits, &format!("{HEAD}{TICKS}"))
+}
+
+fn pass(world: &mut World, millis: u64) {
+    world.wall = world.wall + Duration::from_millis(millis);
+    world.settle();
+}
+
+fn paid(world: &World, key: u64) -> i64 {
+    int(&world.find(player(key)).unwrap().1, ColumnId(1))
+}
+
+#[test]
+fn a_row_that_is_in_transit_as_passes_begin_is_paid_for_them_by_its_next_run() {
+    let mut world = world(Limits::default());
+    let key = world.join(A, A);
+    pass(&mut world, 500);
+    let before = paid(&world, key);
+    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    for _ in 0..3 {
+        world.wall = world.wall + Duration::from_millis(500);
+        [A, B].into_iter().for_each(|zone| world.tick(zone));
+    }
+    pass(&mut world, 0);
+    pass(&mut world, 500);
+    assert_eq!(paid(&world, key), before + 2000);
+}
+
+#[test]
+fn no_period_is_lost_or_paid_twice_through_crossings_failovers_outages_and_clocks_that_differ() {
+    for seed in 0..40 {
+        let (mut world, mut random) = (world(limits()), SmallRng::seed_from_u64(seed));
+        let keys = SHARDS.map(|zone| world.join(zone, zone));
+        // The first player comes to own too much for one transaction, so its rows follow it.
+        for (giver, to, count) in [(1, 0, 15), (2, 0, 15), (3, 0, 15), (1, 1, 2)] {
+            world.call(keys[giver], "give", &[number(keys[to]), number(count)]).unwrap();
+        }
+        let errors = SHARDS.map(|_| Duration::from_millis(random.random_range(0..1 + seed % 2 * 1200)));
+        let mut time = world.wall;
+        for _ in 0..500 {
+            let [zone, other] = [(); 2].map(|()| SHARDS[random.random_range(0..4)]);
+            world.wall = time + errors[usize::from(zone.0)];
+            match random.random_range(0..40) {
+                0 => world.fail_over(zone),
+                1 => time = time + Duration::from_secs(random.random_range(1..100)),
+                2..8 => time = time + Duration::from_millis(random.random_range(0..400)),
+                8..16 => {
+                    let call = world.new_call(keys[random.random_range(0..4)], "move", &[middle(other)]);
+                    _ = world.ask(zone, Ask::Call(call));
+                }
+                16..26 => world.tick(zone),
+                26..32 => world.commit(zone),
+                _ => SHARDS.into_iter().for_each(|from| {
+                    world.carry(from, zone);
+                    world.carry_ack(from, zone);
+                }),
+            }
+        }
+        world.wall = time + Duration::from_secs(2);
+        world.wait(2);
+        assert_eq!(world.rows().len(), 51);
+        for (_, id, cells) in world.rows() {
+            let [paid, began, last] = [1, 2, 3].map(|column| int(&cells, ColumnId(column)));
+            assert_eq!(paid, last - began, "seed {seed}, {id:?}");
+            assert_eq!(last as u64, world.wall.0 / 500_000 * 500);
+        }
+    }
+}
+
+#[test]
+fn runs_that_changed_nothing_are_not_paid_for_again_after_a_move_or_a_failover() {
+    for has_moved in [false, true] {
+        let mut world = world(Limits::default());
+        let key = world.join(A, A);
+        world.call(key, "rest", &[]).unwrap();
+        let before = paid(&world, key);
+        (0..20).for_each(|_| pass(&mut world, 500));
+        if has_moved {
+            world.call(key, "move", &[middle(B)]).unwrap();
+            (0..20).for_each(|_| pass(&mut world, 500));
+        }
+        world.call(key, "rest", &[]).unwrap();
+        SHARDS.into_iter().for_each(|zone| world.fail_over(zone));
+        pass(&mut world, 1500);
+        assert_eq!(paid(&world, key), before + 1500);
+    }
+}
+
+#[test]
+fn an_outage_is_paid_for_to_the_zone_and_its_rows_and_not_to_a_row_that_is_made_after_it() {
+    let zone_tick = "export const wage = everyZone(500, (ctx, elapsed) => ctx.all(player, { limit: 1 }).forEach((row) => pay(player)(ctx, row, elapsed)));";
+    for (ticks, newcomers_pay) in [(TICKS, 500), (zone_tick, 0)] {
+        let mut world = World::running(&format!("{HEAD}{ticks}"));
+        let key = world.join(A, A);
+        pass(&mut world, 500);
+        let (before, [stays, leaves]) = (paid(&world, key), [1, 2].map(|n| crate::world::key_at(A, n)));
+        world.restore();
+        world.wall = world.wall + Duration::from_secs(3600);
+        for (key, zone) in [(stays, A), (leaves, B)] {
+            begin(&mut world, A, key, "join", &[middle(zone)]).unwrap();
+        }
+        pass(&mut world, 0);
+        assert_eq!((paid(&world, key), paid(&world, stays)), (before + 3_600_000, newcomers_pay));
+        assert_eq!(paid(&world, leaves), 500);
+    }
+}
+
+#[test]
+fn the_time_in_which_the_game_lacked_a_tick_is_not_paid_for() {
+    let mut world = world(Limits::default());
+    let [stays, leaves] = [(); 2].map(|()| world.join(A, A));
+    pass(&mut world, 500);
+    world.call(leaves, "move", &[middle(B)]).unwrap();
+    let before = [stays, leaves].map(|key| paid(&world, key));
+    world.replace_game(HEAD);
+    [stays, leaves]
+        .into_iter()
+        .for_each(|key| _ = world.call(key, "give", &[number(key), number(0)]).unwrap());
+    world.wait(100);
+    world.replace_game(&format!("{HEAD}{TICKS}"));
+    SHARDS.into_iter().for_each(|zone| world.fail_over(zone));
+    pass(&mut world, 0);
+    assert_eq!([stays, leaves].map(|key| paid(&world, key)), before.map(|paid| paid + 500));
+}
