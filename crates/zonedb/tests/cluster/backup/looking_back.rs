@@ -102,7 +102,7 @@ async fn an_export_under_load_has_each_row_once_and_loads_into_another_world_wit
     let crowd = Crowd::start(&live).await;
     let first = live.folder().join("first");
     for _ in 0..5 {
-        stdout(live.cli(&["export", "first"]).await);
+        stdout(live.cli(&["export", "first", "--rows-only"]).await);
         let keys: Vec<_> =
             exported(&first, "player").iter().map(|it| it["row"]["id"].as_u64().unwrap()).collect();
         assert_eq!(keys, Vec::from_iter(1..=12));

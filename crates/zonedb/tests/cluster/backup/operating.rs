@@ -227,7 +227,7 @@ fn one_node() -> Shape {
 /// How many rows `zonedb export` finds in the backup's newest moment.
 async fn exported_rows(store: &Store, flags: &[&str]) -> usize {
     let folder = store.folder.path().join("export").display().to_string();
-    let said = stdout(store.cli(None, &[&["export", &folder], flags].concat()).await);
+    let said = stdout(store.cli(None, &[&["export", &folder, "--rows-only"], flags].concat()).await);
     said.split(' ').nth(1).unwrap().parse().unwrap()
 }
 
