@@ -53,7 +53,7 @@ class World(launcher.World):
         self.must("load", "rows.jsonl")
 
     def rows(self, table):
-        self.must("export", "rows", "--tables", table)
+        self.must("export", "rows", "--replace", "--tables", table)
         lines = (self.stage.folder / f"rows/{table}.jsonl").read_text().splitlines()
         return sorted((json.loads(line)["row"] for line in lines), key=lambda row: row["id"])
 
