@@ -4,8 +4,7 @@ use crate::ConnectionTable;
 use crate::Dismissal;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
-    Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN,
-    UNITS_AN_OPEN, UNREAD_BYTES_MAX,
+    Limits, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
@@ -16,7 +15,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
-use zonedb_format::map::{GatewayEntry, Map};
+use zonedb_format::map::{GatewayEntry, Map, Share};
+use zonedb_health::Norm;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Key, Moment, Timestamp, pop_and_rewind, rare};
@@ -58,7 +58,7 @@ pub enum Input {
     /// This edge could move a client to these gateways, which are in the order of their ids.
     Usable(EdgeId, Vec<GatewayId>),
     /// A client of this edge that no region claims belongs to the one of these that bids highest for its session.
-    Spread(EdgeId, Vec<GatewayId>),
+    Spread(EdgeId, Vec<Share>),
     /// Whether all the other gateways to which this edge could move a client are full, so that shedding would not help.
     OthersFull(EdgeId, bool),
     /// Whether this edge has gone unheard for a few checks. It may be dead, although it has not been given up yet.
@@ -81,9 +81,8 @@ pub struct EdgeLinks {
     /// The edges have been told that the gateway is full.
     is_full: bool,
     reach: Reach,
-    processor_percent: u8,
-    /// When that was measured, and the thread's processor time until then.
-    processor_time: (Moment, Duration),
+    weight: u16,
+    edges_wait: Duration,
     /// The nodes' time as the driver last gave it, and when to tell the edges next.
     time: Option<Timestamp>,
     next_time: Moment,
@@ -115,6 +114,9 @@ struct Link {
     is_overladen: bool,
     /// Whether the gateway was last told that the edge is silent.
     is_silent: bool,
+    /// How long the edge has said that it waits for this gateway, and whether it was last told that this stands out.
+    wait: Option<Duration>,
+    is_slow: Option<bool>,
 }
 
 struct Client {
@@ -181,8 +183,8 @@ impl EdgeLinks {
             may_delay: false,
             is_full: false,
             reach: Reach::default(),
-            processor_percent: 0,
-            processor_time: Default::default(),
+            weight: Share::WHOLE,
+            edges_wait: Duration::ZERO,
             time: None,
             next_time: Moment(0),
             links: FastMap::default(),
@@ -217,6 +219,10 @@ impl EdgeLinks {
             if std::mem::replace(&mut self.list, list).gateways != self.list.gateways {
                 self.broadcast(&Down::Gateways(self.list.clone()));
             }
+            let weight = map.weight_of(self.me.0);
+            if std::mem::replace(&mut self.weight, weight) != weight {
+                self.broadcast(&Down::Weight(weight));
+            }
             if map.game_version != self.game.0 {
                 self.game = (map.game_version, Arc::new(map.game.schema.clone()));
                 self.links.values_mut().for_each(|link| link.send_schema(self.game.0, &self.game.1));
@@ -245,20 +251,6 @@ impl EdgeLinks {
     pub fn set_reach(&mut self, reach: Reach) {
         if std::mem::replace(&mut self.reach, reach) != reach {
             self.broadcast(&Down::Reach(reach));
-        }
-    }
-
-    /// Takes the processor time that the gateway's thread has used in all, and tells the edges how fast that grows.
-    pub fn note_processor_time(&mut self, now: Moment, total: Duration) {
-        let (then, before) = self.processor_time;
-        if now - then < PROCESSOR_PERIOD {
-            return;
-        }
-        self.processor_time = (now, total);
-        let percent = (100.0 * total.saturating_sub(before).div_duration_f32(now - then)) as u8;
-        let percent = percent - percent % PROCESSOR_PERCENT_STEP;
-        if std::mem::replace(&mut self.processor_percent, percent) != percent {
-            self.broadcast(&Down::ProcessorPercent(percent));
         }
     }
 
@@ -320,6 +312,8 @@ impl EdgeLinks {
             is_edge_laden: false,
             is_overladen: false,
             is_silent: false,
+            wait: None,
+            is_slow: None,
         };
         if let Some(history) = self.history {
             link.channel.sender.send_control(&Down::History(history));
@@ -330,7 +324,7 @@ impl EdgeLinks {
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));
         link.channel.sender.send_control(&Down::Reach(self.reach));
-        link.channel.sender.send_control(&Down::ProcessorPercent(self.processor_percent));
+        link.channel.sender.send_control(&Down::Weight(self.weight));
         link.channel.sender.send_control(&Down::Ready(self.is_ready));
         self.links.insert(id.edge, link);
     }
@@ -428,7 +422,8 @@ impl EdgeLinks {
             }
             Up::Open(route, open) => self.open(edge, route, *open),
             Up::Close { route, has_left } => self.release_route(edge, route, has_left),
-            Up::Load { window, busy_percent } => {
+            Up::Load { window, busy_percent, wait_millis } => {
+                link.wait = Some(Duration::from_millis(wait_millis.into()));
                 let window = window.min(self.limits.edge_window).max(self.limits.least_window);
                 (link.channel.sender.window, link.busy_percent) = (window, busy_percent);
                 link.note_congestion(&mut self.inputs);
@@ -566,6 +561,11 @@ impl EdgeLinks {
         self.tell_edge(id, |route| Down::Admitted(route, admission));
     }
 
+    /// Tells a client's edge where to resume it if this gateway fails.
+    pub fn name_standby(&mut self, id: ConnectionId, standby: GatewayId) {
+        self.tell_edge(id, |route| Down::Standby(route, standby));
+    }
+
     fn tell_edge(&mut self, id: ConnectionId, record: impl FnOnce(Route) -> Down) {
         if let Some(&mut Client { edge, route, .. }) = self.clients.get(id) {
             let link = self.links.get_mut(&edge).expect("a client has a link");
@@ -650,6 +650,7 @@ impl EdgeLinks {
             rare!("gateway: an edge has gone silent");
             self.reset_link(edge);
         }
+        self.compare_waits();
         // Whoever has the edges' secret can open any number of channels.
         let unread = |(edge, link): (&EdgeId, &Link)| (link.channel.receiver.unread_bytes(), *edge);
         while self.links.iter().map(|link| unread(link).0).sum::<usize>() > BUFFERED_BYTES_MAX
@@ -660,6 +661,33 @@ impl EdgeLinks {
         if self.buffered_bytes() > BUFFERED_BYTES_MAX {
             self.shed_memory();
         }
+    }
+
+    /// A slow gateway keeps most edges waiting, and a slow link only one. Only the gateway can tell those apart.
+    fn compare_waits(&mut self) {
+        let heard = |is_witness: &dyn Fn(EdgeId) -> bool| -> Vec<_> {
+            let links = self.links.iter().filter(|(edge, link)| !link.is_silent && is_witness(**edge));
+            links.filter_map(|(_, link)| link.wait).collect()
+        };
+        // The edges inside gateways have hardly any clients here, so they count only in a cluster that has no others.
+        let mut waits = heard(&|edge| !edge.is_in_gateway());
+        if waits.is_empty() {
+            waits = heard(&|edge| edge.process().0 != self.me.0.process().0);
+        }
+        waits.sort_unstable();
+        self.edges_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let norm = Norm::of(std::iter::once(self.edges_wait));
+        for link in self.links.values_mut() {
+            let Some(is_slow) = link.wait.map(|wait| norm.is_exceeded_by(wait)) else { continue };
+            if link.is_slow.replace(is_slow) != Some(is_slow) {
+                link.channel.sender.send_control(&Down::SlowLink(is_slow));
+            }
+        }
+    }
+
+    /// How long most edges typically wait for this gateway.
+    pub fn edges_wait(&self) -> Duration {
+        self.edges_wait
     }
 
     /// A record waits here for its channel and not for its client, so no client counts as idle.

@@ -3,9 +3,12 @@
 mod standing;
 
 use crate::edge::Effect;
-use crate::limits::{CHECK_EVERY, Limits, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS};
+use crate::limits::{
+    BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, Limits, PROBE_AFTER_CHECKS, REST_CHECKS,
+    STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
+};
 use crate::link::{Channel, Route, Up};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use zonedb_format::Peer;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList};
@@ -47,6 +50,8 @@ pub struct Gateway {
     pub is_full: bool,
     /// Whether it was last told that all the others are full.
     told_others_full: bool,
+    /// Its weight for the clients that no region claims, as it has read that from the map.
+    pub weight: u16,
     pub clients: usize,
     pub standing: standing::Standing,
     pub history: Option<HistoryId>,
@@ -57,8 +62,12 @@ pub struct Gateway {
     /// It is on the newest list. One that is not is kept for as long as it answers.
     is_listed: bool,
     /// The gateways that it was last told are usable, and those over which clients are to be spread.
-    told_usable: [Vec<GatewayId>; 2],
-    /// It fell silent while it took clients, and has not been usable since.
+    told_usable: (Vec<GatewayId>, Vec<Share>),
+    /// The checks since its process last answered, by a probe or on any channel.
+    process_silent_checks: u32,
+    /// Its process fell silent while it took clients, and it has not been usable since.
+    was_silent: bool,
+    /// It has been silent for so long that it was given up, and has not been usable since.
     is_missed: bool,
     /// The checks until it has been usable for long enough since then.
     checks_until_rested: u32,
@@ -118,7 +127,19 @@ impl Gateway {
 
     /// Whether a client that another gateway sheds would be better off here.
     pub fn has_room(&self) -> bool {
-        self.is_usable() && self.is_rested() && !self.is_full
+        self.is_usable() && self.is_rested() && !self.is_full && self.weight > 0
+    }
+
+    /// Whether it is to have the clients of its region. It keeps them through a silence until it is given up, or its
+    /// standbys would mirror its zones for every long turn.
+    pub fn keeps_region(&self) -> bool {
+        self.is_ready && !self.is_flapping && !self.is_missed
+    }
+
+    /// Whether it has been silent for too long. `patience` is the checks that a silent process is given.
+    fn is_lost(&self, patience: u32) -> bool {
+        let checks = self.channel.silent_checks;
+        checks >= BUSY_SILENT_CHECKS || checks.min(self.process_silent_checks) >= patience
     }
 
     fn is_rested(&self) -> bool {
@@ -161,30 +182,40 @@ impl Gateways {
         self.iter().filter(|(_, gateway)| gateway.is_usable()).map(|(id, _)| id)
     }
 
-    /// The gateways that have been silent for so long, or are so slow, that their clients should go elsewhere.
+    /// The gateways whose clients should go elsewhere.
     pub fn given_up(&self) -> Vec<GatewayId> {
-        let patience = if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { 0 };
-        let is_lost = |it: &Gateway| it.clients > 0 && it.is_silent() && it.channel.silent_checks >= patience;
-        self.iter()
-            .filter(|(_, gateway)| is_lost(gateway) || gateway.standing.must_be_left)
-            .map(|(id, _)| id)
-            .collect()
+        let is_lost =
+            |it: &Gateway| it.clients > 0 && it.is_silent() && (it.is_missed || it.is_lost(self.patience()));
+        self.iter().filter(|(_, it)| is_lost(it) || it.standing.must_be_left).map(|(id, _)| id).collect()
     }
 
-    /// A usable gateway for a client whose place in the world is not known: `home` if it is allowed. Otherwise
-    /// every edge picks the same one for a
+    fn patience(&self) -> u32 {
+        if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { GATEWAY_SILENT_CHECKS }
+    }
+
+    /// The hub of a process has answered a probe. That is the first sign that a silence was a false alarm.
+    pub fn on_alive(&mut self, process: GatewayId) {
+        for (_, gateway) in self.all.iter_mut().filter(|(id, _)| id.process() == process) {
+            if std::mem::take(&mut gateway.process_silent_checks) >= GATEWAY_SILENT_CHECKS {
+                self.wary_checks = WARY_CHECKS;
+            }
+        }
+    }
+
+    /// A usable gateway for a client: the `preferred` one if it is allowed. Otherwise every edge picks the same one for a
     /// session, so that a client's new connection finds and closes its old one.
     pub fn pick(
         &self,
         session: SessionId,
-        home: Option<GatewayId>,
+        preferred: Option<GatewayId>,
         is_allowed: impl Fn(GatewayId, &Gateway) -> bool,
     ) -> Option<GatewayId> {
-        let bid = |gateway| {
-            if Some(gateway) == home { f64::INFINITY } else { Share { gateway, weight: 1 }.bid(session) }
+        let bid = |gateway, weight| {
+            if Some(gateway) == preferred { f64::INFINITY } else { Share { gateway, weight }.bid(session) }
         };
         let allowed = self.iter().filter(|(id, gateway)| gateway.is_usable() && is_allowed(*id, gateway));
-        let ranked = allowed.map(|(id, gateway)| (!gateway.standing.is_avoided, bid(id), id));
+        let ranked =
+            allowed.map(|(id, it)| ((!it.standing.is_avoided, it.weight > 0), bid(id, it.weight), id));
         ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., id)| id)
     }
 
@@ -213,6 +244,7 @@ impl Gateways {
             may_delay: false,
             is_full: false,
             told_others_full: false,
+            weight: Share::WHOLE,
             clients: 0,
             standing: Default::default(),
             history: None,
@@ -221,6 +253,8 @@ impl Gateways {
             told_laden: false,
             is_listed: true,
             told_usable: Default::default(),
+            process_silent_checks: 0,
+            was_silent: false,
             is_missed: false,
             checks_until_rested: 0,
             checks_until_steady: 0,
@@ -262,28 +296,49 @@ impl Gateways {
     }
 
     /// Call it every `CHECK_EVERY`, with the share of its time for which the edge has lately been at work.
-    pub fn check(&mut self, busy_percent: u8) {
+    pub fn check(&mut self, busy_percent: u8, effects: &mut Vec<Effect>) {
         self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || gateway.answers());
         let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>().max(1);
-        self.wary_checks = self.wary_checks.saturating_sub(1);
+        self.check_silences(effects);
         for gateway in self.all.values_mut() {
-            gateway.channel.check();
-            gateway.checks_until_rested = gateway.checks_until_rested.saturating_sub(1);
-            gateway.is_missed |= gateway.is_ready && gateway.is_silent();
-            if gateway.is_missed && gateway.is_usable() {
-                (gateway.is_missed, gateway.checks_until_rested) = (false, REST_CHECKS);
-                self.wary_checks = WARY_CHECKS;
-            }
             gateway.checks_until_steady = gateway.checks_until_steady.saturating_sub(1);
             gateway.is_flapping &= gateway.checks_until_steady > 0;
             let window = (self.limits.edge_window as usize * gateway.clients / all_clients) as u32;
-            gateway
-                .channel
-                .sender
-                .send_control(&Up::Load { window: window.max(self.limits.least_window), busy_percent });
+            let window = window.max(self.limits.least_window);
+            let wait_millis = gateway.standing.wait().as_millis().try_into().unwrap_or(u16::MAX);
+            gateway.channel.sender.send_control(&Up::Load { window, busy_percent, wait_millis });
         }
         self.announce_usable();
         self.announce_whether_others_are_full();
+    }
+
+    /// A thread is not dead while its process answers. The hub does so even when every thread is in a long turn.
+    fn check_silences(&mut self, effects: &mut Vec<Effect>) {
+        self.wary_checks = self.wary_checks.saturating_sub(1);
+        let has_answered = |it: &Gateway| it.channel.silent_checks == 0 && it.channel.confirmed > 0;
+        let heard =
+            BTreeSet::from_iter(self.iter().filter(|(_, it)| has_answered(it)).map(|it| it.0.process()));
+        let (patience, mut probed) = (self.patience(), BTreeSet::new());
+        for (id, gateway) in &mut self.all {
+            gateway.channel.check();
+            let earlier_checks =
+                if heard.contains(&id.process()) { 0 } else { gateway.process_silent_checks };
+            gateway.process_silent_checks = earlier_checks.saturating_add(1);
+            gateway.checks_until_rested = gateway.checks_until_rested.saturating_sub(1);
+            gateway.was_silent |= gateway.is_ready && gateway.is_lost(GATEWAY_SILENT_CHECKS);
+            gateway.is_missed |= gateway.is_ready && gateway.is_lost(patience);
+            if gateway.is_usable() && std::mem::take(&mut gateway.was_silent) {
+                self.wary_checks = WARY_CHECKS;
+            }
+            if gateway.is_usable() && std::mem::take(&mut gateway.is_missed) {
+                gateway.checks_until_rested = REST_CHECKS;
+            }
+            if gateway.keeps_region() && gateway.process_silent_checks >= PROBE_AFTER_CHECKS {
+                probed.insert(id.process());
+            }
+        }
+        let probe = |process| Effect::Send(Peer::Gateway(process), EdgeMessage::Probe(self.edge));
+        effects.extend(probed.into_iter().map(probe));
     }
 
     /// Only a gateway that is full has clients to shed, and only one that has said so is known to read the record.
@@ -297,14 +352,18 @@ impl Gateways {
 
     /// Tells each gateway where it may send this edge's clients, if that has changed.
     pub fn announce_usable(&mut self) {
-        let rested = || self.iter().filter(|(_, it)| it.is_usable() && it.is_rested());
-        let prompt = rested().filter(|(id, it)| !it.may_delay && self.home.is_none_or(|home| home == *id));
-        let lists: [Vec<_>; 2] = [rested().map(|(id, _)| id).collect(), prompt.map(|(id, _)| id).collect()];
+        let rested = || self.iter().filter(|(_, it)| it.keeps_region() && it.is_rested());
+        // A gateway's own clients stay with it, unless the directory wants it empty.
+        let home = self.home.filter(|home| self.all.get(home).is_none_or(|it| it.weight > 0));
+        let prompt =
+            rested().filter(|(id, it)| !it.may_delay && it.weight > 0 && home.is_none_or(|it| it == *id));
+        let spread = prompt.map(|(gateway, it)| Share { gateway, weight: it.weight }).collect();
+        let lists = (rested().map(|(id, _)| id).collect(), spread);
         for gateway in
             self.all.values_mut().filter(|gateway| gateway.is_ready && gateway.told_usable != lists)
         {
             gateway.told_usable.clone_from(&lists);
-            let [usable, spread] = lists.clone();
+            let (usable, spread) = lists.clone();
             gateway.channel.sender.send_control(&Up::Usable(usable));
             gateway.channel.sender.send_control(&Up::Spread(spread));
             if self.home.is_none() && self.edge.thread_index() == 0 {
@@ -370,7 +429,7 @@ mod tests {
         let outlasts_refusals = |gateways: &mut Gateways| {
             for _ in 0..100 {
                 gateways.restart(id, false);
-                gateways.check(0);
+                gateways.check(0, &mut Vec::new());
             }
             gateways.get(id).is_some()
         };
@@ -409,7 +468,7 @@ mod tests {
         };
         gateways.get(GatewayId(2)).unwrap().is_flapping = true;
         assert!(told(&mut gateways, &stale));
-        gateways.check(0);
+        gateways.check(0, &mut Vec::new());
         assert!(told(&mut gateways, &fresh));
         assert!(!told(&mut gateways, &fresh), "the driver is told once");
     }

@@ -52,9 +52,15 @@ pub const GATEWAY_SILENT_CHECKS: u32 = 6;
 /// It waits for this many while it is wary. Gateways that fall silent and come back are overloaded, and moving their
 /// clients would overload the others. The rest of a player's `EDGE_HOLD` must be enough for a move.
 pub const WARY_SILENT_CHECKS: u32 = 16;
+/// It waits for this many while the gateway's process answers, since the thread is then most likely in a long turn.
+pub const BUSY_SILENT_CHECKS: u32 = 24;
+/// It probes the process of a gateway that has been silent for this many checks. An idle channel is silent for up to two.
+pub const PROBE_AFTER_CHECKS: u32 = 3;
+/// An edge leaves a gateway process to which its own link has been slow for this many checks.
+pub const SLOW_LINK_CHECKS: u32 = 40;
 /// An edge is wary for this many checks after a silent gateway has come back.
 pub const WARY_CHECKS: u32 = 200;
-/// For this many checks after that, no client is taken from a working gateway for the one that has come back.
+/// For this many checks, no client is taken from a working gateway for one that was given up and has come back.
 pub const REST_CHECKS: u32 = 40;
 /// A gateway drops the clients of an edge that has been silent for this many checks.
 pub const EDGE_SILENT_CHECKS: u32 = 60;
@@ -63,10 +69,6 @@ pub const CUT_OFF_CHECKS: u32 = 24;
 /// It also does so when it has no usable gateway and has heard none for this long by its clock. An overloaded edge's
 /// checks are late, and it must not hold clients whose leases are running out.
 pub const CUT_OFF_AFTER: Duration = CHECK_EVERY.saturating_mul(GATEWAY_SILENT_CHECKS + CUT_OFF_CHECKS);
-/// A gateway measures its use of a processor over this time.
-pub const PROCESSOR_PERIOD: Duration = Duration::from_millis(400);
-/// It rounds that down to this, so that an idle gateway has no change to tell its edges.
-pub const PROCESSOR_PERCENT_STEP: u8 = 5;
 /// A client that comes to an edge which is stranded is asked to try another after this long.
 pub const STRANDED_STAY: Duration = Duration::from_secs(2);
 /// An edge that is too overloaded even to find its gateways silent stops its heartbeats after this long without a packet.

@@ -19,12 +19,21 @@ pub enum EdgeMessage {
     Discover(EdgeId),
     /// The answer to `Discover`.
     Discovered(EdgeId, GatewayList),
+    /// From an edge, to the hub of a process that has a silent thread.
+    Probe(EdgeId),
+    /// The hub's answer to `Probe`, with the id of its process. The process runs, so its thread may only be slow.
+    Alive(EdgeId, GatewayId),
 }
 
 impl EdgeMessage {
     /// Whether it goes from an edge to a gateway, and not the other way.
     pub fn is_for_gateway(&self) -> bool {
-        matches!(self, Self::Up(_) | Self::Discover(_))
+        matches!(self, Self::Up(_) | Self::Discover(_) | Self::Probe(_))
+    }
+
+    /// What the hub of a gateway's `process` answers by itself. Its threads are then not given the message.
+    pub fn answer_of_hub(&self, process: GatewayId) -> Option<Self> {
+        if let Self::Probe(edge) = self { Some(Self::Alive(*edge, process)) } else { None }
     }
 
     /// The edge's thread that it is from or for.
@@ -33,7 +42,9 @@ impl EdgeMessage {
             Self::Up(Packet { channel, .. }) | Self::Down(Packet { channel, .. }) | Self::Reset(channel) => {
                 channel.edge
             }
-            Self::Discover(edge) | Self::Discovered(edge, _) => *edge,
+            Self::Discover(edge) | Self::Discovered(edge, _) | Self::Probe(edge) | Self::Alive(edge, _) => {
+                *edge
+            }
         }
     }
 
@@ -42,8 +53,8 @@ impl EdgeMessage {
         match self {
             Self::Up(packet) => Some(packet.channel.gateway.thread_index()),
             Self::Down(Packet { channel, .. }) | Self::Reset(channel) => Some(channel.edge.thread_index()),
-            Self::Discover(_) => None,
-            Self::Discovered(edge, _) => Some(edge.thread_index()),
+            Self::Discover(_) | Self::Probe(_) => None,
+            Self::Discovered(edge, _) | Self::Alive(edge, _) => Some(edge.thread_index()),
         }
     }
 }

@@ -47,9 +47,6 @@ pub struct Context {
     pub section_buffers: SectionBuffers,
 }
 
-/// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
-const SMALL_WORLD_ZONES: usize = 16;
-
 impl Context {
     pub fn new(config: Config, now: Moment) -> Self {
         let cluster = Cluster::new(config.id, config.seeds, now);
@@ -92,7 +89,7 @@ impl Context {
     }
 
     pub fn has_regions(&self) -> bool {
-        self.config.steers && self.map().world.grid.zone_count() > SMALL_WORLD_ZONES
+        self.config.steers && !self.map().is_small()
     }
 
     /// Whether a zone is in this gateway's region, or touches it.

@@ -23,7 +23,7 @@ pub struct Edges {
     /// The gateways to which each edge could move a client, in the order of their ids.
     usable: FastMap<EdgeId, Vec<GatewayId>>,
     /// The gateways over which each edge spreads the clients that no region claims.
-    spread: FastMap<EdgeId, Vec<GatewayId>>,
+    spread: FastMap<EdgeId, Vec<Share>>,
     /// The URL and the release of each edge process.
     pub releases: BTreeMap<EdgeId, (String, Release)>,
     rooms: FastMap<EdgeId, Room>,
@@ -33,6 +33,8 @@ pub struct Edges {
     with_others_full: FastSet<EdgeId>,
     /// Until when the edges are told that this gateway is full.
     full_until: Moment,
+    /// How long most of them typically wait for this gateway.
+    pub wait: Duration,
 }
 
 /// Whether an edge can take more frames, and who waits until it can.
@@ -113,18 +115,13 @@ impl Edges {
             .any(|edge| self.is_shedding(now, *edge, false) || self.is_shedding(now, *edge, true))
     }
 
-    pub fn set_spread(&mut self, edge: EdgeId, gateways: Vec<GatewayId>) {
-        self.spread.insert(edge, gateways);
+    pub fn set_spread(&mut self, edge: EdgeId, shares: Vec<Share>) {
+        self.spread.insert(edge, shares);
     }
 
     /// The gateway that an edge would now give this session to, if there is one.
     pub fn choice(&self, edge: EdgeId, session: SessionId) -> Option<GatewayId> {
-        let bids = self
-            .spread
-            .get(&edge)?
-            .iter()
-            .map(|&gateway| (Share { gateway, weight: 1 }.bid(session), gateway));
-        bids.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, gateway)| gateway)
+        Share::winner(self.spread.get(&edge)?.iter().copied(), session)
     }
 
     pub fn set_laden(&mut self, edge: EdgeId, is_laden: bool) {

@@ -43,6 +43,8 @@ pub enum Effect {
     VouchForToken(ConnectionId),
     /// This client has been let in. Its edge must show that to its next gateway.
     Attest(ConnectionId, zonedb_edge::Admission),
+    /// If this gateway fails, this client's edge should resume it on that one.
+    Standby(ConnectionId, GatewayId),
     /// The core has forgotten this connection. Its edge should resume it on the given gateway, or after an error on
     /// any other.
     HandOver {

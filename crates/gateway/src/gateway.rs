@@ -20,9 +20,8 @@ use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_edge::Dismissal;
-use zonedb_edge::{EdgeLinks, Input};
-use zonedb_format::map::{GatewayReport, Map, MapUpdate};
+use zonedb_edge::{Dismissal, EdgeLinks, Input, Reach};
+use zonedb_format::map::{Crowd, GatewayReport, Map, MapUpdate, Pace};
 use zonedb_format::request::{Ask, Relay, Relayed};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
@@ -517,7 +516,7 @@ impl Gateway {
 
     /// The driver has been at work for this long, by the clock.
     pub fn on_worked(&mut self, span: Duration) {
-        self.cx.scheduler.load.add_work(span);
+        self.cx.scheduler.note_worked(self.cx.now, span);
     }
 
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
@@ -613,14 +612,19 @@ impl Gateway {
         let now = self.cx.now;
         self.next_report = now + REPORT_EVERY;
         let heaviest = self.cx.scheduler.report(now);
-        let (client_cost, is_full) =
-            self.cx.scheduler.load.report(self.clients.len() as u32, &self.cx.config);
+        let [busy, work] = self.cx.scheduler.busy_and_counted(now);
+        // Edges leave a stranded gateway by themselves.
+        let node_round_trip = match self.cx.cluster.overall_reach() {
+            Reach::Within(round_trip) => round_trip,
+            Reach::Stranded => Duration::ZERO,
+        };
         self.cx.config.rates.prune(now);
         let mut crowds = BTreeMap::new();
         self.clients
             .iter()
             .filter_map(Connection::zone)
             .for_each(|zone| *crowds.entry(zone).or_default() += 1);
+        let crowd = |(zone, clients)| Crowd { zone, clients, work: self.cx.scheduler.work_of(now, zone) };
         let lists_edges = self.cx.config.id.thread_index() == 0;
         let report = GatewayReport {
             id: self.cx.config.id,
@@ -630,14 +634,10 @@ impl Gateway {
             edges: self.cx.edges.releases.values().filter(|_| lists_edges).cloned().collect(),
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
-            client_cost,
-            is_full,
-            crowds: crowds.into_iter().collect(),
+            pace: Pace { busy, work, edges_wait: self.cx.edges.wait, node_round_trip }.into(),
+            crowds: crowds.into_iter().map(crowd).collect(),
             heaviest,
         };
-        if report.is_full && report.client_cost.is_some() {
-            rare!("gateway: reported that it is full, and what a client costs it");
-        }
         self.cx.effects.send(node, Message::GatewayReport(report));
     }
 
@@ -738,6 +738,7 @@ impl Gateway {
         if self.map().is_some() {
             edges.set_history(self.cx.history());
         }
+        self.cx.edges.wait = edges.edges_wait();
         edges.set_full(self.is_full());
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
@@ -751,6 +752,7 @@ impl Gateway {
                 Effect::Send(to, message) => send(to, message),
                 Effect::Tell(id, message) => edges.tell(id, message),
                 Effect::Attest(id, admission) => edges.attest(id, admission),
+                Effect::Standby(id, standby) => edges.name_standby(id, standby),
                 Effect::VouchForToken(id) => edges.vouch_for_token(id),
                 Effect::HandOver { id, to, last_call, has_belonged } => {
                     edges.hand_over(id, to, last_call, has_belonged)

@@ -174,8 +174,13 @@ impl Sim {
         }
     }
 
-    /// Hands news to the threads that it is for.
+    /// Hands news to the threads that it is for, unless the hub answers it.
     pub fn on_link_news(&mut self, host: Host, news: LinkNews) {
+        if let LinkNews::Message(message) = &news
+            && let Some(answer) = message.answer_of_hub(GatewayId(self.server(host).id))
+        {
+            return self.send_on_link(host, Peer::Edge(answer.edge().process()), answer);
+        }
         let addressee = if let LinkNews::Message(message) = &news { message.thread() } else { None };
         for (index, thread) in self.server_mut(host).threads.iter_mut().enumerate() {
             if addressee.is_none_or(|addressee| addressee == index) {

@@ -241,7 +241,7 @@ impl turn::Driver for Driver<'_> {
         }
         for (to, mut message) in to_nodes {
             if let Message::GatewayReport(report) = &mut message {
-                report.crowds.iter_mut().for_each(|(_, crowd)| *crowd *= self.sim.scenario.crowd_factor);
+                report.crowds.iter_mut().for_each(|crowd| crowd.clients *= self.sim.scenario.crowd_factor);
             }
             self.sim.with_hub(host, |hub, now| hub.on_thread(now, thread, to, message));
         }

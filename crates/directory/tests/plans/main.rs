@@ -1,7 +1,9 @@
 //! The planner on a clock of its own, hearing the reports that obedient nodes and gateways would send.
 
+mod capacities;
 mod orders;
 mod placement;
 mod processes;
 mod regions;
 mod stage;
+mod standbys;

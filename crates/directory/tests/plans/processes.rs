@@ -7,7 +7,7 @@ use zonedb_model::{GatewayId, Rect};
 
 const THREADS: u64 = 8;
 
-fn threads_of(process: u64) -> impl Iterator<Item = GatewayId> {
+pub fn threads_of(process: u64) -> impl Iterator<Item = GatewayId> {
     let first = GatewayId(process.wrapping_mul(0x9e37_79b9_7f4a_7c15)).process();
     (0..THREADS).map(move |thread| first.thread(thread as usize))
 }
@@ -15,9 +15,9 @@ fn threads_of(process: u64) -> impl Iterator<Item = GatewayId> {
 /// The zones that a process takes from nodes, on average.
 fn feeds(stage: &Stage) -> f64 {
     let (grid, mut taken) = (stage.map().world.grid, BTreeSet::new());
-    for (zone, shares) in &stage.map().regions {
+    for zone in stage.map().regions.keys() {
         for near in grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm)) {
-            taken.extend(shares.iter().map(|share| (share.gateway.process(), near)));
+            taken.extend(stage.map().owners(*zone).map(|share| (share.gateway.process(), near)));
         }
     }
     taken.len() as f64 * THREADS as f64 / stage.gateways.len() as f64
@@ -28,17 +28,21 @@ fn tell(what: &str, stage: &Stage, moved: f64) {
     println!("{what}: {feeds:.0} feeds, {mirrors:.0} mirrors, busiest {busiest:.2}, {moved:.1} handed over");
 }
 
-/// Nine processes, whose threads the directory hears of one by one, and then 50,000 clients.
-fn started() -> Stage {
-    let mut stage = peopled(50, 40, 0, 50_000);
+/// So many processes, whose threads the directory hears of one by one, and then their clients.
+pub fn of_size(processes: u64, threads: usize, clients: usize) -> Stage {
+    let mut stage = peopled(50, 40, 0, clients);
     let clients = std::mem::take(&mut stage.clients);
-    for thread in 0..THREADS as usize {
-        stage.gateways.extend((1..=9).filter_map(|process| threads_of(process).nth(thread)));
+    for thread in 0..threads {
+        stage.gateways.extend((1..=processes).filter_map(|process| threads_of(process).nth(thread)));
         stage.run(1);
     }
     stage.clients = clients;
-    stage.run(6);
+    stage.settle();
     stage
+}
+
+fn started() -> Stage {
+    of_size(9, THREADS as usize, 50_000)
 }
 
 #[test]
@@ -62,7 +66,7 @@ fn a_dead_processs_patch_is_shared_by_those_around_it_and_its_successor_gets_one
     assert!(imbalance(&stage) < 1.15);
 
     stage.gateways.extend(threads_of(10));
-    let moved = handed_over(&mut stage, 8);
+    let moved = handed_over(&mut stage, 15);
     tell("replaced", &stage, moved);
     assert!(imbalance(&stage) < 1.15 && feeds(&stage) < 1.15 * at_first);
 }

@@ -2,6 +2,7 @@
 
 use crate::stage::Stage;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use zonedb_format::map::Edit;
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_model::{GatewayId, Rect, ShardId};
@@ -26,9 +27,9 @@ pub fn imbalance(stage: &Stage) -> f64 {
 /// The zones that a gateway serves or has beside those, on average.
 pub fn mirrors(stage: &Stage) -> f64 {
     let (grid, mut mirrored) = (stage.map().world.grid, BTreeSet::new());
-    for (zone, shares) in &stage.map().regions {
+    for zone in stage.map().regions.keys() {
         for near in grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm)) {
-            mirrored.extend(shares.iter().map(|share| (share.gateway, near)));
+            mirrored.extend(stage.map().owners(*zone).map(|share| (share.gateway, near)));
         }
     }
     mirrored.len() as f64 / stage.gateways.len() as f64
@@ -68,74 +69,42 @@ fn an_empty_world_is_shared_out_as_soon_as_gateways_report() {
 }
 
 #[test]
-fn regions_are_even_within_three_seconds_and_then_stay() {
+fn regions_are_even_within_seconds_and_then_stay() {
     let mut stage = peopled(15, 10, 8, 27_500);
     stage.clients.extend([ShardId(82); 2500]);
-    let moved = handed_over(&mut stage, 3);
+    let moved = handed_over(&mut stage, 8);
     tell("a town", &stage, moved);
     assert!(imbalance(&stage) < 1.10 && mirrors(&stage) < 45.0);
 
+    let settled = stage.deltas.len();
     for second in 0..60 {
         // Thirty a second walk to the next zone, and as many the other way.
         for nth in (second..27_000).step_by(450) {
             let step = if nth / 450 % 2 == 0 { 1 } else { -1 };
             stage.clients[nth].0 = stage.clients[nth].0.saturating_add_signed(step).min(149);
         }
-        assert_eq!(stage.run(1), []);
+        assert_eq!(handed_over(&mut stage, 1), 0.0);
     }
+    assert!(stage.deltas.len() - settled <= 3, "standbys change seldom");
     stage.fail_over();
     assert_eq!(stage.run(15), []);
 }
 
 #[test]
-fn full_gateways_are_evened_out_until_their_rounds_are_alike_and_then_left_alone() {
-    let mut stage = peopled(15, 10, 9, 27_500);
-    stage.clients.extend([ShardId(82); 2500]);
-    stage.run(6);
-    let town = stage.map().regions[&ShardId(82)].iter().max_by_key(|share| share.weight).unwrap().gateway;
-    stage.slowness.insert(town, 1.2);
-    stage.are_full = true;
-    let moved = handed_over(&mut stage, 10);
-    let clients = stage.gateway_of_each_client().iter().filter(|id| **id == town).count() as f64;
-    let mean = (30_000.0 + 0.2 * clients) / 9.0;
-    assert!(1.2 * clients < 1.07 * mean && moved < 1.0, "{clients}, {moved}");
-    assert_eq!(stage.run(20), []);
-}
-
-#[test]
-fn one_plan_evens_out_full_gateways_whose_machines_have_changed_speed() {
-    let mut stage = peopled(15, 10, 9, 27_500);
-    stage.clients.extend([ShardId(82); 2500]);
-    stage.run(6);
-    stage.are_full = true;
-    let (mut longest, mut moved) = (Vec::new(), 0.0);
-    for spell in 0..20 {
-        let slowness = |id: &GatewayId| 0.9 + ((id.0 * 7 + spell * 5).pow(2) % 11) as f64 * 0.04;
-        stage.slowness = stage.gateways.iter().map(|id| (*id, slowness(id))).collect();
-        moved += handed_over(&mut stage, 3);
-        let mut rounds = BTreeMap::<_, f64>::new();
-        for id in stage.gateway_of_each_client() {
-            *rounds.entry(id).or_default() += stage.slowness[&id];
-        }
-        longest.push(rounds.values().copied().fold(0.0, f64::max) * 9.0 / rounds.values().sum::<f64>());
-    }
-    println!("the longest round over the mean: {longest:.2?}, {moved:.1} handed over");
-    assert!(longest.iter().all(|round| *round < 1.04), "{longest:.2?}");
-}
-
-#[test]
 fn a_crowd_is_shared_by_as_many_gateways_as_it_needs() {
-    let mut stage = peopled(2, 2, 6, 0);
-    stage.clients.extend([ShardId(3); 30_000]);
-    stage.run(3);
-    assert_eq!(stage.map().regions[&ShardId(3)].len(), 6);
-    assert!(imbalance(&stage) < 1.05);
+    for side in [2, 5] {
+        let mut stage = peopled(side, side, 6, 0);
+        stage.clients.extend([ShardId(3); 30_000]);
+        stage.run(3);
+        assert_eq!(stage.map().owners(ShardId(3)).count(), 6);
+        assert!(imbalance(&stage) < 1.05);
+    }
 }
 
 #[test]
 fn a_crowd_that_gathers_in_a_large_world_moves_borders_and_not_the_world() {
     let mut stage = peopled(50, 40, 70, 100_000);
-    let moved = handed_over(&mut stage, 6);
+    let moved = handed_over(&mut stage, 20);
     tell("at first", &stage, moved);
     let mut moved = 0.0;
     for wave in 0..10 {
@@ -144,26 +113,26 @@ fn a_crowd_that_gathers_in_a_large_world_moves_borders_and_not_the_world() {
         assert!(imbalance(&stage) < 1.25);
     }
     tell("with the crowd", &stage, moved);
-    assert!((5..=8).contains(&stage.map().regions[&ShardId(1025)].len()));
+    assert!((5..=8).contains(&stage.map().owners(ShardId(1025)).count()));
     assert!(moved < 35.0 && mirrors(&stage) < 80.0);
 }
 
 #[test]
 fn a_dead_gateways_zones_go_to_several_neighbours_and_its_successor_gets_a_share() {
     let mut stage = peopled(50, 40, 70, 100_000);
-    stage.run(6);
-    let dead = stage.map().regions[&ShardId(1010)][0].gateway;
+    stage.settle();
+    let dead = stage.gateway_of_each_client()[50_000];
     let zones: Vec<_> =
         stage.map().world.grid.shards().filter(|zone| stage.map().serves(dead, *zone)).collect();
     stage.gateways.remove(&dead);
-    let edits = stage.run(3);
-    assert_eq!(edits.len(), zones.len(), "only its own zones change");
-    let transferees = zones.iter().flat_map(|zone| &stage.map().regions[zone]).map(|share| share.gateway);
-    assert!(transferees.collect::<BTreeSet<_>>().len() >= 3);
+    let moved = handed_over(&mut stage, 3);
+    let transferees = zones.iter().flat_map(|zone| stage.map().owners(*zone)).map(|share| share.gateway);
+    let transferees = BTreeSet::from_iter(transferees);
+    assert!(transferees.len() >= 3 && !transferees.contains(&dead));
     assert!(stage.map().gateways.contains_key(&dead), "its players' leases run on");
-    tell("spread", &stage, 0.0);
+    tell("spread", &stage, moved);
 
-    let moved = handed_over(&mut stage, 8);
+    let moved = moved + handed_over(&mut stage, 8);
     tell("evened", &stage, moved);
     assert!(!stage.map().gateways.contains_key(&dead) && imbalance(&stage) < 1.15 && moved < 3.0);
 
@@ -176,7 +145,7 @@ fn a_dead_gateways_zones_go_to_several_neighbours_and_its_successor_gets_a_share
 #[test]
 fn regions_stay_compact_as_gateways_come_and_go() {
     let mut stage = peopled(50, 40, 70, 50_000);
-    stage.run(6);
+    stage.settle();
     let (at_first, mut moved) = (mirrors(&stage), 0.0);
     for turn in 0..30 {
         stage.gateways.remove(&GatewayId(1 + turn * 2));
@@ -201,13 +170,14 @@ fn a_lease_outlasts_a_failover_of_the_directory() {
 #[test]
 fn slow_gateways_among_hundreds_are_given_fewer_clients_and_the_rest_stay_put() {
     let mut stage = peopled(50, 40, 228, 100_000);
-    stage.run(6);
+    stage.client_work = Duration::from_micros(700);
+    stage.settle();
     stage.slowness.extend((1..=228).step_by(10).map(|id| (GatewayId(id), 2.0)));
     let moved = handed_over(&mut stage, 20);
     tell("a tenth are slow", &stage, moved);
     let slow =
         stage.gateway_of_each_client().into_iter().filter(|id| stage.slowness.contains_key(id)).count();
-    assert!(slow < 100_000 * 23 / 228 * 83 / 100 && moved < 30.0, "{slow}");
+    assert!(slow < 100_000 * 23 / 228 * 65 / 100 && moved < 30.0, "{slow}");
     assert_eq!(handed_over(&mut stage, 5), 0.0);
 }
 
@@ -216,8 +186,8 @@ fn mirrored_clients(stage: &Stage) -> (usize, usize) {
     let (grid, mut mirrored) = (stage.map().world.grid, BTreeMap::<_, BTreeSet<_>>::new());
     let mut crowds = vec![0; grid.zone_count()];
     stage.clients.iter().for_each(|zone| crowds[usize::from(zone.0)] += 1);
-    for (zone, shares) in &stage.map().regions {
-        for share in shares {
+    for zone in stage.map().regions.keys() {
+        for share in stage.map().owners(*zone) {
             let around = grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm));
             mirrored.entry(share.gateway).or_default().extend(around);
         }
@@ -237,21 +207,11 @@ fn regions_stay_compact_when_a_city_turns_out_to_be_dear() {
         stage.clients.extend(everyone.iter().skip(step).step_by(20));
         stage.run(1);
     }
-    stage.run(5);
+    stage.settle();
     println!("signed in: {:?}, {:.0} mirrors", mirrored_clients(&stage), mirrors(&stage));
-    let mut moved = 0.0;
-    for second in 0..40 {
-        stage.slowness =
-            stage.gateways.iter().map(|id| (*id, 0.8 + (id.0 * 37 % 11) as f64 * 0.04)).collect();
-        stage
-            .slowness
-            .iter_mut()
-            .for_each(|(id, it)| *it += ((id.0 * 7 + second / 4) * 53 % 13) as f64 * 0.01);
-        for (gateway, zone) in stage.gateway_of_each_client().iter().zip(&stage.clients) {
-            *stage.slowness.get_mut(gateway).unwrap() += if city.contains(zone) { 0.0012 } else { 0.0 };
-        }
-        moved += handed_over(&mut stage, 1);
-    }
+    stage.dearness = city.iter().map(|zone| (*zone, 1.4)).collect();
+    stage.client_work = Duration::from_micros(500);
+    let moved = handed_over(&mut stage, 40);
     tell(&format!("a dear city, {:?}", mirrored_clients(&stage)), &stage, moved);
     let (most, mean) = mirrored_clients(&stage);
     assert!(most < 22_000, "a gateway mirrors nearly all of the city's 25,000");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_directory::{Directory, Effect, Planner, Settings, found};
 use zonedb_format::Peer;
-use zonedb_format::map::{Delta, Edit, GatewayReport, Group, Holds, Map, Member, World};
+use zonedb_format::map::{Crowd, Delta, Edit, GatewayReport, Group, Holds, Map, Member, Pace, World};
 use zonedb_format::operator::{DirectoryOrder, Disk, NodeReport, ReplicaReport, Response, Role};
 use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, Position, SessionId, ShardId};
 
@@ -23,9 +23,13 @@ pub struct Stage {
     pub computing: BTreeMap<Group, Duration>,
     run_times: BTreeMap<(Group, NodeId), Duration>,
     pub gateways: BTreeSet<GatewayId>,
-    /// How many times as much a client costs some of them as it does the rest.
+    /// How many times as long some of them take for the same work.
     pub slowness: BTreeMap<GatewayId, f64>,
-    pub are_full: bool,
+    /// How long edges wait for some of them.
+    pub waits: BTreeMap<GatewayId, Duration>,
+    /// The work that a client takes in a second, and how many times as much it takes in some zones.
+    pub client_work: Duration,
+    pub dearness: BTreeMap<ShardId, f64>,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
     /// While this is `Some`, proposals wait here instead of being applied.
@@ -63,7 +67,9 @@ impl Stage {
             computing: BTreeMap::new(),
             run_times: BTreeMap::new(),
             gateways: BTreeSet::new(),
-            are_full: false,
+            waits: BTreeMap::new(),
+            client_work: Duration::from_micros(20),
+            dearness: BTreeMap::new(),
             slowness: BTreeMap::new(),
             clients: Vec::new(),
             uncommitted: None,
@@ -214,9 +220,21 @@ impl Stage {
         }
         for (id, crowds) in crowds {
             let (url, clients) = (format!("ws://gateway{id}"), crowds.values().sum());
-            let client_cost =
-                Some(Duration::from_micros(20).mul_f64(self.slowness.get(&id).copied().unwrap_or(1.0)));
-            let crowds = crowds.into_iter().collect();
+            let crowd = |(zone, clients)| {
+                let work =
+                    (self.client_work * clients).mul_f64(self.dearness.get(&zone).copied().unwrap_or(1.0));
+                Crowd { zone, clients, work }
+            };
+            let crowds: Vec<_> = crowds.into_iter().map(crowd).collect();
+            // A thread that has more to do than it can gets through less.
+            let slowness = self.slowness.get(&id).copied().unwrap_or(1.0);
+            let busy = crowds
+                .iter()
+                .map(|it| it.work.mul_f64(slowness))
+                .sum::<Duration>()
+                .min(Duration::from_secs(1));
+            let edges_wait = self.waits.get(&id).copied().unwrap_or_default();
+            let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, ..Pace::default() }.into();
             let report = GatewayReport {
                 release: Default::default(),
                 edges: Vec::new(),
@@ -225,8 +243,7 @@ impl Stage {
                 edge_address: String::new(),
                 clients,
                 mirrors: 0,
-                client_cost,
-                is_full: self.are_full,
+                pace,
                 crowds,
                 heaviest: Vec::new(),
             };

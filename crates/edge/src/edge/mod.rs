@@ -270,7 +270,9 @@ impl Edge {
                 self.restart_channels(&[channel.gateway], true);
             }
             EdgeMessage::Discovered(_, list) => self.gateways.on_list(list, &mut self.effects),
-            EdgeMessage::Reset(_) | EdgeMessage::Up(_) | EdgeMessage::Discover(_) => {}
+            EdgeMessage::Alive(_, process) => self.gateways.on_alive(process),
+            EdgeMessage::Reset(_) | EdgeMessage::Up(_) | EdgeMessage::Discover(_) | EdgeMessage::Probe(_) => {
+            }
         }
     }
 
@@ -397,6 +399,11 @@ impl Edge {
                     self.sessions.get(route.slot).into_iter().for_each(|it| it.admission = Some(admission));
                 }
             }
+            Down::Standby(route, standby) => {
+                if self.sessions.is_attached(from, route) {
+                    self.sessions.get(route.slot).into_iter().for_each(|it| it.standby = Some(standby));
+                }
+            }
             Down::StaleCredential(route) => {
                 if self.sessions.is_attached(from, route) {
                     self.sessions.get(route.slot).into_iter().for_each(|it| it.is_credential_stale = true);
@@ -425,7 +432,8 @@ impl Edge {
             }
             Down::Full(is_full) => gateway.is_full = is_full,
             Down::Reach(reach) => gateway.standing.reach = reach,
-            Down::ProcessorPercent(percent) => gateway.standing.processor_percent = percent,
+            Down::Weight(weight) => gateway.weight = weight,
+            Down::SlowLink(is_slow) => gateway.standing.has_slow_link = is_slow,
             Down::MayDelay(may_delay) => gateway.may_delay = may_delay,
             Down::Gateways(list) => self.gateways.on_list(list, &mut self.effects),
         }
@@ -516,9 +524,10 @@ impl Edge {
         let period = self.now - std::mem::replace(&mut self.last_check, self.now);
         let busy = std::mem::take(&mut self.worked).div_duration_f32(period).min(1.0);
         self.busy += (busy - self.busy) / 4.0;
-        self.gateways.judge(self.now);
+        let busy_percent = (self.busy * 100.0) as u8;
+        self.gateways.judge(self.now, busy_percent);
         self.stranded_since = self.gateways.is_stranded().then(|| self.stranded_since.unwrap_or(self.now));
-        self.gateways.check((self.busy * 100.0) as u8);
+        self.gateways.check(busy_percent, &mut self.effects);
         self.shed_memory();
         self.move_unwelcomed();
         self.end_last_tries();

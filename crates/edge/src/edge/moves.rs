@@ -1,7 +1,7 @@
 //! Which gateway a client is attached to, and how that changes.
 //!
 //! An edge does not know where a player stands. It gives a client to any gateway, and that gateway names a better
-//! one if there is one. The same happens after a failure, since every gateway knows which others this edge can use.
+//! one if there is one. Each gateway also names a client's standby beforehand, so a failover takes one hop.
 
 use super::Edge;
 use super::table::Slot;
@@ -38,9 +38,10 @@ impl Edge {
     fn pick_among(&mut self, slot: Slot, is_allowed: impl Fn(&Gateway) -> bool) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
+        let preferred = session.standby.filter(|_| !self.config.redirects).or(home);
         let was_declined = !session.declined_by.is_empty();
         let pick = |accepts_delay: bool| {
-            self.gateways.pick(session.affinity(), home, |id, gateway| {
+            self.gateways.pick(session.affinity(), preferred, |id, gateway| {
                 let awaits_admission = was_declined && session.replies_await_shard(&gateway.schema);
                 !session.declined_by.contains(&id)
                     && (accepts_delay || !gateway.may_delay)
@@ -253,7 +254,7 @@ impl Edge {
                 rare!("edge: a client stays away from the gateway of its region, which has turned it away");
                 self.attach(slot, from, true);
             }
-            Ok(to) => match self.gateways.get(to).filter(|gateway| gateway.is_usable()) {
+            Ok(to) => match self.gateways.get(to).filter(|it| it.is_usable() || it.keeps_region()) {
                 Some(gateway)
                     if self.config.redirects
                         && Some(&gateway.url) != own_url

@@ -13,6 +13,7 @@ use zonedb_model::{
 };
 use zonedb_protocol::{Answer, CallName, Frame, Known, Subscription, SubscriptionId, Token, Welcome};
 
+const EDGE: EdgeId = EdgeId(9);
 const CLIENT: ConnectionId = ConnectionId(1);
 const OTHER_HISTORY: Option<Known> = Some(Known { history: HistoryId(2), game_version: 1 });
 
@@ -53,8 +54,17 @@ struct Rig {
     admissions: Vec<crate::Admission>,
     /// The gateways that do nothing.
     paused: Vec<usize>,
+    /// The hubs of paused gateways still answer.
+    hubs_run: bool,
+    /// Another edge, which has no clients.
+    witness: Option<Edge>,
+    /// What the first edge sends to this gateway takes so long.
+    slow_link: Option<(usize, Duration)>,
+    delayed: VecDeque<(Moment, usize, EdgeMessage)>,
     /// The gateways over which the edge last said that it spreads clients.
     spread: Vec<GatewayId>,
+    /// Those that it last said it can use.
+    usable: Vec<GatewayId>,
     /// Whether a gateway was last told to hold long frames back.
     is_laden: bool,
     /// Whether a gateway was last told that the others are full.
@@ -71,7 +81,7 @@ impl Rig {
     fn knowing(gateways: u16, known: Option<Known>, token: Option<Token>) -> Self {
         let (now, limits) = (Moment(0), Limits::default());
         let entry = GatewayEntry { url: "ws://gateway".into(), edge_address: "gateway".into() };
-        let config = Config { id: EdgeId(9), seeds: gateways, home: None, redirects: false, limits };
+        let config = Config { id: EDGE, seeds: gateways, home: None, redirects: false, limits };
         let links =
             (0..gateways).map(|id| EdgeLinks::new(GatewayId(id.into()), entry.clone(), limits)).collect();
         let mut rig = Self {
@@ -94,8 +104,13 @@ impl Rig {
             goodbyes: 0,
             closed: None,
             paused: Vec::new(),
+            hubs_run: false,
+            witness: None,
+            slow_link: None,
+            delayed: VecDeque::new(),
             admissions: Vec::new(),
             spread: Vec::new(),
+            usable: Vec::new(),
             is_laden: false,
             are_others_full: false,
             from_gateways: Vec::new(),
@@ -151,11 +166,10 @@ impl Rig {
         for _ in 0..span.as_millis() {
             self.now = self.now + Duration::from_millis(1);
             self.edge.poll(self.now);
-            for effect in self.edge.effects() {
+            self.run_witness();
+            for effect in Vec::from_iter(self.edge.effects()) {
                 match effect {
-                    Effect::Send(_, message) => {
-                        self.links.iter_mut().for_each(|links| links.on_message(message.clone()))
-                    }
+                    Effect::Send(to, message) => self.send(to, message),
                     Effect::Tell(_, ServerMessage::Answer { answer, .. }) => self.answers.push(answer),
                     Effect::Tell(_, ServerMessage::Welcome(it)) => {
                         self.known = Some(Known { history: it.history, game_version: it.game_version })
@@ -167,6 +181,9 @@ impl Rig {
                     Effect::Close(_, message) => self.closed = Some(message),
                     _ => {}
                 }
+            }
+            while let Some((_, gateway, message)) = self.delayed.pop_front_if(|it| it.0 <= self.now) {
+                self.links[gateway].on_message(message);
             }
             for (gateway, links) in self.links.iter_mut().enumerate() {
                 if self.paused.contains(&gateway) {
@@ -189,7 +206,10 @@ impl Rig {
                         Input::Admitted(_, admission) => self.admissions.push(admission),
                         Input::Laden(_, is_laden) => self.is_laden = is_laden,
                         Input::OthersFull(_, are_full) => self.are_others_full = are_full,
-                        Input::Spread(_, gateways) => self.spread = gateways,
+                        Input::Usable(EDGE, gateways) => self.usable = gateways,
+                        Input::Spread(EDGE, shares) => {
+                            self.spread = shares.iter().map(|it| it.gateway).collect()
+                        }
                         Input::Released { id, has_left } => self.released.push((id, has_left)),
                         _ => {}
                     }
@@ -201,6 +221,32 @@ impl Rig {
                         false => self.from_gateways.push(message),
                     }
                 }
+            }
+        }
+    }
+
+    fn send(&mut self, to: Peer, message: EdgeMessage) {
+        if let Peer::Gateway(process) = to
+            && let Some(answer) = message.answer_of_hub(process)
+            && (self.hubs_run || !self.paused.contains(&(process.0 as usize)))
+        {
+            return self.edge.on_message(self.now, answer);
+        }
+        for (gateway, links) in self.links.iter_mut().enumerate() {
+            match self.slow_link.filter(|(slow, _)| *slow == gateway) {
+                Some((_, delay)) => self.delayed.push_back((self.now + delay, gateway, message.clone())),
+                None => links.on_message(message.clone()),
+            }
+        }
+    }
+
+    fn run_witness(&mut self) {
+        let Some(witness) = &mut self.witness else { return };
+        self.from_gateways.drain(..).for_each(|message| witness.on_message(self.now, message));
+        witness.poll(self.now);
+        for effect in witness.effects() {
+            if let Effect::Send(_, message) = effect {
+                self.links.iter_mut().for_each(|links| links.on_message(message.clone()));
             }
         }
     }

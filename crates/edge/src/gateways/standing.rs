@@ -1,12 +1,13 @@
-//! Which gateways an edge avoids, because work gets through them far more slowly than through the others.
+//! How long an edge waits for each gateway, and which gateways it avoids.
 //!
-//! Processes are judged, each by its quickest thread. One slow thread has a crowd, which would slow any other as well.
-//! For the same reason, the edge's wait for a thread is excused while that thread uses much processor time. Its clients would
-//! swamp the others, and the gateway that they had left would then be the norm by which those are slow.
-//! An avoided gateway stays usable, as a last resort.
+//! An edge leaves a gateway that answers only for what the directory cannot mend: the gateway is stranded, or this edge's
+//! own link to it is slow. Any other delay it only reports. If each edge moved its clients off a slow gateway, the resumes
+//! would slow the next one. See `journal/who-moves-load.md`.
+//!
+//! Processes are judged, each by its best thread. An avoided gateway stays usable, as a last resort.
 
 use super::{Gateway, Gateways};
-use crate::limits::CHECK_EVERY;
+use crate::limits::{CHECK_EVERY, REBALANCE_BUSY_PERCENT, SLOW_LINK_CHECKS};
 use crate::link::Reach;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,16 +16,16 @@ use zonedb_model::{GatewayId, Moment, rare};
 
 /// A silent gateway's later packets are not timed.
 const TIMED_PACKETS_MAX: usize = 64;
-/// A thread that uses less of a processor than this has no load that would explain a wait.
-const LOADED_PERCENT: u8 = 10;
 
 /// What an edge has seen of one gateway's speed.
 #[derive(Default)]
 pub struct Standing {
     /// What the gateway has said of its own way to the nodes.
     pub reach: Reach,
-    /// How much of a processor it has said that it uses.
-    pub processor_percent: u8,
+    /// It has said that most other edges wait far less for it. A new channel repeats that.
+    pub has_slow_link: bool,
+    /// For how many checks the edge has agreed.
+    slow_link_checks: u32,
     pub is_avoided: bool,
     /// It has just come to be avoided, and still has its clients.
     pub must_be_left: bool,
@@ -32,9 +33,9 @@ pub struct Standing {
     timed: VecDeque<(u64, Moment)>,
     times_next_packet: bool,
     round_trip: Duration,
-    delays: Delays,
-    /// The same, without the waits that its load explains.
-    unexplained: Delays,
+    waits: Delays,
+    /// An endless delay for each check at which it was stranded.
+    strandings: Delays,
     backoff: Backoff,
 }
 
@@ -57,73 +58,84 @@ impl Standing {
         self.must_be_left = false;
     }
 
-    fn excuse(&mut self) {
-        (self.delays, self.unexplained, self.must_be_left) = Default::default();
+    /// How long the edge typically waits for it.
+    pub fn wait(&self) -> Duration {
+        self.waits.typical()
     }
 
-    /// Returns the typical delay, and the typical unexplained one.
-    fn sample(&mut self, now: Moment, last_check: Moment, is_loaded: bool) -> (Duration, Duration) {
+    fn sample(&mut self, now: Moment, last_check: Moment) {
         self.times_next_packet = true;
         // A packet of the last check is not overdue. If this check is late, the edge itself has been held up.
         let overdue = self.timed.front().filter(|(_, sent)| *sent < last_check);
         let waited = overdue.map_or(Duration::ZERO, |(_, sent)| now - *sent).max(self.round_trip);
-        let delay = |waited: Duration| match self.reach {
-            // An idle gateway confirms a packet only at its own next check, which may be nearly a period later every time.
-            Reach::Within(onward) => waited.saturating_sub(CHECK_EVERY).saturating_add(onward),
-            Reach::Stranded => Duration::MAX,
-        };
-        self.delays.record(delay(waited));
-        self.unexplained.record(delay(if is_loaded { Duration::ZERO } else { waited }));
-        (self.delays.typical(), self.unexplained.typical())
+        // An idle gateway confirms a packet only at its own next check, which may be nearly a period later every time.
+        self.waits.record(waited.saturating_sub(CHECK_EVERY));
+        self.strandings.record(if self.reach == Reach::Stranded { Duration::MAX } else { Duration::ZERO });
     }
 }
 
+/// What an edge has seen of the best of a process's threads.
+struct Process {
+    wait: Duration,
+    stranding: Duration,
+    slow_link_checks: u32,
+}
+
 impl Gateways {
-    /// Call it at every check.
-    pub fn judge(&mut self, now: Moment) {
-        let last_check = std::mem::replace(&mut self.judged_at, now);
-        let starved = self.starved();
-        let mut delays = BTreeMap::<GatewayId, (Duration, Duration)>::new();
-        for (id, gateway) in self.all.iter_mut().filter(|(_, gateway)| gateway.is_usable()) {
-            let is_loaded =
-                gateway.standing.processor_percent >= LOADED_PERCENT && starved != Some(id.process());
-            let (delay, unexplained) = gateway.standing.sample(now, last_check, is_loaded);
-            let least = delays.entry(id.process()).or_insert((delay, unexplained));
-            *least = (least.0.min(delay), least.1.min(unexplained));
-        }
+    /// Call it at every check, with the share of its time for which the edge has lately been at work.
+    pub fn judge(&mut self, now: Moment, busy_percent: u8) {
+        let processes = self.sample(now);
         // When most nodes stop, gateways find that out one after another. No move helps then, and each delays refusals (C8).
         if self.are_all_stranded() {
-            return self.all.values_mut().for_each(|gateway| gateway.standing.excuse());
+            for Gateway { standing, .. } in self.all.values_mut() {
+                (standing.strandings, standing.must_be_left) = Default::default();
+            }
+            return;
         }
-        let norm = Norm::of(delays.values().map(|(delay, _)| *delay));
-        let is_slow = |id: GatewayId| {
-            delays.get(&id.process()).is_some_and(|(_, unexplained)| norm.is_exceeded_by(*unexplained))
+        let usual_wait = Norm::of(processes.values().map(|it| it.wait));
+        let usual_stranding = Norm::of(processes.values().map(|it| it.stranding));
+        // An edge with many slow links is itself at fault, and would make standbys mirror much of the world.
+        let slow_links = processes.iter().filter(|(_, it)| it.slow_link_checks >= SLOW_LINK_CHECKS);
+        let slowest_link = slow_links.max_by_key(|(_, it)| it.slow_link_checks).map(|(id, _)| *id);
+        let fails = |id: GatewayId| {
+            slowest_link == Some(id.process())
+                || processes.get(&id.process()).is_some_and(|it| usual_stranding.is_exceeded_by(it.stranding))
         };
-        for (_, gateway) in self.all.iter_mut().filter(|(id, _)| is_slow(**id)) {
-            gateway.standing.backoff.note_failure(now);
+        for (id, Gateway { standing, .. }) in &mut self.all {
+            // A busy edge reads the fullest link last.
+            let is_link_slow = standing.has_slow_link
+                && busy_percent < REBALANCE_BUSY_PERCENT
+                && processes.get(&id.process()).is_some_and(|it| usual_wait.is_exceeded_by(it.wait));
+            standing.slow_link_checks =
+                if is_link_slow { standing.slow_link_checks.saturating_add(1) } else { 0 };
+            if fails(*id) {
+                standing.backoff.note_failure(now);
+            }
         }
         // If every other gateway has failed since, one that has recovered need not wait out its backoff.
         let has_choice = self.all.values().any(|it| it.is_usable() && !it.standing.backoff.is_waiting(now));
         for (id, Gateway { standing, clients, .. }) in &mut self.all {
-            let is_avoided = is_slow(*id) || has_choice && standing.backoff.is_waiting(now);
+            let is_avoided = fails(*id) || has_choice && standing.backoff.is_waiting(now);
             standing.must_be_left = is_avoided && !standing.is_avoided && *clients > 0;
             standing.is_avoided = is_avoided;
             if standing.must_be_left {
-                rare!("edge: clients are moved off a slow gateway");
+                rare!("edge: clients are moved off a gateway that is stranded or has a slow link");
             }
         }
     }
 
-    /// The process whose busiest thread uses less than half as much processor time as that of any other. If it is slow as
-    /// well, it is being held to a quota, and the others would do its work faster.
-    fn starved(&self) -> Option<GatewayId> {
-        let mut percents = BTreeMap::<GatewayId, u8>::new();
-        for (id, gateway) in self.iter().filter(|(_, gateway)| gateway.is_usable()) {
-            let most = percents.entry(id.process()).or_default();
-            *most = gateway.standing.processor_percent.max(*most);
+    fn sample(&mut self, now: Moment) -> BTreeMap<GatewayId, Process> {
+        let last_check = std::mem::replace(&mut self.judged_at, now);
+        let mut processes = BTreeMap::<_, Process>::new();
+        for (id, Gateway { standing, .. }) in self.all.iter_mut().filter(|(_, it)| it.is_usable()) {
+            standing.sample(now, last_check);
+            let (wait, stranding) = (standing.wait(), standing.strandings.typical());
+            let slow_link_checks = standing.slow_link_checks;
+            let best = processes.entry(id.process()).or_insert(Process { wait, stranding, slow_link_checks });
+            (best.wait, best.stranding) = (best.wait.min(wait), best.stranding.min(stranding));
+            best.slow_link_checks = best.slow_link_checks.min(slow_link_checks);
         }
-        let (&process, &least) = percents.iter().min_by_key(|(_, percent)| **percent)?;
-        percents.iter().all(|(id, percent)| *id == process || least < percent / 2).then_some(process)
+        processes
     }
 
     fn are_all_stranded(&self) -> bool {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 use std::sync::Arc;
 use zonedb_format::edge::GatewayList;
+use zonedb_format::map::Share;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, GatewayId, HistoryId, Stamp, TableId, Timestamp};
@@ -52,13 +53,15 @@ pub enum Up {
     Load {
         window: u32,
         busy_percent: u8,
+        /// How long the edge typically waits for this gateway.
+        wait_millis: u16,
     },
     /// The gateways to which the edge could move a client, in the order of their ids.
     Usable(Vec<GatewayId>),
     /// Asks for the first answer of a call that this gateway has refused, and that an earlier one may have run.
     Inquire(Route, zonedb_protocol::Call),
     /// Those of them over which it spreads the clients that no region claims, each to the highest bid for its session.
-    Spread(Vec<GatewayId>),
+    Spread(Vec<Share>),
     /// The URL and the release of the edge's process, from its first thread.
     Release(String, zonedb_format::versions::Release),
     /// What other edges may be told of this one. An edge that is busy is answered with `Down::EdgeLoads`.
@@ -169,8 +172,8 @@ pub enum Down {
     MayDelay(bool),
     /// How well it reaches the cluster. That is the default until it says otherwise.
     Reach(Reach),
-    /// How much of a processor its thread has lately used. That is none until it says otherwise.
-    ProcessorPercent(u8),
+    /// Its weight for the clients that no region claims. That is whole until it says otherwise.
+    Weight(u16),
     Gateways(GatewayList),
     /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
     BackedUp(Vec<Route>),
@@ -182,6 +185,10 @@ pub enum Down {
     Time(Timestamp),
     /// Whether it has no time for clients that other gateways shed. It has time until it says so.
     Full(bool),
+    /// Whether this edge waits far longer for it than most others do. It does not until the gateway says so.
+    SlowLink(bool),
+    /// The gateway at which this client is to resume if this one fails.
+    Standby(Route, GatewayId),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

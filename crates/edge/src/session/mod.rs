@@ -109,6 +109,8 @@ pub struct Session {
     pub lacks_key: bool,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
+    /// Where its last gateway has said that it is to go if that one fails.
+    pub standby: Option<GatewayId>,
     /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
     packed_for: Option<HistoryId>,
     features: Features,
@@ -208,6 +210,7 @@ impl Session {
             player: None,
             lacks_key: false,
             admission: None,
+            standby: None,
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
             credential,

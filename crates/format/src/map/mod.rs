@@ -2,9 +2,11 @@
 
 mod changes;
 mod member;
+mod regions;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
 pub use member::{Host, Member, name_machines};
+pub use regions::{Share, tile_of};
 
 use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::schema::Game;
-use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
+use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, ShardId, Timestamp};
 
 /// A map is stored as a marker, which `migrations/map.rs` writes, and then these fields in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +37,7 @@ pub struct Map {
     pub directory: Placement,
     /// By shard: the zones, and then the shared shard if there is one.
     pub placements: Vec<Placement>,
-    /// The gateways that serve the clients who stand in each zone. Any gateway may serve a zone not listed.
+    /// The gateways that serve the clients who stand in each zone, and their standbys. Any gateway may serve a zone not listed.
     pub regions: BTreeMap<ShardId, Vec<Share>>,
     /// Rises with each publish. At 0 the game is empty.
     pub game_version: u64,
@@ -85,30 +87,6 @@ impl Map {
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
         self.nodes.iter().find(|(_, member)| member.address == address).map(|(id, _)| *id)
     }
-
-    /// The gateway for a client that stands in `zone`, or `None` if any will do.
-    pub fn gateway_for(&self, zone: ShardId, session: SessionId) -> Option<GatewayId> {
-        self.gateway_among(zone, session, |_| true)
-    }
-
-    /// The same, among the gateways that are `usable`.
-    ///
-    /// It is weighted rendezvous hashing: when one gateway's weight changes, sessions move only to or from
-    /// that gateway, and no more of them than its share changes by.
-    pub fn gateway_among(
-        &self,
-        zone: ShardId,
-        session: SessionId,
-        usable: impl Fn(GatewayId) -> bool,
-    ) -> Option<GatewayId> {
-        let listed = |share: &&Share| self.gateways.contains_key(&share.gateway) && usable(share.gateway);
-        let shares = self.regions.get(&zone)?.iter().filter(listed);
-        shares.max_by(|a, b| a.bid(session).total_cmp(&b.bid(session))).map(|share| share.gateway)
-    }
-
-    pub fn serves(&self, gateway: GatewayId, zone: ShardId) -> bool {
-        self.regions.get(&zone).is_none_or(|shares| shares.iter().any(|share| share.gateway == gateway))
-    }
 }
 
 /// What is fixed when a cluster is founded.
@@ -154,26 +132,6 @@ pub struct GatewayEntry {
     pub url: String,
     /// Where edges connect, as `HOST:PORT`.
     pub edge_address: String,
-}
-
-/// A gateway's part of one zone's clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    pub gateway: GatewayId,
-    /// Above 0, and relative to the zone's other shares.
-    pub weight: u16,
-}
-
-impl Share {
-    /// A session belongs to the share with the highest bid.
-    pub fn bid(&self, session: SessionId) -> f64 {
-        let mix = |bits: u64| {
-            let bits = (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            (bits ^ bits >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93)
-        };
-        let draw = mix(mix(session.0).wrapping_add(mix(!self.gateway.0))) >> 12;
-        f64::from(self.weight) / -((draw as f64 + 0.5) / (1u64 << 52) as f64).ln()
-    }
 }
 
 /// A Raft group.
@@ -232,17 +190,37 @@ pub struct GatewayReport {
     pub edge_address: String,
     pub clients: u32,
     pub mirrors: u32,
-    /// What one client takes of each round of its sweep, if it can tell.
-    pub client_cost: Option<Duration>,
-    /// Its rounds follow each other without a pause.
-    pub is_full: bool,
-    /// How many of its clients stand in each zone.
-    pub crowds: Vec<(ShardId, u32)>,
+    /// The box keeps every `Message` small.
+    pub pace: Box<Pace>,
+    /// The zones in which its clients stand.
+    pub crowds: Vec<Crowd>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<zonedb_model::usage::Consumer>,
     pub release: Release,
     /// The URL and the release of each edge process that uses it. Only the first thread of a process lists them.
     pub edges: Vec<(String, Release)>,
+}
+
+/// How quickly work has lately got through a gateway's thread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    /// How much of each second it is at work by the clock, which includes whatever the kernel or a host takes away.
+    pub busy: Duration,
+    /// The work that it counts in each second, by estimates that are the same on every machine.
+    pub work: Duration,
+    /// How long most of its edges typically wait for it.
+    pub edges_wait: Duration,
+    /// The round trip to the nearest node that is in touch with a leader, if there is one.
+    pub node_round_trip: Duration,
+}
+
+/// The clients of one gateway thread that stand in one zone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crowd {
+    pub zone: ShardId,
+    pub clients: u32,
+    /// The zone's part of [`Pace::work`].
+    pub work: Duration,
 }
 
 /// In a game with hooks, a gateway serves a player for at most this long after sending the last message that the

@@ -4,8 +4,11 @@
 //! that gains ground is never late, however far behind it is. A late stream is cut in whichever way leaves less work:
 //!
 //! - If it has missed more changes than its shards have rows, it is reset. Its token would only carry that work elsewhere.
-//! - Otherwise its client is *shed*: it goes to another gateway with its token, and misses nothing. That takes a gateway
-//!   which is not *full*. Among full ones, the resumes would only add to the work. A stream that stays is reset in the end.
+//! - Otherwise, in a world without regions, its client is *shed*: it goes to another gateway with its token, and misses
+//!   nothing. That takes a gateway which is not *full*. Among full ones, the resumes would only add to the work.
+//!
+//! In a world with regions the directory moves whole zones instead, since each shed client would need mirrors of its own.
+//! A stream that stays has its calls refused, and is reset in the end.
 //!
 //! So an overload leaves at most about one snapshot of work for each client. See `journal/ending-overload.md`.
 
@@ -80,7 +83,10 @@ impl Connection {
             self.stream.reset(Reset::Expired);
             (self.lateness.excused, self.lateness.phase) = (Duration::MAX, Phase::Reset);
             self.wants_turn = true;
-        } else if !self.standing.is_heavy && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest) {
+        } else if !cx.has_regions()
+            && !self.standing.is_heavy
+            && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest)
+        {
             // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
             rare!("gateway: a late client is shed");
             cx.metrics.late_streams += 1;

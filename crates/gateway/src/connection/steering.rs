@@ -5,6 +5,8 @@
 //! mirrors. Anyone else is handed over at leisure, straight after a frame, when it has a fresh token. That goes for a
 //! zone that this gateway shares, too, or a crowd would stay with whichever gateway had it first.
 //!
+//! A client whose edge cannot use its zone's gateway goes to the zone's standby. The edge is told of that beforehand.
+//!
 //! A client that no region claims, as in a small world, belongs where its edge would put it now. So a gateway that has
 //! been away gets its share back. A client that is behind has no quiet moment, and goes once it is overdue.
 //!
@@ -13,9 +15,10 @@
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
+use crate::effects::Effect;
 use crate::router::Router;
 use std::time::Duration;
-use zonedb_model::{GatewayId, Moment, Point, Rect, ShardId, rare};
+use zonedb_model::{GatewayId, Moment, ShardId, rare};
 use zonedb_protocol::{ClientMessage, Error, Frame};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
@@ -32,8 +35,6 @@ const PATIENCE_WITH_ANSWERS: Duration = Duration::from_millis(400);
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most messages that are set aside while such a client waits for its answers.
 const HELD_MESSAGES_MAX: usize = 64;
-/// The distances at which a stand-in is looked for. The threads of a dead process may have served a large area.
-const STAND_INS_WITHIN_ZONES: [i32; 6] = [1, 2, 3, 5, 8, 13];
 
 pub struct Steering {
     /// It has had no result here yet.
@@ -42,6 +43,9 @@ pub struct Steering {
     was_sent: bool,
     /// The zone in which it last belonged here.
     belonged_in: Option<ShardId>,
+    /// The standby that its edge was last told of, and the zone and the version of the map by which that was found.
+    standby: Option<GatewayId>,
+    standby_of: (Option<ShardId>, u64),
     /// When to hand it over.
     due: Option<Moment>,
     /// Until when it may wait for its answers, as a newcomer that belongs elsewhere.
@@ -56,6 +60,8 @@ impl Steering {
             may_bounce: true,
             was_sent: redirected,
             belonged_in: None,
+            standby: None,
+            standby_of: (None, 0),
             due: None,
             answers_due: None,
             held: None,
@@ -81,8 +87,7 @@ impl Connection {
             return None;
         }
         let is_usable = |gateway| gateway == me || cx.edges.can_use(self.edge, gateway);
-        let gateway =
-            map.gateway_among(zone, self.session, is_usable).or_else(|| self.stand_in(cx, zone, is_usable));
+        let gateway = map.gateway_among(zone, self.session, is_usable);
         gateway.filter(|gateway| *gateway != me).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
@@ -130,33 +135,24 @@ impl Connection {
         Err(farewell)
     }
 
-    /// For a client whose edge cannot use the gateway of its zone: one of the nearest that it can use, and this one if
-    /// it is among them. If each client stayed where it happened to land, every gateway would mirror those zones.
-    fn stand_in(
-        &self,
-        cx: &Context,
-        zone: ShardId,
-        is_usable: impl Fn(GatewayId) -> bool,
-    ) -> Option<GatewayId> {
-        let (map, grid) = (cx.map(), cx.map().world.grid);
-        let within = |zones: i32| -> Vec<_> {
-            let around =
-                Rect::around(grid.area(zone).min, grid.zone_mm.saturating_mul(zones).min(Point::LIMIT_MM));
-            let shares = grid.shards_in(around).filter_map(|zone| map.regions.get(&zone)).flatten();
-            shares.map(|share| share.gateway).filter(|gateway| is_usable(*gateway)).collect()
-        };
-        let near = STAND_INS_WITHIN_ZONES.into_iter().map(within).find(|near| !near.is_empty())?;
-        if near.contains(&cx.config.id) {
-            return None;
+    /// Tells the client's edge where the client belongs without this process, if that has changed.
+    fn name_standby(&mut self, cx: &mut Context, zone: Option<ShardId>) {
+        let (map, me) = (cx.map(), cx.config.id.process());
+        if std::mem::replace(&mut self.steering.standby_of, (zone, map.version)) == (zone, map.version) {
+            return;
         }
-        rare!("gateway: a client whose gateway failed is sent to a neighbour of that");
-        let draw = self.session.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        Some(near[draw as usize % near.len()])
+        let is_usable = |it: GatewayId| it.process() != me && cx.edges.can_use(self.edge, it);
+        if let Some(standby) = zone.and_then(|zone| map.gateway_among(zone, self.session, is_usable))
+            && self.steering.standby.replace(standby) != Some(standby)
+        {
+            cx.effects.0.push(Effect::Standby(self.id, standby));
+        }
     }
 
-    pub(super) fn note_whether_astray(&mut self, cx: &Context) {
+    pub(super) fn note_whether_astray(&mut self, cx: &mut Context) {
         let (zone, is_astray) = (self.zone(), self.destination(cx).is_some());
         let claimed = self.claimed_zone(cx);
+        self.name_standby(cx, claimed);
         let steering = &mut self.steering;
         if zone.is_some() && !is_astray {
             (steering.was_sent, steering.belonged_in) = (false, zone);

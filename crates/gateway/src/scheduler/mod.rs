@@ -11,20 +11,18 @@
 //! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
-mod load;
 mod sweep;
 
 use crate::Config;
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
-use load::Load;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 use sweep::Sweep;
 pub use sweep::{Lane, place_in_sweep};
 use zonedb_model::planted::Bug;
-use zonedb_model::usage::{Consumer, Cost, Ledger, WINDOW};
+use zonedb_model::usage::{Consumer, Cost, Ledger, Meter, WINDOW};
 use zonedb_model::{Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
@@ -54,6 +52,8 @@ const ROOM_FOR_ANYONE: f64 = 0.5;
 const USUAL_SHARE: f64 = 100e-6;
 /// Costs add up in a connection until they come to this, which spares most turns a look at the accounts.
 const UNBILLED_MAX: Duration = Duration::from_micros(200);
+/// A longer turn was a pause, which says nothing of the machine's speed.
+const TURN_COUNTED_MAX: Duration = Duration::from_secs(1);
 
 /// What the scheduler knows of one connection. The connection keeps it.
 #[derive(Default)]
@@ -204,12 +204,14 @@ pub struct Scheduler {
     pub frames_with_changes: u32,
     /// The recent peak of such frames in one round.
     active_connections: f64,
-    pub load: Load,
+    /// The thread's time at work by the clock, and the work that it has counted. The directory compares them.
+    busy: Meter,
+    counted: Meter,
 }
 
 impl Scheduler {
     pub fn new(config: &Config) -> Self {
-        let (classes, shares, identities, zones, load) = Default::default();
+        let (classes, shares, identities, zones, busy, counted) = Default::default();
         let few_calls = Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
         let (tick, heavy_share, has_refused) = (config.shortest_tick, 1.0, false);
         Self {
@@ -225,7 +227,8 @@ impl Scheduler {
             last_upkeep: Moment(0),
             frames_with_changes: 0,
             active_connections: 0.0,
-            load,
+            busy,
+            counted,
         }
     }
 
@@ -246,7 +249,6 @@ impl Scheduler {
         // When a whole crowd is costly, nobody in it is to blame.
         let usual = self.identities.total(now).share() / connections.max(1) as f64;
         self.heavy_share = entitled.max((TIMES_USUAL * usual).min(CROWD_SHARE_MAX));
-        self.load.measure(now, connections, self.round(now));
     }
 
     /// How long a round of the slowest sweep now takes.
@@ -260,7 +262,6 @@ impl Scheduler {
 
     /// Gives a new connection its place in a sweep.
     pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
-        self.load.note_newcomer();
         self.classes[usize::from(is_guest)].sweeps[0].push(client);
         Standing { identity, is_guest, served_at: now, earned: 1.0, surveyed_at: now, ..Standing::default() }
     }
@@ -299,7 +300,6 @@ impl Scheduler {
         let is_heavy = line.kind == LineKind::HeavyQueue;
         if is_heavy {
             rare!("gateway: a heavy identity's turn is left for spare time");
-            self.load.leave_out(work);
         }
         let work = work * line.weight;
         self.shares.charge(usize::from(line.is_guest), work);
@@ -353,18 +353,35 @@ impl Scheduler {
     pub fn settle(&mut self, now: Moment, standing: &mut Standing) {
         let cost = std::mem::take(&mut standing.unbilled);
         self.charge_identity(now, standing.identity, cost);
-        standing.zone.into_iter().for_each(|zone| self.charge_zone(now, zone, cost));
+        standing.zone.into_iter().for_each(|zone| self.zones.charge(now, zone, cost));
         standing.is_heavy = self.identities.usage(now, standing.identity).share() > self.heavy_share;
     }
 
     /// Charges work that has no connection, such as a call over HTTP.
     pub fn charge_identity(&mut self, now: Moment, identity: Key, cost: Cost) {
         self.identities.charge(now, identity, cost);
+        self.counted.charge(now, cost);
     }
 
     /// Charges work that no one identity caused, such as keeping a mirror up.
     pub fn charge_zone(&mut self, now: Moment, zone: ShardId, cost: Cost) {
         self.zones.charge(now, zone, cost);
+        self.counted.charge(now, cost);
+    }
+
+    /// The thread has been at work for this long, by the clock.
+    pub fn note_worked(&mut self, now: Moment, time: Duration) {
+        self.busy.charge(now, Cost { time: time.min(TURN_COUNTED_MAX), bytes: 0 });
+    }
+
+    /// How much of each second the thread has lately been at work, and how much work it has counted in each.
+    pub fn busy_and_counted(&self, now: Moment) -> [Duration; 2] {
+        [self.busy, self.counted].map(|meter| Duration::from_secs_f64(meter.usage(now).share()))
+    }
+
+    /// One zone's part of the counted work.
+    pub fn work_of(&self, now: Moment, zone: ShardId) -> Duration {
+        Duration::from_secs_f64(self.zones.usage(now, zone).share())
     }
 
     /// The work that a connection's turn in a sweep may do.
@@ -408,7 +425,6 @@ impl Scheduler {
         if is_shut || !standing.may_call(now, config) && self.has_many_calls(now) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
-            self.load.note_flood();
             return false;
         }
         standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1.0);

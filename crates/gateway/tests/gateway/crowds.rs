@@ -4,7 +4,7 @@
 mod overload;
 
 use crate::isolation::row;
-use crate::rig::{EDGE, Rig};
+use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_edge::Dismissal;
 use zonedb_format::Message;
@@ -121,6 +121,11 @@ impl Crowd {
     }
 
     fn partly_connected(kind: Kind, connected: u64, configure: impl FnOnce(&mut Config)) -> Self {
+        Self::in_world(1, kind, connected, configure)
+    }
+
+    /// The crowd is in the first of so many zones.
+    fn in_world(zones: usize, kind: Kind, connected: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
         let scatter = |table, count| {
             let id = |key| RowId::new(schema.table_named(table).unwrap().id, Key(key));
@@ -136,7 +141,7 @@ impl Crowd {
             cells: rock_cells(key, key >= BARE_ROCKS),
         };
         let rocks = (0..ROCKS).filter(|_| matches!(kind, Kind::Miners { .. })).map(rock).collect();
-        let rig = Rig::new(schema, configure);
+        let rig = Rig::among(vec![None; zones], schema, configure);
         let mut crowd = Self {
             kind,
             rig,
@@ -465,7 +470,7 @@ fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
     };
     let slowness = (300..1000).step_by(50).find(has_long_rounds).expect("no round took 5 s");
     assert_eq!(crowd.rig.gateway.metrics().connections, PLAYERS);
-    crowd.rig.gateway.on_edge_input(crowd.rig.now, zonedb_edge::Input::Spread(EDGE, vec![GatewayId(2)]));
+    crowd.rig.gateway.on_edge_input(crowd.rig.now, crate::rig::spread_to(2));
     crowd.play(Duration::from_secs(5), slowness);
     assert_eq!(crowd.rig.gateway.metrics().connections, 0);
 }

@@ -5,7 +5,7 @@ use crate::resuming::*;
 use crate::rig::EDGE;
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_model::{Cells, GatewayId, Timestamp};
+use zonedb_model::{Cells, Timestamp};
 use zonedb_protocol::{Answer, Call, ClientMessage, ServerMessage};
 
 fn hear(world: &mut World, input: Input) {
@@ -20,7 +20,7 @@ fn has_left(world: &World) -> bool {
 fn in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose() {
     for (gateway, leaves) in [(1, false), (2, true)] {
         let mut world = watching(WEST, None, &["around"]);
-        hear(&mut world, Input::Spread(EDGE, vec![GatewayId(gateway)]));
+        hear(&mut world, crate::rig::spread_to(gateway));
         world.pass(4);
         assert_eq!(has_left(&world), leaves);
     }
@@ -29,7 +29,7 @@ fn in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose(
 #[test]
 fn a_client_that_always_has_a_call_under_way_is_handed_over_with_every_answer() {
     let mut world = watching(WEST, None, &["around"]);
-    hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+    hear(&mut world, crate::rig::spread_to(2));
     world.rig.latency = Duration::from_millis(100);
     for number in 1..=250 {
         let (name, args, born) = ("act".into(), Cells::default(), Timestamp(world.rig.now.0));
@@ -44,7 +44,7 @@ fn a_client_that_always_has_a_call_under_way_is_handed_over_with_every_answer() 
 #[test]
 fn a_client_that_gets_no_frame_for_want_of_room_is_handed_over_all_the_same() {
     let mut world = watching(WEST, None, &["around"]);
-    hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+    hear(&mut world, crate::rig::spread_to(2));
     hear(&mut world, Input::Congested(EDGE, true));
     world.pass(5);
     assert!(has_left(&world));
@@ -112,12 +112,12 @@ fn calls_that_are_held_for_a_hand_over_run_once_and_in_order_if_it_is_called_off
     let mut were_held = false;
     for called_off_at in (150..200).step_by(5) {
         let mut world = watching(WEST, None, &["around"]);
-        hear(&mut world, Input::Spread(EDGE, vec![GatewayId(2)]));
+        hear(&mut world, crate::rig::spread_to(2));
         world.rig.latency = Duration::from_millis(300);
         for number in 1..=200 {
             if number == called_off_at {
                 were_held |= !has_left(&world) && world.rig.gateway.metrics().calls < number - 2;
-                hear(&mut world, Input::Spread(EDGE, vec![GatewayId(1)]));
+                hear(&mut world, crate::rig::spread_to(1));
             }
             let (name, args, born) = ("act".into(), Cells::default(), Timestamp(world.rig.now.0));
             world.send(ClientMessage::Call(Call { number, name, args, settled_below: 1, born }));

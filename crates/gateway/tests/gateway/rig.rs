@@ -68,6 +68,10 @@ pub struct Rig {
     /// What the gateway has asked nodes to pass on.
     pub relays: Vec<(NodeId, request::Relay)>,
     retention: Duration,
+    /// The standby of every zone on the next map.
+    pub standby: Option<GatewayId>,
+    /// The standbys that the gateway has told edges of.
+    pub named_standbys: Vec<GatewayId>,
 }
 
 impl Rig {
@@ -124,6 +128,8 @@ impl Rig {
             relays: Vec::new(),
             admission: None,
             retention,
+            standby: None,
+            named_standbys: Vec::new(),
         };
         rig.publish(schema);
         rig.pong();
@@ -139,6 +145,8 @@ impl Rig {
             Placement { replicas: vec![(replica, NODE)], leaving: vec![], writer: NODE, newest: replica };
         let served = || grid.shards().zip(&self.servers).filter_map(|(zone, id)| Some((zone, (*id)?)));
         let gateways = served().map(|(_, id)| id).chain(self.is_listed.then_some(GatewayId(1)));
+        let shares =
+            |gateway| [Share { gateway, weight: 1 }].into_iter().chain(self.standby.map(Share::standby));
         let map = Map {
             version: self.map_version,
             ticks_from: None,
@@ -149,7 +157,7 @@ impl Rig {
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),
             directory: placement.clone(),
             placements: vec![placement; grid.zone_count() + usize::from(!schema.shared_tables().is_empty())],
-            regions: served().map(|(zone, gateway)| (zone, vec![Share { gateway, weight: 1 }])).collect(),
+            regions: served().map(|(zone, gateway)| (zone, shares(gateway).collect())).collect(),
             game_version: self.map_version,
             game: Game { schema, ..Game::default() }.into(),
         };
@@ -242,6 +250,7 @@ impl Rig {
                     }
                     Effect::Send(Peer::Node(via), Message::Relay(relay)) => self.relays.push((via, relay)),
                     Effect::Attest(_, admission) => self.admission = Some(admission),
+                    Effect::Standby(_, standby) => self.named_standbys.push(standby),
                     Effect::Tell(_, message) => told.push(message),
                     Effect::HandOver { to: Ok(to), .. } => {
                         told.push(ServerMessage::Redirect { url: to.to_string() })
@@ -273,6 +282,11 @@ impl Rig {
     pub fn hear(&mut self, message: Message) {
         self.gateway.on_message(self.now, Peer::Node(NODE), message);
     }
+}
+
+/// The edge's word that the clients whom no region claims belong to this gateway.
+pub fn spread_to(gateway: u64) -> zonedb_edge::Input {
+    zonedb_edge::Input::Spread(EDGE, vec![Share::of_part(GatewayId(gateway), 1.0)])
 }
 
 pub fn goodbye(told: &[ServerMessage]) -> Option<ErrorCode> {

@@ -25,7 +25,13 @@ fn schema() -> Schema {
 /// Twenty gateways serve two zones each, in a row, and the players of `zone` all come to the first.
 /// Their edge cannot use the `failed` gateways. Returns how many are sent to each of the others.
 fn sent_on(zone: u16, failed: &[u64]) -> BTreeMap<u64, usize> {
+    sent_on_with(zone, failed, None).1
+}
+
+fn sent_on_with(zone: u16, failed: &[u64], standby: Option<u64>) -> (Rig, BTreeMap<u64, usize>) {
     let mut rig = Rig::among((0..40).map(|zone| Some(GatewayId(1 + zone / 2))).collect(), schema(), |_| {});
+    rig.standby = standby.map(GatewayId);
+    rig.publish(schema());
     let usable = (1..=20).filter(|id| !failed.contains(id)).map(GatewayId).collect();
     rig.gateway.on_edge_input(rig.now, Input::Usable(EDGE, usable));
     for player in 1..=PLAYERS {
@@ -41,7 +47,7 @@ fn sent_on(zone: u16, failed: &[u64]) -> BTreeMap<u64, usize> {
             *counts.entry(url.parse().unwrap()).or_default() += 1;
         }
     }
-    counts
+    (rig, counts)
 }
 
 #[test]
@@ -52,18 +58,30 @@ fn newcomers_are_sent_to_the_gateway_of_their_zone() {
 
 /// If they stayed, every gateway that they happened on would want feed snapshots of the same zones.
 #[test]
-fn those_whose_own_gateway_has_failed_go_to_its_nearest_neighbour_that_has_not() {
-    assert_eq!(sent_on(20, &[11]), [(10, PLAYERS)].into());
-    assert_eq!(sent_on(21, &[11]), [(12, PLAYERS)].into());
-    assert_eq!(sent_on(20, &[9, 10, 11]), [(12, PLAYERS)].into());
+fn those_whose_own_gateway_has_failed_go_to_its_standby_or_else_all_to_one_other() {
+    assert_eq!(sent_on_with(20, &[11], Some(17)).1, [(17, PLAYERS)].into());
+    let (_, drawn) = sent_on_with(20, &[11, 17], Some(17));
+    assert!(drawn.values().eq(&[PLAYERS]) && !drawn.contains_key(&11) && !drawn.contains_key(&17));
+    assert_eq!(sent_on_with(21, &[11, 17], Some(17)).1, drawn, "the zones of a tile go together");
     // With no other gateway to go to, they are served where they are.
     assert_eq!(sent_on(20, &Vec::from_iter(2..=20)), [].into());
 }
 
 #[test]
-fn the_neighbour_keeps_them() {
-    assert_eq!(sent_on(2, &[]), [(2, PLAYERS)].into());
-    assert_eq!(sent_on(2, &[2]), [].into());
+fn a_standby_keeps_them_only_while_their_own_gateway_has_failed() {
+    assert_eq!(sent_on_with(20, &[], Some(1)).1, [(11, PLAYERS)].into());
+    assert_eq!(sent_on_with(20, &[11], Some(1)).1, [].into());
+}
+
+#[test]
+fn an_edge_is_told_each_clients_standby_once_and_again_when_it_changes() {
+    let (mut rig, _) = sent_on_with(1, &[], Some(17));
+    for standby in [17, 18] {
+        rig.standby = Some(GatewayId(standby));
+        rig.publish(schema());
+        rig.pass(Duration::from_secs(1), |_| Err(Decline::NotWriter(None)));
+        assert_eq!(std::mem::take(&mut rig.named_standbys), [GatewayId(standby); PLAYERS]);
+    }
 }
 
 /// Its edge could only report such a call as unknown, however the next gateway answered (C8).

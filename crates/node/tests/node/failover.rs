@@ -84,8 +84,7 @@ fn a_gateway_that_has_never_asked_a_node_for_anything_is_told_of_its_new_writers
         url: "ws://gateway".into(),
         clients: 1,
         mirrors: 0,
-        client_cost: None,
-        is_full: false,
+        pace: Default::default(),
         crowds: Vec::new(),
     };
     rig.ask_as(GATEWAY, 0, Message::GatewayReport(report));

@@ -36,9 +36,8 @@ fn gateway_report() -> Message {
         url: "ws://gateway".into(),
         clients: 1,
         mirrors: 0,
-        client_cost: None,
+        pace: Default::default(),
         heaviest: Vec::new(),
-        is_full: false,
         crowds: Vec::new(),
     })
 }

@@ -129,6 +129,7 @@ impl Network {
             Request::Send(Peer::Edge(EdgeId(to)) | Peer::Gateway(GatewayId(to)), message)
                 if to == self.process =>
             {
+                let message = message.answer_of_hub(GatewayId(to)).unwrap_or(message);
                 route(self.threads, News::Message(message), deliver);
             }
             Request::Send(to, message) => self.net.send(to, &Message::Edge(message)),
@@ -158,11 +159,15 @@ impl Network {
 
     /// Hands each thread what has come for it.
     pub fn dispatch(&mut self, mut deliver: impl FnMut(usize, News)) {
-        self.flush();
         for event in self.events.drain(..) {
             let news = match event {
                 Event::Message(from, Message::Edge(message)) if may_say(self.process, from, &message) => {
-                    News::Message(message)
+                    let Some(answer) = message.answer_of_hub(GatewayId(self.process)) else {
+                        route(self.threads, News::Message(message), &mut deliver);
+                        continue;
+                    };
+                    self.net.send(from, &Message::Edge(answer));
+                    continue;
                 }
                 Event::Message(..) => continue,
                 Event::Broken(peer) => {
@@ -178,6 +183,7 @@ impl Network {
             };
             route(self.threads, news, &mut deliver);
         }
+        self.flush();
     }
 }
 

@@ -10,7 +10,7 @@ use super::http_calls;
 use super::links::{Down, Links, Up};
 use super::metrics::Figures;
 use super::sign_in::SignIn;
-use crate::clock::{Clock, thread_time};
+use crate::clock::Clock;
 use crate::edge::clients::Clients;
 use crate::edge::network::{self, Request};
 use crate::signals::Exit;
@@ -233,7 +233,6 @@ impl Driver {
 
     fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
-        self.edges.note_processor_time(now, thread_time());
         self.edges.set_time(now, self.core.time(now));
         if let Some(shard) = self.core.diverged_shard() {
             self.hub.send(Up::Diverged(shard));

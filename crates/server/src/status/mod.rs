@@ -370,7 +370,7 @@ fn gateway(status: &Status, id: GatewayId) -> Gateway {
     Gateway {
         id: format!("{:016x}", id.0),
         url: status.map.gateways[&id].url.clone(),
-        zones: status.map.regions.values().flatten().filter(|share| share.gateway == id).count(),
+        zones: status.map.regions.keys().filter(|zone| status.map.serves(id, **zone)).count(),
         clients: load.map(|load| load.clients),
         mirrors: load.map(|load| load.mirrors),
     }

@@ -4,6 +4,7 @@
 //! the fewest new mirrors, even by a longer way. In a city that is along the gateways that share zones already.
 
 use super::{Region, Territory};
+use crate::regions::mirrors::around;
 use std::collections::BTreeSet;
 use zonedb_model::{GatewayId, ShardId};
 
@@ -86,20 +87,13 @@ impl Territory {
         if own.is_empty() { self.process_region(gateway) } else { own.clone() }
     }
 
-    fn around(&self, zone: ShardId) -> impl Iterator<Item = ShardId> {
-        let (x, y) = self.grid.zone(zone);
-        let span = |at: u16, count: u16| at.saturating_sub(1)..(at + 2).min(count);
-        span(y, self.grid.rows)
-            .flat_map(move |y| span(x, self.grid.columns).map(move |x| self.grid.shard(x, y)))
-    }
-
     fn mirrored(&self, region: &Region) -> BTreeSet<ShardId> {
-        region.keys().flat_map(|zone| self.around(*zone)).collect()
+        region.keys().flat_map(|zone| around(self.grid, *zone)).collect()
     }
 
     /// What it costs a gateway that has `mirrored` to serve `zone` too.
     fn burden(&self, zone: ShardId, mirrored: &BTreeSet<ShardId>) -> f64 {
-        let fresh = self.around(zone).filter(|zone| !mirrored.contains(zone));
+        let fresh = around(self.grid, zone).filter(|zone| !mirrored.contains(zone));
         MIRRORING * fresh.map(|zone| self.zone_loads[usize::from(zone.0)]).sum::<f64>() / self.mean
     }
 

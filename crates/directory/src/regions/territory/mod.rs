@@ -4,17 +4,18 @@
 
 mod borders;
 
+use super::Regions;
 use crate::curve;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_format::map::{Edit, Map, Share};
+use zonedb_format::map::Share;
 use zonedb_model::{GatewayId, Grid, ShardId};
 
 /// What an empty zone counts for, so that an empty world is cut by area.
 const EMPTY_ZONE_LOAD: f64 = 0.01;
 /// No gateway is given a sliver of a zone to mirror it for: less than this part of one that is just crowded.
 const SLIVER: f64 = 0.3;
-/// What a zone's weights add up to.
-const WHOLE: f64 = 1000.0;
+/// A zone may be split between gateways if it has more than this part of their mean load.
+const CROWDED: f64 = 0.1;
 
 /// The part of each zone, up to 1, that one gateway serves.
 type Region = BTreeMap<ShardId, f64>;
@@ -34,14 +35,12 @@ pub struct Territory {
 }
 
 impl Territory {
-    /// Each gateway that serves is to have clients in proportion to its speed. `crowded` is a part of the mean load.
-    pub fn new(map: &Map, speeds: &BTreeMap<GatewayId, f64>, crowds: &[f64], crowded: f64) -> Self {
+    /// Each gateway that serves is to have clients in proportion to its speed.
+    pub fn new(grid: Grid, owners: &Regions, speeds: &BTreeMap<GatewayId, f64>, crowds: &[f64]) -> Self {
         let mut regions: BTreeMap<_, _> = speeds.keys().map(|id| (*id, Region::new())).collect();
-        for (zone, shares) in &map.regions {
-            let whole: f64 = shares.iter().map(|share| f64::from(share.weight)).sum();
-            for share in shares {
-                regions.entry(share.gateway).or_default().insert(*zone, f64::from(share.weight) / whole);
-            }
+        for (zone, shares) in owners {
+            parts(shares)
+                .for_each(|(gateway, part)| _ = regions.entry(gateway).or_default().insert(*zone, part));
         }
         let mut gone: Vec<_> = regions.extract_if(.., |id, _| !speeds.contains_key(id)).collect();
         gone.sort_by_key(|(id, _)| id.process());
@@ -52,7 +51,7 @@ impl Territory {
         let mean = zone_loads.iter().sum::<f64>() / speeds.len() as f64;
         let mean_speed = speeds.values().sum::<f64>() / speeds.len() as f64;
         let handicaps = speeds.iter().map(|(id, speed)| (*id, mean * (1.0 - speed / mean_speed))).collect();
-        Self { grid: map.world.grid, zone_loads, mean, crowded: crowded * mean, regions, handicaps, orphans }
+        Self { grid, zone_loads, mean, crowded: CROWDED * mean, regions, handicaps, orphans }
     }
 
     pub fn mean(&self) -> f64 {
@@ -196,18 +195,18 @@ impl Territory {
         self.load(region) + self.handicaps[&gateway]
     }
 
-    /// The zones that are served otherwise than on `map`.
-    pub fn edits(&self, map: &Map) -> Vec<Edit> {
-        let edit = |(zone, servers): (ShardId, Vec<GatewayId>)| {
-            let share = |gateway| Share {
-                gateway,
-                weight: (self.regions[&gateway][&zone] * WHOLE).round().max(1.0) as u16,
-            };
-            let shares: Vec<_> = servers.into_iter().map(share).collect();
-            (map.regions.get(&zone) != Some(&shares)).then_some(Edit::Region(zone, shares))
+    pub fn regions(&self) -> Regions {
+        let shares = |(zone, servers): (ShardId, Vec<GatewayId>)| {
+            (zone, servers.into_iter().map(|id| Share::of_part(id, self.regions[&id][&zone])).collect())
         };
-        self.grid.shards().zip(self.servers()).filter_map(edit).collect()
+        self.grid.shards().zip(self.servers()).map(shares).collect()
     }
+}
+
+/// The part of a zone, up to 1, that each of its owners serves.
+pub fn parts(owners: &[Share]) -> impl Iterator<Item = (GatewayId, f64)> {
+    let whole: f64 = owners.iter().map(|share| f64::from(share.weight)).sum();
+    owners.iter().map(move |share| (share.gateway, f64::from(share.weight) / whole))
 }
 
 fn joined<'a>(regions: impl Iterator<Item = &'a Region>) -> Region {

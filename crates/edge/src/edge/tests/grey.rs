@@ -2,12 +2,18 @@
 
 use super::*;
 use crate::Reach;
+use zonedb_format::map::Share;
 
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Rig {
     fn gateway_in_use(&self) -> usize {
         self.hellos.last().unwrap().0
+    }
+
+    fn add_witness(&mut self) {
+        self.witness = Some(Edge::new(Config { id: EdgeId(10), ..self.edge.config.clone() }, self.now));
+        self.run(SECOND / 4);
     }
 
     /// These gateways run for a twentieth of the time, which is too often for them to fall silent.
@@ -22,54 +28,116 @@ impl Rig {
 }
 
 #[test]
-fn a_client_leaves_a_gateway_with_little_processor_time_unless_all_are_alike() {
-    let mut rig = Rig::new(2);
-    rig.throttle(&[0, 1], 3);
-    assert_eq!(rig.hellos.len(), 1);
-
+fn a_slow_gateway_keeps_its_clients_and_learns_how_long_its_edges_wait() {
     let mut rig = Rig::new(2);
     let slow = rig.gateway_in_use();
+    rig.add_witness();
+    rig.links[slow].set_reach(Reach::Within(Duration::from_millis(120)));
     rig.throttle(&[slow], 2);
-    assert_eq!((rig.hellos.len(), rig.gateway_in_use()), (2, 1 - slow));
-    rig.run(SECOND);
-    assert_eq!(rig.spread.len(), 1, "it gets no clients until its backoff is over");
+    assert!(rig.links[slow].edges_wait() > SECOND / 20 && rig.links[1 - slow].edges_wait().is_zero());
+    rig.throttle(&[slow], 8);
+    assert_eq!((rig.hellos.len(), rig.usable.len()), (1, 2));
     rig.run(2 * SECOND);
-    assert_eq!(rig.spread.len(), 2);
+    assert!(rig.links[slow].edges_wait().is_zero());
 }
 
 #[test]
-fn a_slow_gateway_keeps_its_clients_if_its_load_explains_the_wait() {
-    let moves = |[percent, others]: [u32; 2], reach: Reach| {
-        let mut rig = Rig::new(2);
-        let slow = rig.gateway_in_use();
-        rig.links[slow].set_reach(reach);
-        for second in 0..5 {
-            rig.throttle(&Vec::from_iter((second > 1).then_some(slow)), 1);
-            let elapsed = rig.now - Moment(0);
-            rig.links[slow].note_processor_time(rig.now, elapsed * percent / 100);
-            rig.links[1 - slow].note_processor_time(rig.now, elapsed * others / 100);
-        }
-        rig.hellos.len() - 1
-    };
-    // It has a crowd, or the other is new, or all share an overloaded machine.
-    assert_eq!([[100, 40], [100, 0], [15, 25]].map(|percents| moves(percents, Reach::default())), [0; 3]);
-    // It is held to a quota.
-    assert_eq!([[5, 5], [5, 60], [20, 60]].map(|percents| moves(percents, Reach::default())), [1; 3]);
-    assert_eq!(moves([60, 60], Reach::Within(Duration::from_millis(120))), 1);
+fn a_gateway_that_the_directory_has_emptied_is_only_a_last_resort() {
+    let mut rig = Rig::new(2);
+    let (emptied, other) = (rig.gateway_in_use(), 1 - rig.gateway_in_use());
+    worlds::publish_with(&mut rig, emptied, 1, vec![Share::of_part(GatewayId(other as u64), 1.0)]);
+    rig.run(SECOND / 4);
+    assert_eq!(rig.spread, [GatewayId(other as u64)]);
+    rig.edge.on_disconnect(CLIENT);
+    rig.connect(None);
+    assert_eq!(rig.gateway_in_use(), other);
+    rig.paused.push(other);
+    rig.run(SECOND / 2);
+    assert_eq!(rig.gateway_in_use(), emptied);
 }
 
 #[test]
-fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
-    for reach in [Reach::Stranded, Reach::Within(Duration::from_millis(120))] {
-        let mut rig = Rig::new(2);
-        let bad = rig.gateway_in_use();
-        rig.links[bad].set_reach(reach);
-        rig.run(SECOND);
-        assert_eq!(rig.gateway_in_use(), 1 - bad);
-        rig.paused.push(1 - bad);
-        rig.run(SECOND / 2);
-        assert_eq!(rig.gateway_in_use(), bad);
+fn an_edge_leaves_a_gateway_to_which_only_its_own_link_is_slow() {
+    let mut rig = Rig::new(2);
+    let far = rig.gateway_in_use();
+    rig.add_witness();
+    rig.slow_link = Some((far, Duration::from_millis(120)));
+    rig.run(2 * SECOND);
+    assert_eq!(rig.hellos.len(), 1, "a brief congestion is not worth a move");
+    rig.run(SECOND);
+    assert_eq!((rig.gateway_in_use(), rig.links[far].edges_wait()), (1 - far, Duration::ZERO));
+    rig.run(5 * SECOND);
+    assert_eq!((rig.hellos.len(), rig.usable.len()), (2, 1));
+    rig.slow_link = Some((far, Duration::ZERO));
+    rig.run(3 * SECOND);
+    assert_eq!(rig.usable.len(), 2);
+}
+
+#[test]
+fn a_silent_thread_keeps_its_region_while_its_hub_answers_but_is_left_in_time_for_a_players_hold() {
+    let mut rig = Rig::with_hooks(2);
+    let busy = rig.gateway_in_use();
+    (rig.hubs_run, rig.paused) = (true, vec![busy]);
+    rig.run(SECOND);
+    assert_eq!((rig.hellos.len(), rig.usable.len()), (1, 2));
+    rig.run(SECOND / 4);
+    assert_eq!((rig.gateway_in_use(), rig.usable.len()), (1 - busy, 1));
+    rig.welcome();
+    rig.run(3 * SECOND);
+    assert_eq!(rig.closed, None);
+}
+
+/// The threads of a gateway that has been given up take long to get through its clients' leaving.
+#[test]
+fn an_edge_is_wary_as_soon_as_the_hub_of_a_gateway_that_it_has_given_up_answers() {
+    let mut rig = Rig::new(3);
+    let first = rig.gateway_in_use();
+    rig.paused.push(first);
+    rig.run(Duration::from_millis(400));
+    rig.edge.on_message(rig.now, EdgeMessage::Alive(EDGE, GatewayId(first as u64)));
+    rig.paused.push(rig.gateway_in_use());
+    rig.run(SECOND / 2);
+    assert_eq!(rig.hellos.len(), 2);
+    rig.run(SECOND / 2);
+    assert_eq!(rig.hellos.len(), 3);
+}
+
+#[test]
+fn a_client_is_handed_to_a_thread_that_is_in_a_long_turn() {
+    let mut rig = Rig::new(3);
+    let busy = (rig.gateway_in_use() + 1) % 3;
+    (rig.hubs_run, rig.paused) = (true, vec![busy]);
+    rig.run(SECOND / 2);
+    rig.hand_over(Ok(busy));
+    rig.paused.clear();
+    rig.run(SECOND / 10);
+    assert_eq!((rig.hellos.len(), rig.gateway_in_use()), (2, busy));
+}
+
+#[test]
+fn the_client_of_a_dead_gateway_goes_straight_to_its_standby() {
+    for offset in 1..5 {
+        let mut rig = Rig::with_hooks(5);
+        let (dead, id, _) = rig.hellos[0];
+        let standby = (dead + offset) % 5;
+        rig.links[dead].name_standby(id, GatewayId(standby as u64));
+        rig.run(SECOND / 10);
+        rig.paused.push(dead);
+        rig.run(Duration::from_millis(305));
+        assert_eq!((rig.hellos.len(), rig.gateway_in_use()), (2, standby));
     }
+}
+
+#[test]
+fn a_stranded_gateway_is_only_a_last_resort() {
+    let mut rig = Rig::new(2);
+    let bad = rig.gateway_in_use();
+    rig.links[bad].set_reach(Reach::Stranded);
+    rig.run(SECOND);
+    assert_eq!(rig.gateway_in_use(), 1 - bad);
+    rig.paused.push(1 - bad);
+    rig.run(SECOND / 2);
+    assert_eq!(rig.gateway_in_use(), bad);
 }
 
 /// Seed 905300144 showed this at ff2859ff. The slow gateway has not yet answered on its new channel.
@@ -114,12 +182,11 @@ fn a_gateway_is_not_slow_for_the_phase_of_its_checks() {
     for phase in 50..100 {
         let mut rig = Rig::new(2);
         let far = rig.gateway_in_use();
-        rig.links[far].set_reach(Reach::Within(Duration::from_millis(40)));
         rig.paused.push(far);
         rig.run(Duration::from_millis(phase));
         rig.paused.clear();
         rig.run(2 * SECOND);
-        assert_eq!(rig.hellos.len(), 1, "after a pause of {phase} ms");
+        assert_eq!(rig.links[far].edges_wait(), Duration::ZERO, "after a pause of {phase} ms");
     }
 }
 

@@ -1,7 +1,7 @@
 //! An edge that reaches the gateways of two worlds, as it may during a restore.
 
 use super::*;
-use zonedb_format::map::{Map, Placement, World};
+use zonedb_format::map::{Map, Placement, Share, World};
 use zonedb_model::{NodeId, ReplicaId};
 
 /// Each gateway is of a world of its own, and gateway 1 has the newest game. No client is connected.
@@ -15,6 +15,11 @@ fn two_worlds() -> Rig {
 }
 
 pub fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
+    publish_with(rig, gateway, game_version, Vec::new());
+}
+
+/// The world's one zone has these shares.
+pub fn publish_with(rig: &mut Rig, gateway: usize, game_version: u64, shares: Vec<Share>) {
     let (history, grid) = (HistoryId(gateway as u64 + 1), Grid { columns: 1, rows: 1, zone_mm: 64_000 });
     let entry = GatewayEntry { url: "ws://gateway".into(), edge_address: "gateway".into() };
     let map = Map {
@@ -27,7 +32,7 @@ pub fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
         gateways: [0, 1].map(|id| (GatewayId(id), entry.clone())).into(),
         directory: Placement { replicas: vec![], leaving: vec![], writer: NodeId(1), newest: ReplicaId(1) },
         placements: Vec::new(),
-        regions: Default::default(),
+        regions: (!shares.is_empty()).then_some((ShardId(0), shares)).into_iter().collect(),
         game_version,
         game: Default::default(),
     };

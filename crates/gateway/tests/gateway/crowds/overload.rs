@@ -64,7 +64,7 @@ fn clients_catch_up_soon_after_an_overload_of_the_only_gateway() {
 fn a_client_takes_no_costly_backlog_to_the_gateway_of_its_region() {
     let mut crowd = Crowd::of_watchers();
     crowd.resets = Some(0);
-    crowd.hear_from_edge(Input::Spread(EDGE, vec![GatewayId(2)]));
+    crowd.hear_from_edge(crate::rig::spread_to(2));
     (0..60_000).for_each(|step| crowd.commit_step((WATCHERS + step % (PLAYERS - WATCHERS)) as usize));
     crowd.play(Duration::from_secs(20), 600);
     assert_eq!(crowd.handed_over.len() as u64, WATCHERS);
@@ -88,6 +88,21 @@ fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
     assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(Dismissal::Overloaded)));
     let kept = crowd.rig.gateway.metrics().connections;
     assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
+}
+
+/// Each shed client stayed where it landed, and opened mirrors of its own there.
+#[test]
+fn in_a_world_with_regions_nobody_is_shed_or_turned_away_and_a_late_stream_is_reset_in_the_end() {
+    let mut crowd = Crowd::in_world(17, Kind::Idlers, 10, |_| {});
+    crowd.play(Duration::from_secs(2), 1);
+    crowd.resets = Some(0);
+    crowd.add_gateway();
+    crowd.hear_from_edge(Input::AwaitsLink(ConnectionId(1)));
+    crowd.watch(8, 10, 1);
+    assert!(crowd.handed_over.is_empty() && crowd.admits_newcomer(false));
+    assert_eq!(crowd.rig.gateway.metrics().late_streams, 0);
+    crowd.watch(3, 5000, 1);
+    assert!(crowd.handed_over.is_empty() && crowd.rig.gateway.metrics().late_streams == 1);
 }
 
 /// edges-21. Clients went from one full gateway to the next, and each resume added to the work.

@@ -37,7 +37,7 @@ async fn heart_of(cluster: &Cluster, gateway: usize) -> Point {
         let map = cluster.operator.latest_map().await.ok()?;
         let is_its = |id| map.gateways.get(&id).is_some_and(|entry| entry.url.contains(&address));
         let (own, others): (Vec<_>, Vec<_>) =
-            map.regions.iter().partition(|(_, shares)| shares.iter().all(|share| is_its(share.gateway)));
+            map.regions.iter().partition(|(zone, _)| map.owners(**zone).all(|share| is_its(share.gateway)));
         let margin = |at: &Point| {
             let others = others.iter().map(|(zone, _)| cluster.centre(**zone));
             others.map(|other| (other.x - at.x).abs() + (other.y - at.y).abs()).min()

@@ -1,0 +1,130 @@
+//! Slow gateways and dear zones: load moves within seconds, in small steps, and then stays.
+
+use crate::processes::{of_size, threads_of};
+use crate::regions::{handed_over, peopled};
+use crate::stage::Stage;
+use std::time::Duration;
+use zonedb_model::{GatewayId, ShardId};
+
+fn clients_of(stage: &Stage, gateway: GatewayId) -> usize {
+    stage.gateway_of_each_client().into_iter().filter(|id| id.process() == gateway).count()
+}
+
+/// Nine gateways that are half busy with 3,000 clients each.
+fn half_busy() -> Stage {
+    let mut stage = peopled(15, 10, 9, 27_000);
+    stage.client_work = Duration::from_micros(170);
+    stage.settle();
+    stage
+}
+
+#[test]
+fn a_slow_machine_loses_load_within_seconds_and_gets_it_back_when_it_has_recovered() {
+    let (mut stage, slow) = (half_busy(), GatewayId(4));
+    stage.slowness.insert(slow, 3.0);
+    stage.run(7);
+    assert!((700..1500).contains(&clients_of(&stage, slow)), "{}", clients_of(&stage, slow));
+    stage.run(5);
+    assert_eq!(handed_over(&mut stage, 60), 0.0);
+    stage.slowness.clear();
+    stage.run(10);
+    assert!(clients_of(&stage, slow) > 2400, "{}", clients_of(&stage, slow));
+}
+
+#[test]
+fn small_or_brief_differences_of_speed_move_nobody() {
+    let mut stage = half_busy();
+    for spell in 0..20 {
+        let slowness = |id: &GatewayId| 0.9 + ((id.0 * 7 + spell * 5).pow(2) % 11) as f64 * 0.025;
+        stage.slowness = stage.gateways.iter().map(|id| (*id, slowness(id))).collect();
+        assert_eq!(handed_over(&mut stage, 3), 0.0);
+        stage.slowness.insert(GatewayId(1 + spell % 9), 5.0);
+        assert_eq!(handed_over(&mut stage, 2), 0.0);
+    }
+}
+
+#[test]
+fn gateways_that_are_all_overloaded_keep_their_clients_however_unequal_their_queues() {
+    let mut stage = half_busy();
+    stage.slowness = stage.gateways.iter().map(|id| (*id, 3.0)).collect();
+    stage.waits = stage.gateways.iter().map(|id| (*id, Duration::from_millis(20 * id.0 * id.0))).collect();
+    assert_eq!(handed_over(&mut stage, 60), 0.0);
+}
+
+#[test]
+fn a_gateway_that_keeps_edges_waiting_is_emptied_and_returns_later_after_each_relapse() {
+    for side in [2, 8] {
+        let (mut stage, far) = (peopled(side, side, 2, 200), GatewayId(2));
+        stage.settle();
+        let absences = [(); 3].map(|()| {
+            stage.waits.insert(far, Duration::from_millis(120));
+            stage.run(4);
+            assert_eq!((clients_of(&stage, far), stage.map().weight_of(far)), (0, 0));
+            stage.waits.clear();
+            (1..100).find(|_| !stage.run(1).is_empty()).unwrap()
+        });
+        assert!(absences[0] <= 8 && absences[1] > 12 && absences[2] > 28, "{absences:?}");
+        assert!(clients_of(&stage, far) > 30);
+    }
+}
+
+#[test]
+fn a_lag_that_load_explains_costs_a_gateway_only_as_much_as_ends_it() {
+    let (mut stage, lagging) = (half_busy(), GatewayId(4));
+    for _ in 0..9 {
+        let wait = if clients_of(&stage, lagging) > 2000 { 300 } else { 0 };
+        stage.waits.insert(lagging, Duration::from_millis(wait));
+        stage.run(1);
+    }
+    assert!((1200..2000).contains(&clients_of(&stage, lagging)), "{}", clients_of(&stage, lagging));
+}
+
+#[test]
+fn at_most_a_third_of_the_processes_are_emptied_and_never_the_last() {
+    let mut stage = peopled(15, 10, 9, 2700);
+    stage.waits = (1..=6).map(|id| (GatewayId(id), Duration::from_millis(500))).collect();
+    stage.run(30);
+    let emptied = Vec::from_iter(stage.gateways.iter().copied().filter(|id| clients_of(&stage, *id) == 0));
+    assert_eq!(emptied.len(), 3);
+    stage.gateways = [emptied[0]].into();
+    stage.run(8);
+    assert!(stage.map().regions.keys().all(|zone| stage.map().serves(emptied[0], *zone)));
+}
+
+#[test]
+fn in_a_small_world_a_slow_machine_has_a_smaller_weight() {
+    let mut stage = peopled(2, 2, 3, 9000);
+    stage.client_work = Duration::from_micros(170);
+    stage.slowness.insert(GatewayId(1), 2.0);
+    stage.run(5);
+    assert_eq!([1, 2, 3].map(|id| stage.map().weight_of(GatewayId(id))), [500, 1000, 1000]);
+}
+
+#[test]
+fn zones_count_by_what_their_clients_cost() {
+    let mut stage = half_busy();
+    stage.dearness = (0..15).map(|zone| (ShardId(zone), 2.5)).collect();
+    stage.run(60);
+    let mut work = std::collections::BTreeMap::<_, f64>::new();
+    for (gateway, zone) in stage.gateway_of_each_client().into_iter().zip(&stage.clients) {
+        *work.entry(gateway).or_default() += stage.dearness.get(zone).copied().unwrap_or(1.0);
+    }
+    let busiest = work.values().copied().fold(0.0, f64::max) * 9.0 / work.values().sum::<f64>();
+    assert!(busiest < 1.2, "{busiest}");
+    assert_eq!(handed_over(&mut stage, 30), 0.0);
+}
+
+#[test]
+fn no_step_moves_much_over_a_twentieth_of_the_clients_or_piles_them_on_one_gateway() {
+    let mut stage = of_size(15, 3, 100_000);
+    stage.client_work = Duration::from_micros(220);
+    stage.slowness = (1..=5).flat_map(|process| threads_of(process).take(3)).map(|id| (id, 4.0)).collect();
+    let mut moved = Vec::new();
+    for _ in 0..20 {
+        moved.push(handed_over(&mut stage, 1) / 45.0);
+        // The others end up with 1.33 of the mean.
+        assert!(crate::regions::imbalance(&stage) < 1.65, "{}", crate::regions::imbalance(&stage));
+    }
+    assert!(moved.iter().all(|part| *part < 0.06) && moved.iter().sum::<f64>() > 0.2, "{moved:.3?}");
+    assert_eq!(moved[19], 0.0);
+}
