@@ -959,7 +959,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
 | [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |
 | [x-checker-unmigrated](bugs/x-checker-demands-an-unmigrated-value.md) | The checker demands a value that M2 forbids | partly fixed |
-| [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | partly fixed |
+| [x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md) | A disk that went back revived the naming of a running node, and calls were lost | fixed |
 | [x-forgotten-vote](bugs/x-forgotten-vote-in-a-swap.md) | A vote that two lost disks had forgotten let an old writer commit | fixed |
 | [x-early-answer](bugs/x-early-answer-unchecked-disk-vouches.md) | A disk that was about to be doubted vouched for one that had gone back unnoticed | fixed |
 | [x-altered-token](bugs/x-altered-token-skips-the-lease.md) | A query that was put into an authentic token got its snapshot without the lease | fixed |

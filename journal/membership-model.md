@@ -113,7 +113,7 @@ the last testimony (as the server does), and stopping where no further leader ca
 ## Not covered
 
 - **Progress.** It checks safety alone, but for the power cut after a move. The stall that our own fix caused was found by the simulator.
-- **Snapshots, trimming, and founding,** and groups of other than three voters. Writing this list showed one more case:
+- **Snapshots, trimming, and founding,** and moves in groups of other than three voters ([healing](healing.md) added five voters and demotions). Writing this list showed one more case:
   just after a snapshot a voter knows of a membership that is ahead of its log, which is news of a commit without its floor, as the learner's was.
   Our first fix (`7a9cf6b`) waited until some log reached the membership's index. A reviewer showed that an old disk's long tail satisfies that. The fault in both
   cases is late news with early testimony, so now news of a commit makes a replica hear everyone again. That goes for its own news too, as a second review pointed out.

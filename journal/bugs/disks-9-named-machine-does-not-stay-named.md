@@ -15,7 +15,7 @@ The roll call kept names only in the memory of one process, and for as long as t
 
 ## Fix
 
-A name holds for one outage. A node passes its names on to the first process whose roll call it answers, since no other can have started a clock meanwhile. The caller uses those that its own disk has too.
+A name holds for one outage. A node passes its names on to the first process whose roll call it answers, since no other can have started a clock meanwhile. The caller uses those that its own disk has too. Since release 0.5 no disk has names, and it uses those that a running node has passed on with its answer to an inquiry.
 Every answer also has its sender's crash vector, which ends the name of a node that has run since. Both take cluster version 2.
 
 If every node that was told has restarted, or one caller has given way to another, the status may ask for `zonedb stop-waiting` again. A stored name alone cannot tell these histories apart:

@@ -18,6 +18,8 @@ It now answers as doubted until every voter has answered it ([x-early-answer](x-
 
 ## What is left
 
+Since release 0.5 the command states this risk and requires `--no-disk-was-restored`, and no release runs unfinalized beside 0.3. The false word is part of the fault model ([healing](../healing.md)).
+
 A false adoption beside a second bad disk still loses calls if no node that answers has heard of a later state. These histories leave the same disks and messages:
 
 - C is down. A stops, its folder is copied and adopted, and B is emptied. The command exists for this one.

@@ -1,6 +1,6 @@
 # x-revived-word: A disk that went back revived the naming of a running node, and calls were lost
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -15,6 +15,11 @@ The command both writes a disk off and excuses an absent node. The second part w
 
 ## Fix
 
+Since release 0.5 no name is stored, and a committed demotion does that job ([healing](../healing.md)). A false word remains, which the fault model lists. The rest of this file is about release 0.4.
+`a_name_is_not_revived_beside_a_replica_that_was_named_while_it_ran` now passes.
+
+## The fix of release 0.4
+
 A node that is up and in touch is not excused, so nothing about it is stored. Its disk is written off in memory alone.
 
 The name of a node that is away is still stored, so that the others can restart without it. An unnoticed rollback could revive that name after the node had come back. Two rules now prevent that:
@@ -22,7 +27,7 @@ The name of a node that is away is still stored, so that the others can restart 
 - A named process that was only frozen or cut off is ignored by the nodes that share its groups, until it has taken a new incarnation. So it must hear every other voter, as after a restart, and each stores that incarnation. This takes cluster version 2.
 - A restarted replica goes by a stored name only once a voter that has started has answered it. That answer's crash vector ends a name that is out of date.
 
-## What is left
+## What that left
 
 No server can tell the two histories of either pair apart, since they leave the same disks, and B the same memory. In the first pair the word is given after the rollback:
 

@@ -16,15 +16,15 @@ The clone went on without the third voter, so only the witness knew of it.
 
 ## Test
 
-`an_orderly_restart_waits_for_a_voter_that_is_away`, in `crates/node/tests/node/old_disks.rs`.
+`a_restart_waits_for_a_voter_that_is_away_and_not_yet_demoted`, in `crates/node/tests/node/old_disks.rs`.
 
 ## Cost
 
-An orderly restart beside a machine that is away stops their shards, unless `zonedb stop-waiting` has named that machine.
+In release 0.4, an orderly restart beside a machine that was away stopped their shards, unless `zonedb stop-waiting` had named that machine. It is now [demoted](../healing.md) first.
 
 No safe form of a witnessed stop is known. With C away, a starting A and its witness B have the same input in these histories:
 
 - A stops in order before B. B crashes, and both start.
 - A stops in order before B. A clone of A starts, and commits with B. B's disk then goes back to before that, and the original A starts.
 
-A stop would count twice in the second. Naming C first works because it is the operator's word that no disk goes back. `a_shard_goes_on_after_an_orderly_restart_while_a_machine_is_away`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+A stop would count twice in the second. Naming C first works because it is the operator's word that no disk goes back. That history has two unnoticed disks, so a demotion need not exclude it.

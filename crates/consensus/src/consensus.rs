@@ -31,8 +31,6 @@ pub struct Consensus {
     pub(crate) standing: Standing,
     /// It is stored with the term and the vote.
     pub(crate) provenance: Provenance,
-    /// An operator has said that the disk which it started on was the latest, and nothing has gainsaid that.
-    pub(crate) is_adopted: bool,
     pub(crate) durability: Durability,
     /// Where the replicas that it has heard from are, since its membership may not name them yet.
     contacts: VecDeque<GroupMember>,
@@ -63,7 +61,6 @@ impl Consensus {
             has_had_leader: false,
             standing: Standing::suspect(host),
             provenance,
-            is_adopted: false,
             durability: Durability::new(vote, commit),
             contacts: VecDeque::new(),
             heard_commit: 0,
@@ -201,6 +198,7 @@ impl Consensus {
         self.tend_inquiry(host);
         // Each of these may end its role, and the next role then acts at once.
         if self.has_started() {
+            self.review_reinstatement(host);
             self.tend_leading(host);
             self.tend_following(host);
             self.tend_election(host);

@@ -26,7 +26,8 @@ const SYNCS_AN_ELECTION: u32 = 4;
 const HEAD_START: Duration = Duration::from_millis(400);
 
 impl Consensus {
-    /// Whether it could lead if it were elected. A replica that `is_fetching` a snapshot could not.
+    /// Whether it could lead if it were elected. A replica that `is_fetching` a snapshot could not. A demoted voter could, since
+    /// its log may be the only one that reaches the others' floors.
     pub fn may_lead(&self, is_fetching: bool) -> bool {
         self.log().members().is_voter(self.id) && self.standing.admits(self.log().end()) && !is_fetching
     }
@@ -99,7 +100,7 @@ impl Consensus {
         let is_due = now >= at + extension && self.durability.is_synced(host) && !host.has_disk_failed();
         if is_due {
             // One that has failed for a while is cut off from a leader that the others still have.
-            let reachable = members.has_majority(|group_member| host.is_up(group_member.node));
+            let reachable = self.log().has_majority(|group_member| host.is_up(group_member.node));
             let patience = reachable && self.leaderless_for(now) < Duration::from_secs(2);
             at = now + host.jitter(if patience { TURN } else { 4 * TURN });
         }
@@ -120,7 +121,7 @@ impl Consensus {
         voters.retain(|group_member| !host.is_silent(group_member.node));
         let shift = (u32::from(self.group.0).wrapping_mul(0x9e37_79b9) >> 16) as usize % voters.len().max(1);
         voters.rotate_left(shift);
-        voters.sort_by_key(|group_member| group_member.node != wanted);
+        voters.sort_by_key(|it| (Some(*it) == self.log().members().demoted, it.node != wanted));
         let place =
             voters.iter().position(|group_member| group_member.replica == self.id).unwrap_or(0) as u32;
         let is_unfit = host.health() >= Health::Unwell || host.is_clock_doubted();

@@ -25,24 +25,59 @@ enum Credit {
     Sound,
 }
 
+/// What is known of the listener's own disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum OwnDisk {
+    /// It may lack what its node has acknowledged.
+    Doubted,
+    /// It may have gone back unnoticed.
+    Unproven,
+    /// It is its node's latest, by an operator's word or because its process has had it throughout.
+    VouchedFor,
+    /// The group is being founded, so there is nothing to lack.
+    New,
+}
+
 /// What the listener knows besides, from its map and its operator.
 pub struct Outlook<'a> {
     pub me: GroupMember,
-    /// The listener may lack what its node has acknowledged, and the group is not being founded.
-    pub is_doubted: bool,
+    pub disk: OwnDisk,
+    /// An operator has said, since this start, that no other disk has gone back.
+    pub are_others_vouched_for: bool,
     /// The first membership, if the listener may found it.
     pub founders: Option<&'a Members>,
     /// The voters of the last membership that the map knows to have committed.
     pub mapped: &'a [GroupMember],
     /// It has left the group for good.
     pub is_retired: &'a dyn Fn(GroupMember) -> bool,
-    /// An operator has said not to wait for it.
+    /// An operator has said that it is away. That excuses it only if the listener's disk needs no witness.
     pub is_waived: &'a dyn Fn(GroupMember) -> bool,
-    /// The listener is known to lack nothing that it committed with this voter, whose disk is doubted. That is an operator's
-    /// word, unless the group is being founded.
-    pub is_written_off: &'a dyn Fn(GroupMember) -> bool,
     /// It is on the listener's machine.
     pub is_beside: &'a dyn Fn(GroupMember) -> bool,
+}
+
+/// Whether a follower's acknowledgements under this membership must name the latest processes that it knows of its group.
+///
+/// A replica may then start without a word to the leader, which would go on counting what the earlier process acknowledged.
+pub fn acknowledges_with_vector(members: &Members) -> bool {
+    members.nominee.is_some() || members.demoted.is_some() || members.voters.len() > 3
+}
+
+impl Outlook<'_> {
+    /// The membership as the listener must count it.
+    ///
+    /// A demoted voter that has been nominated may have been promoted since. An operator can also promote one without the
+    /// knowledge of a voter that is away. That voter's word is then out of date, so a listener that knows its own disk to
+    /// be bad does not go by it.
+    fn electorate(&self, members: &Members) -> Members {
+        let may_count =
+            self.disk == OwnDisk::Doubted || [members.nominee, Some(self.me)].contains(&members.demoted);
+        members.with_demoted(members.demoted.filter(|_| !may_count))
+    }
+
+    fn may_be_last(&self, members: &Members) -> bool {
+        !members.voters.iter().copied().any(self.is_retired)
+    }
 }
 
 impl Hearing {
@@ -130,36 +165,73 @@ impl Hearing {
         self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
     }
 
+    /// A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
+    fn is_excused(&self, outlook: &Outlook, member: GroupMember) -> bool {
+        let needs_no_witness = matches!(outlook.disk, OwnDisk::VouchedFor | OwnDisk::New);
+        self.has_heard(member)
+            || (outlook.is_retired)(member)
+            || needs_no_witness && (outlook.is_waived)(member)
+    }
+
+    /// Whether every majority that has the listener also has another voter that has answered. That voter has promised to
+    /// ignore the listener's earlier processes, and has said what it knows of the listener's disk.
+    ///
+    /// During a move or a founding, every voter that counts must answer, and so must the nominee.
+    pub fn has_heard_its_voters(&self, outlook: &Outlook) -> bool {
+        let is_excused = |it| self.is_excused(outlook, it);
+        self.memberships().map(|it| outlook.electorate(it)).all(|members| {
+            let is_steady = members.nominee.is_none()
+                && members.swap.is_none()
+                && outlook.may_be_last(&members)
+                && outlook.disk != OwnDisk::New;
+            members.counted().chain(members.nominee).all(is_excused)
+                || is_steady && !members.could_go_on_with(|it| it == outlook.me || !is_excused(it))
+        })
+    }
+
+    /// Whether a doubted listener must not take this voter for sound, because it has been demoted.
+    ///
+    /// A clone may have started meanwhile on the listener's promise alone, which is now lost. The demoted voter would not know
+    /// that the clone's original, which may be answering, has been superseded.
+    pub fn distrusts(&self, outlook: &Outlook, voter: GroupMember) -> bool {
+        let is_out = |members: &Members| members.demoted == Some(voter) && members.nominee != Some(voter);
+        outlook.disk == OwnDisk::Doubted && !outlook.are_others_vouched_for && self.memberships().any(is_out)
+    }
+
+    /// Whether some majority has neither a sound witness nor two undoubted disks, of which only one can have gone back unnoticed.
+    /// A voter that is a majority by itself has no second disk.
+    fn lacks_witnesses(&self, outlook: &Outlook, members: &Members) -> bool {
+        let members = outlook.electorate(members);
+        let shows_nothing = |it| self.heard.get(&it).is_none_or(|credit| *credit == Credit::Doubted);
+        let is_alone = |one| {
+            members.could_go_on_with(|it| it == one || shows_nothing(it))
+                && !members.could_go_on_with(|it| it == one)
+        };
+        members.could_go_on_with(shows_nothing)
+            || members
+                .counted()
+                .filter(|it| !self.is_sound(*it) || self.distrusts(outlook, *it))
+                .any(is_alone)
+    }
+
     /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
-        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, is_written_off, is_beside } =
-            *outlook;
-        let heeds_doubts = !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
-        let needs_proof = !is_doubted && heeds_doubts && !Bug::VouchForOwnDisk.is_planted();
-        let is_doubted = is_doubted && heeds_doubts;
-        let may_be_last = |members: &&Members| !members.voters.iter().copied().any(is_retired);
-        if is_doubted
-            && self
-                .memberships()
-                .filter(may_be_last)
-                .any(|it| it.could_go_on_with(|group_member| !self.is_sound(group_member)))
-        {
+        let trusts_itself = Bug::StartOnDoubtedMajority.is_planted()
+            || Bug::TrustRestartedDisk.is_planted()
+            || outlook.disk == OwnDisk::Unproven && Bug::VouchForOwnDisk.is_planted();
+        let outlook =
+            &Outlook { disk: if trusts_itself { OwnDisk::VouchedFor } else { outlook.disk }, ..*outlook };
+        let Outlook { me, disk, founders, mapped, is_beside, .. } = *outlook;
+        let is_voter = self.voters().any(|it| it == me);
+        let may_hide_a_commit = |members: &Members| match disk {
+            OwnDisk::VouchedFor | OwnDisk::New => false,
+            OwnDisk::Unproven if !is_voter => members.could_go_on_with(|it| self.is_doubted(it)),
+            OwnDisk::Unproven | OwnDisk::Doubted => self.lacks_witnesses(outlook, members),
+        };
+        if self.memberships().filter(|it| outlook.may_be_last(it)).any(may_hide_a_commit) {
             return false;
         }
-        let may_have_forgotten = |it: GroupMember| needs_proof && self.is_doubted(it) && !is_written_off(it);
-        let rests_on_me = |members: &Members| {
-            members.voters.iter().copied().any(may_have_forgotten)
-                && members.could_go_on_with(|it| it == me || may_have_forgotten(it))
-        };
-        if self.memberships().filter(may_be_last).any(rests_on_me) {
-            return false;
-        }
-        // A waived voter may be running, and count what a doubted one has forgotten that it said.
-        let is_waived = |group_member: GroupMember| is_waived(group_member) && !is_doubted;
-        // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
-        let excused = |group_member: GroupMember| {
-            self.has_heard(group_member) || is_waived(group_member) || is_retired(group_member)
-        };
+        let excused = |it: GroupMember| self.is_excused(outlook, it);
         if self.has_found_nothing() && !founders.is_some_and(|founders| founders.group_members().all(excused))
         {
             return false;
@@ -168,25 +240,27 @@ impl Hearing {
         let Some(oldest) = self.memberships().min_by_key(|members| members.index) else { return true };
         if Bug::TrustRestartedDisk.is_planted() {
             true
-        } else if !may_be_last(&oldest) {
+        } else if !outlook.may_be_last(oldest) {
             // The map knows of a later commit than any witness does, since a power cut can erase the news of one. A
             // majority of the mapped voters has that membership on disk, so one of them must name it as a proposal.
-            self.memberships().any(|it| may_be_last(&it))
+            self.memberships().any(|it| outlook.may_be_last(it))
                 && self.voters().chain(mapped.iter().copied()).all(excused)
-        } else if self.voters().any(|group_member| group_member == me) {
-            self.voters().all(excused)
+        } else if is_voter {
+            self.has_heard_its_voters(outlook)
         } else {
             // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
             // may have forgotten when it did.
-            let is_reliable = |it: GroupMember| excused(it) && !is_beside(it) && !may_have_forgotten(it);
-            self.voters().all(excused) || self.memberships().all(|it| it.has_majority(is_reliable))
+            let may_have_forgotten = |it| is_beside(it) || disk == OwnDisk::Unproven && self.is_doubted(it);
+            let is_reliable = |it: GroupMember| excused(it) && !may_have_forgotten(it);
+            self.voters().all(excused)
+                || self.memberships().all(|it| it.with_demoted(None).has_majority(is_reliable))
         }
     }
 
     /// Whether an operator's word stands in for the answer of a doubted voter. The listener is then sound below its floor,
     /// which it must be: only the doubted voter's log may reach that floor, and that one waits for sound witnesses.
     pub fn rests_on_a_word(&self, outlook: &Outlook) -> bool {
-        !outlook.is_doubted && self.voters().any(|it| self.is_doubted(it) && (outlook.is_written_off)(it))
+        outlook.disk == OwnDisk::VouchedFor && self.has_heard_a_doubted_voter()
     }
 
     pub fn memberships(&self) -> impl Iterator<Item = &Members> {
@@ -201,12 +275,12 @@ impl Outlook<'_> {
         let no = &|_| false;
         Self {
             me,
-            is_doubted: false,
+            disk: OwnDisk::Unproven,
+            are_others_vouched_for: false,
             founders: None,
             mapped: &[],
             is_retired: no,
             is_waived: no,
-            is_written_off: no,
             is_beside: no,
         }
     }
@@ -249,7 +323,7 @@ mod tests {
             Members { index: 4, voters: [1, 2, 3, 4].map(group_member).into(), swap, ..Members::default() };
         let end = EntryId { term: 1, index: 4 };
         let sound = RecoveryResponse { term: 1, end, settled, is_sound: true, ..RecoveryResponse::default() };
-        let outlook = Outlook { is_doubted: true, ..Outlook::unmapped(group_member(1)) };
+        let outlook = Outlook { disk: OwnDisk::Doubted, ..Outlook::unmapped(group_member(1)) };
         for other in [2, 3, 4] {
             let mut hearing = Hearing::default();
             for id in 1..=4 {
@@ -287,7 +361,7 @@ mod tests {
         // The learner's disk may not say how far the log had committed.
         for learner in [knowing(17, &new, &[]), knowing(17, &old, &[&swapped, &new])] {
             let mut hearing = Hearing::default();
-            hearing.add(group_member(3), RecoveryResponse::default());
+            hearing.add(group_member(3), undoubted());
             hearing.add(group_member(2), knowing(10, &old, &[]));
             hearing.add(group_member(1), learner);
             let outlook = Outlook::unmapped(group_member(3));
@@ -323,8 +397,9 @@ mod tests {
         [1, 3].into_iter().for_each(|id| hearing.add(group_member(id), knowing(10, [1, 2, 3], &[])));
         hearing.add(group_member(2), RecoveryResponse::default());
         assert!(!is_enough_for(&hearing, 1, &[]));
-        let is_written_off = &|it| it == group_member(2);
-        assert!(hearing.is_enough(&Outlook { is_written_off, ..Outlook::unmapped(group_member(1)) }));
+        assert!(
+            hearing.is_enough(&Outlook { disk: OwnDisk::VouchedFor, ..Outlook::unmapped(group_member(1)) })
+        );
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {
@@ -336,6 +411,7 @@ mod tests {
         hearing.is_enough(&Outlook {
             mapped: &Vec::from_iter((1..).filter(|id| !retired.contains(id)).take(3).map(group_member)),
             is_retired: &|group_member| retired.contains(&group_member.replica.0),
+            disk: if waived.is_empty() { OwnDisk::Unproven } else { OwnDisk::VouchedFor },
             is_waived: &|group_member| waived.contains(&group_member.replica.0),
             ..Outlook::unmapped(group_member(me))
         })

@@ -87,10 +87,8 @@ pub trait View {
     fn sync_time(&self, node: NodeId) -> Duration;
     /// How long this node typically waits for another.
     fn delay(&self, node: NodeId) -> Duration;
-    /// Whether an operator has said not to wait for a node.
+    /// Whether an operator has named a node as away, and it has not been heard of since.
     fn is_waived(&self, node: NodeId) -> bool;
-    /// Whether the operator said so to this very process. Otherwise only the disk says so, and it may have gone back.
-    fn was_told(&self, node: NodeId) -> bool;
 
     /// The first version that this process gives its disk.
     fn first_version(&self) -> DiskVersion;

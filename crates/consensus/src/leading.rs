@@ -86,14 +86,20 @@ impl Consensus {
 
     /// Forgets how far a follower had got, and asks whether it has the entry at `guess`.
     pub(crate) fn probe_afresh(&mut self, host: &mut impl Host, follower: GroupMember, guess: u64) {
-        let next = guess.min(self.log().end().index) + 1;
-        if self.is_leader()
-            && let Some(progress) = self.raft.mut_prs().get_mut(follower.replica.0)
-        {
-            progress.become_probe();
-            (progress.matched, progress.next_idx) = (0, next);
+        if self.forget_progress(follower, guess) {
             self.prod(host, follower);
         }
+    }
+
+    /// The next probe will be for the entry at `guess`. Returns whether this replica leads that follower.
+    pub(crate) fn forget_progress(&mut self, follower: GroupMember, guess: u64) -> bool {
+        let (next, is_leader) = (guess.min(self.log().end().index) + 1, self.is_leader());
+        let Some(progress) = self.raft.mut_prs().get_mut(follower.replica.0).filter(|_| is_leader) else {
+            return false;
+        };
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, next);
+        true
     }
 
     /// Sends an append of nothing, whose answer shows whatever was lost.
@@ -161,7 +167,7 @@ impl Consensus {
 
     pub(crate) fn tend_leading(&mut self, host: &mut impl Host) {
         let Some(leading) = self.role.leading() else { return };
-        if !self.log().members().has_majority(|group_member| host.is_up(group_member.node)) {
+        if !self.log().has_majority(|group_member| host.is_up(group_member.node)) {
             rare!("node: a leader lost its majority");
             return self.stand_down(host);
         }
@@ -170,7 +176,7 @@ impl Consensus {
         }
         let stores =
             |it: GroupMember| host.is_up(it.node) && !host.is_blocked(it.node) && self.takes_entries(it);
-        let lacks_disks = !self.log().members().has_majority(stores);
+        let lacks_disks = !self.log().has_majority(stores);
         self.role.leading_mut().into_iter().for_each(|leading| leading.lacks_disks = lacks_disks);
         self.absorb(host);
     }

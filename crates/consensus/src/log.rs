@@ -6,11 +6,12 @@
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use zonedb_format::log::Txn;
-use zonedb_format::members::Members;
+use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::{Base, EntryId};
 use zonedb_model::codec::{self, Malformed};
@@ -47,6 +48,8 @@ pub struct Log {
     settled: Members,
     /// Those after it, oldest first.
     proposed: Vec<Members>,
+    /// A demoted voter that counts all the same, by an operator's word. This is never stored.
+    reinstated: Option<GroupMember>,
     /// Reading from this index or below is catching up.
     committed: u64,
     allowance: Allowance,
@@ -55,7 +58,16 @@ pub struct Log {
 impl Log {
     pub fn new(base: Base, settled: Members, allowance: Allowance) -> Self {
         let committed = base.id.index;
-        Self { base, slots: VecDeque::new(), bytes: 0, settled, proposed: Vec::new(), committed, allowance }
+        Self {
+            base,
+            slots: VecDeque::new(),
+            bytes: 0,
+            settled,
+            proposed: Vec::new(),
+            reinstated: None,
+            committed,
+            allowance,
+        }
     }
 
     /// A log without entries that begins after `base`, and has the same settled members.
@@ -143,6 +155,24 @@ impl Log {
     #[inline]
     pub fn members(&self) -> &Members {
         self.proposed.last().unwrap_or(&self.settled)
+    }
+
+    /// A membership as this replica counts it.
+    pub fn electorate<'a>(&self, members: &'a Members) -> Cow<'a, Members> {
+        match members.demoted.is_some() && members.demoted == self.reinstated {
+            true => Cow::Owned(members.with_demoted(None)),
+            false => Cow::Borrowed(members),
+        }
+    }
+
+    /// Whether those that count can elect and commit under the membership in force.
+    pub fn has_majority(&self, counts: impl Fn(GroupMember) -> bool) -> bool {
+        self.electorate(self.members()).has_majority(counts)
+    }
+
+    /// Returns whether that is a change.
+    pub(crate) fn reinstate(&mut self, voter: Option<GroupMember>) -> bool {
+        std::mem::replace(&mut self.reinstated, voter) != voter
     }
 
     pub fn settled_members(&self) -> &Members {

@@ -36,6 +36,11 @@ impl LogView<'_> {
         self.log.end()
     }
 
+    /// The membership in force.
+    pub fn members(&self) -> &Members {
+        self.log.members()
+    }
+
     /// The newest membership that this replica knows to have committed.
     pub fn settled_members(&self) -> &Members {
         self.log.settled_members()

@@ -1,8 +1,11 @@
 //! Every start is suspect: a disk that was restored, or emptied, looks just like a current one.
 //!
-//! A starting replica takes no part until every other voter has told it, afresh, its term and the end of its log.
+//! A starting replica takes no part until enough other voters have told it, afresh, their terms and the ends of their logs.
 //! It adopts the highest term and does not vote in it. The latest end is its *floor*: it does not campaign from
 //! below it, nor vote for a candidate below it.
+//!
+//! Enough is when every majority that may have committed has one sound witness, or two undoubted disks of which its own may be
+//! one. Only one disk at a time goes back unnoticed. With three voters that takes all, unless one is demoted, and with five it takes four.
 //!
 //! Who the voters are is on the suspect disk too. So it goes by the newest committed membership that anyone names,
 //! *and* every later one that anyone has proposed, since any of those may be the one in force. Their nominees
@@ -17,28 +20,26 @@
 //! only before the world has a game. After that, finding nothing means that its data is lost, and it waits.
 //!
 //! The process that a starting one replaces may only be frozen. Each answer therefore also promises to ignore every
-//! earlier process with the asker's node id (`incarnations.rs`).
+//! earlier process with the asker's node id (`incarnations.rs`). A leader or a candidate that was not asked learns of the start
+//! from a witness's acknowledgement or ballot, and drops those of the earlier process.
 //!
 //! A replica is *doubted* if it starts empty, or on a disk that may not be its node's latest (`trust.rs`). It stays so,
 //! through restarts, until its log reaches its floor. Any replica is *sound* only once its log has reached its floor.
-//! A doubted replica waits for as long as the voters that are not sound make a majority, since they
-//! could have committed something by themselves. In a swap that goes for the old voters and for the new, each alone, since
-//! either could have ended it. No operator can end that wait, and only a founder is spared it.
-//!
-//! No disk vouches for itself. A replica that is not doubted may have gone back unnoticed, and a doubted voter's answer cannot
-//! show that. So it waits while it and the doubted voters make a majority. An operator ends that wait by adopting its disk,
-//! or by *writing off* theirs, which is the word that no other disk has gone back.
+//! In a swap the witnesses are counted for the old voters and for the new, each alone, since either could have ended it.
 //! An asker keeps an undoubted answer. So a starting replica answers as doubted while a voter could still speak against its disk.
 //!
-//! Nor does a disk vouch for the *waiver* of an absent voter that is stored on it, since that voter may have come back after
-//! the disk's time. It would have had to tell every running voter, so the waiver counts once one that has started has answered.
+//! No disk vouches for itself, but an operator can vouch for it, by `zonedb adopt` or `zonedb stop-waiting`. The replica then needs
+//! no witness, and does not wait for the voters that the operator has named as away. That word stays in the process's memory, so
+//! no old disk can bring it back. No word stands in for a doubted replica's witnesses.
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use crate::consensus::{Consensus, RETRY_AFTER};
 use crate::founding::{FOUNDED_AT, Founding, founders, mapped_voters, may_be_new};
-use crate::hearing::{Hearing, Outlook};
+use crate::hearing::{Hearing, Outlook, OwnDisk, acknowledges_with_vector};
 use crate::host::{Host, Output, View};
+use crate::stepping::install_members;
+use raft::StateRole;
 use raft::eraftpb::Entry;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,17 +64,22 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    /// The nodes whose disks an operator has written off, until each answers undoubted. That says nothing of a later start.
-    written_off: BTreeSet<NodeId>,
+    /// Who vouches for the disk that it started on, unless a doubt has gainsaid that.
+    voucher: Option<Voucher>,
     /// See [`Hearing::rests_on_a_word`].
-    is_vouched_for: bool,
-    /// See [`Consensus::inherit`].
-    has_kept_its_disk: bool,
-    /// A voter that has started has answered, so its crash vector has ended any stored waiver that is out of date.
-    are_waivers_checked: bool,
+    rests_on_a_word: bool,
+    /// The nodes that an operator has said will never start on their folders again.
+    gone_for_good: Vec<NodeId>,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Voucher {
+    Operator,
+    /// See [`Consensus::inherit`].
+    Process,
 }
 
 struct Inquiry {
@@ -93,10 +99,9 @@ impl Standing {
             floor: None,
             inquiry: Some(inquiry),
             concluded: host.now(),
-            written_off: BTreeSet::new(),
-            is_vouched_for: false,
-            has_kept_its_disk: false,
-            are_waivers_checked: false,
+            voucher: None,
+            rests_on_a_word: false,
+            gone_for_good: Vec::new(),
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -154,7 +159,6 @@ impl Consensus {
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
         let disk = match self.provenance.doubt {
             Some(_) => DiskState::DoubtedUnlessSound,
-            None if self.standing.is_trusted() => DiskState::Started,
             None => DiskState::Undoubted,
         };
         RecoveryResponse {
@@ -169,7 +173,7 @@ impl Consensus {
 
     pub(crate) fn is_sound(&self) -> bool {
         self.provenance.doubt.is_none()
-            && (self.standing.admits(self.log().end()) || self.standing.is_vouched_for)
+            && (self.standing.admits(self.log().end()) || self.standing.rests_on_a_word)
     }
 
     /// Its node's disk may lack what the node had by the version `lost`, or at any time if that is `None`. Returns whether the
@@ -179,16 +183,16 @@ impl Consensus {
         let is_news = !is_refilled && self.provenance.doubt.is_none_or(|known| known == Doubt::Moved);
         if is_news {
             // Its floor was taken on the word of this disk, so reaching that must not end the doubt.
-            (self.is_adopted, self.standing.floor) = (false, None);
+            (self.standing.voucher, self.standing.floor) = (None, None);
             self.provenance.doubt = Some(doubt);
             self.save(host);
         }
         is_news
     }
 
-    /// An operator has said that its node's disk is the latest.
+    /// An operator has said that its node's disk is the latest, though it may have been moved or copied.
     pub fn adopt(&mut self, host: &mut impl Host) {
-        self.is_adopted = true;
+        self.standing.voucher = Some(Voucher::Operator);
         if self.provenance.doubt.take_if(|doubt| *doubt == Doubt::Moved).is_some() {
             self.save(host);
         }
@@ -198,12 +202,44 @@ impl Consensus {
     /// If that was enough to make `earlier` sound, the disk lacks no commit. So no voter that is away or doubted is awaited.
     pub fn inherit(&mut self, earlier: &Self) {
         let was_sound = earlier.is_sound() && earlier.standing.admits(self.log().end());
-        self.standing.has_kept_its_disk = was_sound || earlier.standing.has_kept_its_disk;
+        if was_sound || earlier.standing.voucher == Some(Voucher::Process) {
+            self.standing.voucher = Some(Voucher::Process);
+        }
     }
 
-    /// An operator has said that no disk has gone back but those of these nodes.
-    pub fn write_off(&mut self, nodes: &[NodeId]) {
-        self.standing.written_off.extend(nodes);
+    /// An operator has named these nodes as lost, and has said that no other disk has gone back. That word is taken only if
+    /// one of them may be in this group. A node's own name vouches for none of its replicas.
+    pub fn go_on_without(&mut self, host: &impl View, lost: &[NodeId]) {
+        let heard = self.standing.inquiry.iter().flat_map(|it| it.hearing.voters());
+        let known = heard.chain(self.log().members().group_members()).map(|it| it.node);
+        let counts = |it: NodeId| lost.contains(&it) && (it != host.me() || self.provenance.doubt.is_some());
+        if known.chain(host.placement().nodes()).any(counts) {
+            self.standing.voucher = Some(Voucher::Operator);
+        }
+    }
+
+    /// An operator has said that these nodes will never start on their folders again.
+    pub fn give_up(&mut self, lost: &[NodeId]) {
+        self.standing.gone_for_good = union(std::mem::take(&mut self.standing.gone_for_good), lost.into());
+    }
+
+    /// Counts the demoted voter again, for as long as the voters that are gone for good leave no majority without it.
+    ///
+    /// Any two majorities of all the voters meet, so that is safe while no disk goes back. But those voters' folders still take it
+    /// for demoted. If one came back, it would let a disk that has gone back to this time start without the latest calls.
+    pub(crate) fn review_reinstatement(&mut self, host: &mut impl Host) {
+        self.standing.gone_for_good.retain(|it| host.is_waived(*it));
+        let (members, gone) = (self.log().members(), &self.standing.gone_for_good);
+        let reinstated = members.demoted.filter(|_| !members.has_majority(|it| !gone.contains(&it.node)));
+        if self.raft.mut_store().reinstate(reinstated) {
+            if reinstated.is_some() {
+                rare!("node: an operator's word made a demoted voter count");
+                // The others have restarted without telling the demoted voter, so it may hold votes that they have forgotten.
+                self.stand_down(host);
+            }
+            install_members(&mut self.raft);
+            self.absorb(host);
+        }
     }
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
@@ -225,16 +261,28 @@ impl Consensus {
             ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {
                 records.iter().any(|record| record::is_membership(record))
             }
-            // A learner's later process need only have asked a majority, and the leader is about to promote it.
-            ReplicaMessage::Appended { .. } => self.log().members().nominee.is_some(),
+            // A later process need not have asked the leader or the candidate.
+            ReplicaMessage::Appended { .. } => acknowledges_with_vector(self.log().members()),
+            ReplicaMessage::Ballot { trial, granted, .. } => *granted && !trial,
             _ => false,
         }
     }
 
-    /// A later process has taken over `other`, so an inquiry that is under way must hear from that one.
-    pub fn forget_answer_of(&mut self, other: NodeId) {
+    /// A later process has taken over `other`, and may lack what the earlier one had. So no answer, acknowledgement or ballot
+    /// of that one counts any longer.
+    pub fn forget_word_of(&mut self, other: NodeId) {
         if let Some(inquiry) = &mut self.standing.inquiry {
             inquiry.hearing.forget(other);
+        }
+        let members =
+            self.log().members().group_members().filter(|it| it.node == other && it.replica != self.id);
+        for member in Vec::from_iter(members) {
+            self.forget_progress(member, u64::MAX);
+            if self.raft.state == StateRole::Candidate {
+                // raft-rs cannot drop a single ballot.
+                self.raft.mut_prs().reset_votes();
+                self.raft.mut_prs().record_vote(self.id.0, true);
+            }
         }
     }
 
@@ -242,7 +290,8 @@ impl Consensus {
     pub fn start_afresh(&mut self, host: &mut impl Host) {
         self.stand_down(host);
         self.durability.discard_held();
-        self.standing = Standing::suspect(host);
+        let voucher = self.standing.voucher.filter(|it| *it == Voucher::Operator);
+        self.standing = Standing { voucher, ..Standing::suspect(host) };
     }
 
     pub(crate) fn on_inquiry(
@@ -274,11 +323,6 @@ impl Consensus {
         recovery_response: RecoveryResponse,
     ) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
-        if nonce == inquiry.nonce && !recovery_response.is_doubted() {
-            self.standing.written_off.remove(&from.node);
-            self.standing.are_waivers_checked |=
-                recovery_response.has_started() && recovery_response.settled.is_voter(from.replica);
-        }
         let must_ask_again = inquiry.hear(from, nonce, recovery_response);
         self.try_to_conclude(host);
         if must_ask_again {
@@ -341,65 +385,79 @@ impl Consensus {
     }
 
     /// Whether it is starting, and a node that may know that its disk has gone back has yet to speak. A voter does so in
-    /// answering its inquiry. A stored waiver counts unchecked here, since only a voter that has started can check it.
+    /// answering its inquiry.
     fn may_yet_be_doubted(&self, host: &impl Host) -> bool {
-        let Standing { floor: None, inquiry: Some(Inquiry { hearing, .. }), has_kept_its_disk, .. } =
-            &self.standing
-        else {
+        let Standing { floor: None, inquiry: Some(inquiry), voucher, .. } = &self.standing else {
             return false;
         };
-        let is_excused =
-            |it: GroupMember| hearing.has_heard(it) || host.is_waived(it.node) || host.is_retired(it.replica);
-        let me = GroupMember { replica: self.id, node: host.me() };
-        let have_voters_spoken =
-            *has_kept_its_disk || hearing.has_heard(me) && hearing.voters().all(is_excused);
+        let have_voters_spoken = *voucher == Some(Voucher::Process)
+            || self.judge(host, inquiry, |hearing, outlook| {
+                hearing.has_heard(outlook.me) && hearing.has_heard_its_voters(outlook)
+            });
         !(have_voters_spoken && host.is_disk_checked())
+    }
+
+    /// Puts a question to an inquiry's hearing, with all that the replica knows besides.
+    fn judge<T>(
+        &self,
+        host: &impl View,
+        inquiry: &Inquiry,
+        question: impl FnOnce(&Hearing, &Outlook) -> T,
+    ) -> T {
+        let voucher = self.standing.voucher;
+        let disk = match self.provenance.doubt {
+            _ if may_be_new(host, self.group) && inquiry.hearing.sum().end.index <= FOUNDED_AT => {
+                OwnDisk::New
+            }
+            Some(_) => OwnDisk::Doubted,
+            None if voucher.is_some() => OwnDisk::VouchedFor,
+            None => OwnDisk::Unproven,
+        };
+        let founders = founders(host, self.group, self.id);
+        let outlook = Outlook {
+            me: GroupMember { replica: self.id, node: host.me() },
+            disk,
+            are_others_vouched_for: voucher == Some(Voucher::Operator),
+            founders: founders.as_ref(),
+            mapped: &inquiry.mapped,
+            is_retired: &|it| host.is_retired(it.replica),
+            is_waived: &|it| {
+                host.is_waived(it.node) || voucher == Some(Voucher::Process) && !host.is_up(it.node)
+            },
+            is_beside: &|it| host.is_beside(it.node),
+        };
+        question(&inquiry.hearing, &outlook)
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
         let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
-        let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
-        let may_be_new = may_be_new(host, self.group);
         // A peer in another group may be the only one to know that this disk has gone back.
         let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
-        let Some(inquiry) = &mut self.standing.inquiry else { return };
-        inquiry.follow_map(me, mapped);
+        let Some(mut inquiry) = self.standing.inquiry.take() else { return };
+        inquiry.follow_map(me, mapped_voters(host));
         inquiry.hear(me, inquiry.nonce, own);
-        let is_founding = may_be_new && inquiry.hearing.sum().end.index <= FOUNDED_AT;
-        let Standing { has_kept_its_disk, are_waivers_checked, .. } = self.standing;
-        let is_waived = |node| host.is_waived(node) && (are_waivers_checked || host.was_told(node));
-        let outlook = Outlook {
-            me,
-            is_doubted: self.provenance.doubt.is_some() && !is_founding,
-            founders: founders.as_ref(),
-            mapped: &inquiry.mapped,
-            is_retired: &|group_member| host.is_retired(group_member.replica),
-            is_waived: &|it| is_waived(it.node) || has_kept_its_disk && !host.is_up(it.node),
-            is_written_off: &|it| {
-                is_founding
-                    || has_kept_its_disk
-                    || self.is_adopted
-                    || self.standing.written_off.contains(&it.node)
-            },
-            is_beside: &|group_member| host.is_beside(group_member.node),
-        };
-        if is_checked && inquiry.hearing.is_enough(&outlook) {
-            if (outlook.is_doubted || inquiry.hearing.has_heard_a_doubted_voter())
-                && inquiry.hearing.begin_second_round(me)
-            {
-                inquiry.nonce = inquiry.nonce.wrapping_add(1);
-                return self.inquire(host);
-            }
-            self.standing.is_vouched_for = !is_founding && inquiry.hearing.rests_on_a_word(&outlook);
-            let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
-            if self.standing.is_vouched_for {
+        let (is_enough, has_a_doubt, rests_on_a_word) = self.judge(host, &inquiry, |hearing, outlook| {
+            let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.has_heard_a_doubted_voter();
+            (is_checked && hearing.is_enough(outlook), has_a_doubt, hearing.rests_on_a_word(outlook))
+        });
+        if !is_enough {
+            self.standing.inquiry = Some(inquiry);
+        } else if has_a_doubt && inquiry.hearing.begin_second_round(me) {
+            self.standing.inquiry = Some(Inquiry { nonce: inquiry.nonce.wrapping_add(1), ..inquiry });
+            self.inquire(host);
+        } else {
+            self.standing.rests_on_a_word = rests_on_a_word;
+            if rests_on_a_word {
                 rare!("node: an operator's word ended a wait for a doubted voter");
             }
-            let sum = hearing.sum();
+            if !inquiry.hearing.voters().all(|it| inquiry.hearing.has_heard(it)) {
+                rare!("node: a replica started without hearing every voter");
+            }
+            let sum = inquiry.hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
             // Once entry 1 has committed it is taken from a leader, since in a restored shard it stands for a state.
             let is_first = |it: &Members| sum.settled.index == 0 && first.is_none_or(|first| first == it);
-            self.conclude(host, sum, founders.filter(is_first));
+            self.conclude(host, sum, founders(host, self.group, self.id).filter(is_first));
         }
     }
 
@@ -428,7 +486,7 @@ impl Consensus {
         host.emit(Output::Rouse);
     }
 
-    /// Why the group cannot start, if that is for want of sound replicas.
+    /// Why the group cannot start, if that is for want of sound replicas or of a demoted voter.
     pub fn obstacle_to_start(&self, host: &impl View) -> Option<StallCause> {
         let end = self.standing.inquiry.as_ref().map_or(self.log().end(), |it| it.hearing.sum().end);
         if self.leader().is_some() || may_be_new(host, self.group) && end.index <= FOUNDED_AT {
@@ -449,7 +507,22 @@ impl Consensus {
         let may_be_last =
             |it: &Vec<GroupMember>| !it.iter().any(|group_member| host.is_retired(group_member.replica));
         let electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
-        electorates.filter_map(|voters| self.doubted_majority(host, &voters)).reduce(join)
+        let doubted = electorates.filter_map(|voters| self.doubted_majority(host, &voters)).reduce(join);
+        doubted.or_else(|| self.wait_beside_demoted_voter(host))
+    }
+
+    /// The voters that are up would make a majority, if one of them were not demoted.
+    fn wait_beside_demoted_voter(&self, host: &impl View) -> Option<StallCause> {
+        let (members, is_up) = (self.log().members(), |it: GroupMember| host.is_up(it.node));
+        let demoted = members.demoted?.node;
+        let absent = members.counted().filter(|it| !is_up(*it)).map(|it| it.node).collect();
+        (!self.log().has_majority(is_up) && members.with_demoted(None).has_majority(is_up))
+            .then_some(StallCause::Demoted { demoted, absent })
+    }
+
+    fn distrusts(&self, host: &impl View, voter: GroupMember) -> bool {
+        let inquiry = self.standing.inquiry.as_ref();
+        inquiry.is_some_and(|it| self.judge(host, it, |hearing, outlook| hearing.distrusts(outlook, voter)))
     }
 
     fn doubted_majority(&self, host: &impl View, voters: &[GroupMember]) -> Option<StallCause> {
@@ -465,6 +538,7 @@ impl Consensus {
                     doubted.push((voter.node, Doubt::Empty))
                 }
                 Some(None) => unproven.push((voter.node, Doubt::Unproven)),
+                None if self.distrusts(host, *voter) => unproven.push((voter.node, Doubt::Unproven)),
                 None => {}
             }
         }

@@ -46,7 +46,8 @@ pub fn new_raft(id: ReplicaId, log: Log, term: u64, vote: u64) -> Raft<Log> {
 /// majorities mean nothing, and keeps what it knew of each member.
 pub fn install_members(raft: &mut Raft<Log>) {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
-    let (members, end) = (raft.store().members().clone(), raft.raft_log.last_index());
+    let (members, end) =
+        (raft.store().electorate(raft.store().members()).into_owned(), raft.raft_log.last_index());
     let tracker = raft.mut_prs();
     let known: Vec<(u64, Progress)> = tracker.iter().map(|(id, progress)| (*id, progress.clone())).collect();
     let step = |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
@@ -56,8 +57,9 @@ pub fn install_members(raft: &mut Raft<Log>) {
     }
     // Voters are added first, since Raft never accepts having none.
     let before = members.swap.map_or(members.clone(), |swap| members.without(swap.new));
-    let voters = before.voters.iter().map(|group_member| step(AddNode, group_member.replica.0));
-    let learners = before.learners.iter().map(|group_member| step(AddLearnerNode, group_member.replica.0));
+    let voters = before.counted().map(|it| step(AddNode, it.replica.0));
+    // To raft-rs a demoted voter is a learner. The rest are even in number, so their majority is as large as that of all.
+    let learners = before.learners.iter().chain(&before.demoted).map(|it| step(AddLearnerNode, it.replica.0));
     let gone = known
         .iter()
         .filter(|(id, _)| before.group_members().all(|group_member| group_member.replica.0 != *id));
@@ -66,7 +68,8 @@ pub fn install_members(raft: &mut Raft<Log>) {
         tracker.apply_conf(configuration, changes, end);
     }
     if let Some(Swap { old, new }) = members.swap {
-        let steps = [step(AddNode, new.replica.0), step(RemoveNode, old.replica.0)];
+        let mut steps = vec![step(AddNode, new.replica.0)];
+        steps.extend((members.demoted != Some(old)).then(|| step(RemoveNode, old.replica.0)));
         let (configuration, changes) =
             Changer::new(tracker).enter_joint(false, &steps).expect("there is a voter");
         tracker.apply_conf(configuration, changes, end);

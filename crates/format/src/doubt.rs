@@ -12,7 +12,7 @@ pub enum Doubt {
     Moved,
     /// A peer has heard of a later state of this very folder.
     RolledBack,
-    /// It has restarted, and only a doubted replica could have shown that it lacks nothing. This is reported, and never stored.
+    /// It has restarted or been demoted, and only a doubted replica could have shown that it lacks nothing. This is reported, and never stored.
     Unproven,
 }
 
@@ -23,7 +23,7 @@ impl fmt::Display for Doubt {
             Self::Empty => "was empty or damaged",
             Self::Moved => "has been moved or copied, and may not be its latest",
             Self::RolledBack => "is older than one that it has had",
-            Self::Unproven => "has not been shown to be its latest since the node restarted",
+            Self::Unproven => "has not been shown to be its latest since the node restarted or was demoted",
         })
     }
 }

@@ -67,7 +67,4 @@ pub enum Fencing {
     Vacated(Vec<(NodeId, String)>),
     /// Answers `Vacated` with those that report to the directory from there. They were away when the rest moved.
     Returned(Vec<NodeId>),
-    /// The sender ignores this incarnation of the receiver, since an operator has said that it is not running. It takes
-    /// cluster version 2.
-    Named(Incarnation),
 }

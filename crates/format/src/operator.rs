@@ -33,8 +33,8 @@ pub enum Order {
     Introduce,
     /// Any node answers with its own `Report`, made afresh.
     Status,
-    /// Waives the nodes `without`, until they are heard again. Replicas that are not doubted then start without hearing
-    /// from them. Answered with `Done`.
+    /// The nodes `without` are away or have lost their disks, and the receiver's disk is its latest. Its replicas that are not
+    /// doubted then go on without those nodes. Nothing is stored. Answered with `Done`.
     Override { without: Vec<NodeId> },
     /// Clears the node's step, if enough other clocks agree with its own. Answered with `Clock`.
     AcceptTime,
@@ -44,6 +44,9 @@ pub enum Order {
     Backup(BackupOrder),
     /// Answered with `Shared`, from the node's copy of the shared tables.
     ReadShared(PageRequest),
+    /// An `Override` for nodes that will never start on their folders again. A group that lacks a majority without them then
+    /// counts its demoted voter.
+    OverrideForGood { without: Vec<NodeId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -229,11 +232,16 @@ pub enum StallCause {
     MapLost,
     /// The clock of the writer's node is not confirmed. That node's report says why.
     UnknownTime,
+    /// The voters that are up lack a majority, since one of them was demoted while it was away.
+    Demoted { demoted: NodeId, absent: Vec<NodeId> },
 }
 
 impl StallCause {
-    /// The nodes to name in `zonedb stop-waiting`, if restarted replicas wait for doubted ones and that would end the wait.
+    /// The nodes to name in `zonedb stop-waiting`, if that would end the wait.
     pub fn nodes_to_write_off(&self) -> Option<Vec<NodeId>> {
+        if let Self::Demoted { absent, .. } = self {
+            return Some(absent.clone());
+        }
         let Self::Doubted { doubted, absent } = self else { return None };
         let (unproven, lost): (Vec<_>, Vec<_>) = doubted.iter().partition(|(_, it)| *it == Doubt::Unproven);
         let lost = lost.into_iter().map(|(node, _): &(NodeId, Doubt)| node);
@@ -256,6 +264,7 @@ impl StallCause {
             Self::Unanswered => "unanswered",
             Self::FollowersDisks => "followers_disks",
             Self::Doubted { .. } => "doubted",
+            Self::Demoted { .. } => "demoted",
             Self::MapLost => "map_lost",
             Self::UnknownTime => "unknown_time",
         }
@@ -293,6 +302,15 @@ impl fmt::Display for Stall {
                      --no-disk-was-restored` and start it on that folder. If those folders are lost, make a new cluster with `zonedb restore`, from a backup or \
                      --from-folders",
                     reasons.join("; ")
+                );
+            }
+            StallCause::Demoted { demoted, absent } => {
+                let nodes = Vec::from_iter(absent.iter().map(NodeId::to_string)).join(" ");
+                return write!(
+                    f,
+                    "node {demoted} was demoted while it was away, and counts again only once these nodes agree: {nodes}. Bring \
+                     them back. If they will never start on their folders again, and no other node's disk has been put back \
+                     to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored --for-good`"
                 );
             }
             StallCause::MapLost => {
@@ -336,7 +354,7 @@ pub enum Role {
     Electing,
     /// A learner, or a voter that is below its floor or taking a snapshot.
     CatchingUp,
-    /// It has restarted, and waits to hear from every other voter.
+    /// It has restarted, and waits to hear from other voters.
     Starting,
 }
 

@@ -319,6 +319,10 @@ pub enum Item {
     CaughtUp(DiskVersion, Vec<GroupId>),
     /// Says that back, before the answer to an inquiry in this group.
     CaughtUpHeard(DiskVersion, GroupId),
+    /// Goes before the answer to an inquiry. An operator has named these nodes as away, whose latest processes were these.
+    Named(CrashVector),
+    /// The sender is about to stop in order. A voter that is down should be demoted first, or its restart would wait for that one.
+    Stopping,
 }
 
 /// A question about the logical clock, or an answer that repeats its `nonce`.
@@ -472,17 +476,11 @@ pub enum DiskState {
     #[default]
     DoubtedUnlessSound,
     Undoubted,
-    /// It is undoubted, and its first inquiry has ended.
-    Started,
 }
 
 impl RecoveryResponse {
     pub fn is_doubted(&self) -> bool {
         !self.is_sound && self.disk == DiskState::DoubtedUnlessSound
-    }
-
-    pub fn has_started(&self) -> bool {
-        self.is_sound || self.disk == DiskState::Started
     }
 }
 

@@ -27,6 +27,7 @@ pub struct TrustRecord {
     pub adopted_as: DiskVersion,
     /// The greatest version that each peer has said it has synced.
     pub heard: BTreeMap<NodeId, DiskVersion>,
+    /// Only releases up to 0.4 fill this, with the nodes that `zonedb stop-waiting` had named. It is ignored.
     pub waived: BTreeSet<NodeId>,
     /// The last time that other clocks confirmed, [`CLOCK_STEPPED`] or [`CLOCK_SUSPECT`].
     pub confirmed_time: Option<Timestamp>,

@@ -87,7 +87,7 @@ pub enum Effect {
 pub struct Metrics {
     pub replicas: u64,
     pub writers: u64,
-    /// Replicas that have not yet heard every other voter, or caught up.
+    /// Replicas that have not yet heard enough voters, or caught up.
     pub recovering: u64,
     pub feeds: u64,
     /// Feeds that are not level: they wait for a feed snapshot, or are being sent one, or are behind.

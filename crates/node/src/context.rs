@@ -71,6 +71,7 @@ pub struct Budgets {
     pub applies: usize,
     /// Writers that may be handed over for no better reason than balance.
     pub handovers: usize,
+    pub demotions: usize,
 }
 
 impl Budgets {
@@ -96,6 +97,8 @@ pub struct NodeContext {
     pub peers: Peers,
     pub incarnations: Incarnations,
     pub trust: Trust,
+    /// See `names.rs`.
+    pub named: std::collections::BTreeSet<NodeId>,
     pub writes: Writes,
     pub effects: Vec<Effect>,
     /// What one replica's consensus has asked for during its present input.
@@ -144,6 +147,7 @@ impl NodeContext {
             shared: Shared::default(),
             incarnations: Incarnations::default(),
             trust: Trust::default(),
+            named: Default::default(),
             writes: Writes::default(),
             effects: Vec::new(),
             outputs: Vec::new(),
@@ -188,7 +192,7 @@ impl NodeContext {
     /// At every tick.
     pub fn review_time(&mut self) {
         if let Some(map) = self.atlas.map() {
-            self.time.tick(map, self.trust.waived());
+            self.time.tick(map, &self.named);
             let time = self.time.to_store();
             let before = std::mem::replace(&mut self.trust.record.confirmed_time, time);
             // A step and its end are stored at once, even on a disk that is nearly full.

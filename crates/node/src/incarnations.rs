@@ -1,7 +1,7 @@
 //! The greatest incarnation that this node knows of each node id, its own included.
 //!
 //! A node ignores every packet from a lesser incarnation. It stores the table, and answers a starting replica only
-//! once that process's incarnation is durable. So when a replica has heard from every other voter, each of them has
+//! once that process's incarnation is durable. So when a replica has started, some voter of every majority has
 //! promised to ignore all earlier processes with its id, which can then never be part of a majority again.
 //! `journal/fencing.md` has the whole argument.
 

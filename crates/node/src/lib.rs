@@ -21,6 +21,7 @@ mod gateways;
 mod incarnations;
 pub mod load;
 mod machine;
+mod names;
 mod node;
 mod parcel;
 mod peers;

@@ -9,6 +9,8 @@
 //! - A peer is *down* after [`DOWN_AFTER`] in which either has not heard the other, so a one-way cut looks the same from
 //!   both ends. Leaders then stop replicating to it, and stand down if they have no majority left.
 //!
+//! A peer that stays down is *gone* after [`GONE_AFTER`]. Its writers then demote it.
+//!
 //! A peer that is heard again soon after it fell silent was only slow, or the network was. It is then given a grace
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 //!
@@ -31,6 +33,10 @@ const SILENT_AFTER: Duration = Duration::from_millis(200);
 /// Two nodes' last packets from a peer can be a heartbeat apart. So once one finds it silent, this is enough for the other.
 const CONFIRMED_AFTER: Duration = Duration::from_millis(125);
 const DOWN_AFTER: Duration = Duration::from_millis(500);
+/// This doubles each time that the same process comes back again after being gone, as on a starved host, up to 40 s.
+const GONE_AFTER: Duration = Duration::from_secs(5);
+const DOUBLINGS_MAX: u32 = 3;
+const RETURNS_COUNT_FOR: Duration = Duration::from_secs(600);
 /// A silence that ends sooner than this was a false alarm.
 const FALSE_ALARM_MAX: Duration = Duration::from_secs(2);
 /// The grace period is as long as the longest false alarm, up to this. It ends when there has been none for so long.
@@ -83,8 +89,11 @@ struct Link {
     finds_me_slow: bool,
     grace: Duration,
     grace_until: Moment,
+    /// How often its process has come back after being gone, and when it last did.
+    returns: (u32, Moment),
     /// Its address has refused a connection since it was last heard.
     is_absent: bool,
+    is_stopping: bool,
     silent: bool,
     down: bool,
 }
@@ -156,7 +165,9 @@ impl Peers {
         link.hear(now);
         if std::mem::replace(&mut link.incarnation, header.incarnation) != header.incarnation {
             // The process really had ended.
-            (link.grace, link.delays, link.is_slow) = Default::default();
+            (link.grace, link.delays, link.is_slow, link.returns, link.is_stopping) = Default::default();
+        } else if header.silence <= DOWN_AFTER && link.down && now - link.mutual >= link.patience(now) {
+            link.returns = (link.recent_returns(now) + 1, now);
         }
         link.round_trip =
             if echo_age < ECHO_AGE_MAX { echo_age.saturating_sub(header.silence) } else { Duration::ZERO };
@@ -213,6 +224,24 @@ impl Peers {
     /// A node that is not watched counts as up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    /// Whether `node` has long been down. One whose disk has failed still answers, and so is not gone.
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        self.links
+            .get(&node)
+            .is_some_and(|link| link.down && self.waking - link.mutual >= link.patience(self.waking))
+    }
+
+    /// The process of `node` is about to stop, and waits for the demotion of a voter that is down.
+    pub fn on_stopping(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            self.changed |= !std::mem::replace(&mut link.is_stopping, true);
+        }
+    }
+
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_stopping && !link.down)
     }
 
     /// Whether something has come from `node` within `span`, and it is not down.
@@ -378,6 +407,16 @@ impl Link {
             self.grace = Duration::ZERO;
         }
         (self.heard, self.is_absent) = (now, false);
+    }
+
+    fn recent_returns(&self, now: Moment) -> u32 {
+        if now - self.returns.1 < RETURNS_COUNT_FOR { self.returns.0 } else { 0 }
+    }
+
+    /// How long it must be down to be gone. A process whose address refuses connections will not come back.
+    fn patience(&self, now: Moment) -> Duration {
+        let doublings = if self.is_absent { 0 } else { self.recent_returns(now).saturating_sub(1) };
+        GONE_AFTER * (1 << doublings.min(DOUBLINGS_MAX))
     }
 
     fn is_comparable(&self, now: Moment) -> bool {

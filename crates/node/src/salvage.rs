@@ -185,7 +185,9 @@ impl Salvage {
         let mut holders = map.placement_of(group.into()).into_iter().flat_map(|placement| placement.nodes());
         let mut memberships = std::iter::once(log.settled_members()).chain(log.proposed_members());
         holders.any(|node| witnesses.iter().any(|witness| witness.node == node))
-            && !memberships.any(|members| members.could_go_on_with(|voter| !witnesses.contains(&voter)))
+            && !memberships.any(|members| {
+                members.with_demoted(None).could_go_on_with(|voter| !witnesses.contains(&voter))
+            })
     }
 
     fn add_replica(

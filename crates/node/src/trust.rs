@@ -33,8 +33,6 @@ pub struct Trust {
     /// The last version with which it has told its peers where it has caught up.
     announced: DiskVersion,
     pub check: Check,
-    /// The waived nodes that an operator has named to this process, and not only to an earlier one.
-    told: BTreeSet<NodeId>,
     /// This process is the first since the adoption, and no peer has accepted it yet. If its clock is behind, it may still
     /// have to outdo a process that ran before the adoption.
     is_first_after_adoption: bool,
@@ -88,6 +86,7 @@ impl Trust {
             disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
+        record.waived.clear();
         Self { record, heard_whole, caught_up, ..Self::default() }
     }
 
@@ -143,30 +142,6 @@ impl Trust {
         self.record.adopted_as != DiskVersion::default() && self.record.adopted_as.moves == me.moves
     }
 
-    /// Whether `zonedb stop-waiting` has named this node, and it has neither started nor been in touch since.
-    pub fn is_waived(&self, node: NodeId) -> bool {
-        self.record.waived.contains(&node)
-    }
-
-    pub fn waived(&self) -> &BTreeSet<NodeId> {
-        &self.record.waived
-    }
-
-    pub(crate) fn was_told(&self, node: NodeId) -> bool {
-        self.told.contains(&node)
-    }
-
-    pub fn waive(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.told.extend(nodes);
-        self.record.waived.extend(&self.told);
-    }
-
-    /// The node has run since it was named. Another's word of that counts too, since this disk may have gone back to before.
-    pub(crate) fn end_waiver(&mut self, node: NodeId) {
-        self.record.waived.remove(&node);
-        self.told.remove(&node);
-    }
-
     /// Returns the greatest version that it has now heard of that node's disk.
     fn hear(&mut self, node: NodeId, version: DiskVersion) -> DiskVersion {
         let heard = self.record.heard.entry(node).or_default();
@@ -208,8 +183,6 @@ impl Trust {
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         self.caught_up.clone_from(&earlier.caught_up);
         self.heard_whole.clone_from(&earlier.heard_whole);
-        self.record.waived.clone_from(&earlier.record.waived);
-        self.told.clone_from(&earlier.told);
         earlier.record.heard.iter().for_each(|(node, version)| _ = self.hear(*node, *version));
     }
 

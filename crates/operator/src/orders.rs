@@ -242,7 +242,8 @@ impl Operator {
     }
 
     /// Tells every node not to wait for the `lost` ones. Those are away, or have folders that a group waits for.
-    pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<()> {
+    /// `is_for_good` says that they will never start on those folders again.
+    pub async fn stop_waiting_for(&self, lost: Vec<NodeId>, is_for_good: bool) -> Result<()> {
         let status = self.status().await?;
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
@@ -265,7 +266,12 @@ impl Operator {
             None => {}
         }
         // While the directory waits, only the seeds can name a node's new address.
-        let (order, mut seeds) = (Order::Override { without: lost }, JoinSet::new());
+        let order = if is_for_good {
+            Order::OverrideForGood { without: lost }
+        } else {
+            Order::Override { without: lost }
+        };
+        let mut seeds = JoinSet::new();
         for seed in (0..).take(self.config.seeds.len()).map(Peer::Seed) {
             let (hub, order) = (self.hub.clone(), order.clone());
             seeds.spawn(async move { hub.order(seed, order, ANSWER_WITHIN).await });

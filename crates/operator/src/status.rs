@@ -259,7 +259,7 @@ impl Status {
 }
 
 pub(crate) fn is_doubted(stall: &Stall) -> bool {
-    matches!(stall.cause, StallCause::Doubted { .. })
+    matches!(stall.cause, StallCause::Doubted { .. } | StallCause::Demoted { .. })
 }
 
 impl Operator {

@@ -77,7 +77,8 @@ impl Sim {
     fn indispensable_machine(&self, members: &Members) -> Option<usize> {
         let machine = |member: GroupMember| self.scenario.machines[node_index(member.node)];
         let mut machines = members.group_members().map(machine).filter(|_| self.scenario.replicas > 1);
-        machines.find(|lost| !members.has_majority(|member| machine(member) != *lost))
+        // A demotion gives up one machine on purpose.
+        machines.find(|lost| !members.with_demoted(None).has_majority(|member| machine(member) != *lost))
     }
 
     fn ambush(&mut self, node: usize, members: &Members) {

@@ -138,7 +138,8 @@ impl Sim {
         }
     }
 
-    /// Whether two faults account for a wait: the doubted disks have really been harmed, and another replica has restarted.
+    /// Whether two faults account for a wait: the doubted disks have really been harmed, and another replica has restarted
+    /// or been demoted.
     /// No operator ends any other wait, so one that does not end by itself fails the run. Nodes that are away will come back.
     fn is_wait_explained(&self, group: GroupId, cause: &StallCause) -> bool {
         let StallCause::Doubted { doubted, absent } = cause else { return false };
@@ -146,13 +147,18 @@ impl Sim {
         let index = |(node, _): &(NodeId, Doubt)| node_index(*node);
         let has_restarted =
             |it: usize| !self.sound_at_harm.contains(&(group, it, self.nodes[it].process.life));
+        let is_demoted = |it: usize| {
+            let logs = self.nodes.iter().flat_map(|node| &node.core).flat_map(|core| core.logs());
+            let mut demoted = logs.filter(|log| log.group == group).filter_map(|log| log.members().demoted);
+            demoted.any(|member| member.node == node_id(it))
+        };
         let is_harmed = |it: usize| {
             self.harmed == Some(self.scenario.machines[it])
                 || self.disaster.as_ref().is_some_and(|disaster| disaster.nodes.contains(&it))
         };
         absent.is_empty()
             && lost.into_iter().map(index).all(is_harmed)
-            && unproven.into_iter().map(index).any(has_restarted)
+            && unproven.into_iter().map(index).any(|it| has_restarted(it) || is_demoted(it))
     }
 
     /// At every round. The operator runs `zonedb stop-waiting` where a node's report advises it, if its condition is met.

@@ -85,6 +85,8 @@ kinds! {
     LastingSlowLink: 1,
     /// A node restarts in order while another is away. Only `Focus::Stops` draws this.
     OrderlyStop: 0,
+    /// A machine is away for long enough to be demoted, and others fail meanwhile or after its return. Only `Focus::Demotions` draws this.
+    LongAbsence: 0,
 }
 
 impl Kind {
@@ -226,6 +228,7 @@ impl Sim {
             let (what, lasts) = match kind {
                 Kind::Twin => self.draw_waking_twin(),
                 Kind::OrderlyStop => self.draw_orderly_stop(),
+                Kind::LongAbsence => self.draw_long_absence(),
                 _ => (self.draw_what(kind), lasts),
             };
             self.schedule(Duration::ZERO, what, lasts);
@@ -285,6 +288,7 @@ impl Sim {
             Kind::Overload => self.draw_overload(host),
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::OrderlyStop => self.draw_orderly_stop().0,
+            Kind::LongAbsence => self.draw_long_absence().0,
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),

@@ -142,6 +142,8 @@ impl Network {
                     | Item::Preloading
                     | Item::Clock(_)
                     | Item::WholeDiskHeard(_)
+                    | Item::Named(_)
+                    | Item::Stopping
                     | Item::CaughtUp(..)
                     | Item::CaughtUpHeard(..)
                     | Item::QuotaViolations(_) => false,

@@ -13,7 +13,7 @@ use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
 use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_format::map::{Group, Map};
-use zonedb_format::operator::Order;
+use zonedb_format::operator::{Order, StallCause};
 use zonedb_format::request::{Ask, Load};
 use zonedb_model::Moment;
 
@@ -95,9 +95,17 @@ impl Sim {
     fn await_rest(&mut self, waited: Duration) {
         let destroyed = (0..self.nodes.len()).filter(|&index| self.is_destroyed(index));
         let without: Vec<_> = destroyed.map(node_id).collect();
-        if waited >= OVERRIDE_AFTER && !without.is_empty() && !self.scenario.is_unattended {
-            let node = self.dice.roll(0..self.nodes.len());
-            self.order_once(node, Order::Override { without });
+        if waited >= OVERRIDE_AFTER && !without.is_empty() {
+            // A machine that is destroyed while another is demoted needs the operator, even if no node has restarted.
+            let mut stalls = self.nodes.iter().flat_map(|node| &node.core).flat_map(|core| core.stalls());
+            let is_demoted = stalls.any(|(_, it)| matches!(it.cause, StallCause::Demoted { .. }));
+            if is_demoted || !self.scenario.is_unattended {
+                let node = self.dice.roll(0..self.nodes.len());
+                self.order_once(
+                    node,
+                    if is_demoted { Order::OverrideForGood { without } } else { Order::Override { without } },
+                );
+            }
         }
         if self.operator.is_idle() {
             self.undrain();

@@ -76,6 +76,8 @@ pub enum Focus {
     Migrations,
     /// Nodes restart in order while another is away, and disks go back to such stops. No seed draws this.
     Stops,
+    /// Machines are away until they are demoted. Others then reboot, lose power or go back to that time. No seed draws this.
+    Demotions,
     /// Often one replica lags while two machines' disks go bad, and in some seeds replicas are on the move. No seed draws this.
     Disks,
 }
@@ -198,8 +200,9 @@ impl Scenario {
         let deeds = Deed::ALL.iter().filter(|deed| deed.is_in(edition));
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));
-        let optional =
-            Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind) && **kind != Kind::OrderlyStop);
+        let optional = Kind::ALL.iter().filter(|kind| {
+            !Kind::GREY.contains(kind) && ![Kind::OrderlyStop, Kind::LongAbsence].contains(kind)
+        });
         let mut faults = lean(dice, optional.map(|&kind| (kind, kind.weight())));
         faults.extend(Kind::GREY.map(|kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
@@ -292,6 +295,14 @@ impl Scenario {
             Focus::Stops => {
                 self.faults.push((Kind::OrderlyStop, all_faults * dice.pick(&[1, 4])));
                 (self.stormy_for, self.fault_gap) = (millis(14_000), millis(dice.pick(&[1_000, 4_000])));
+            }
+            Focus::Demotions => {
+                self.faults.push((Kind::LongAbsence, all_faults * 2));
+                (self.stormy_for, self.fault_gap) = (millis(24_000), millis(dice.pick(&[2_000, 7_000])));
+                self.repair_after = millis(dice.pick(&[6_000, 8_000, 30_000]));
+                self.ambushes = dice.pick(&[0.0, 0.0, 0.02]);
+                let is_wide = self.machines[..self.founders].contains(&4) && !self.has_keeper;
+                self.replicas = if is_wide && dice.chance(0.6) { 5 } else { 3 };
             }
             Focus::Disks => {
                 self.faults.extend([(Kind::Disaster, all_faults), (Kind::Twin, all_faults / 10 + 1)]);

@@ -88,6 +88,18 @@ fn orderly_restarts_while_a_machine_is_away_pass() {
 }
 
 #[test]
+fn failures_beside_a_demoted_machine_and_after_its_return_pass() {
+    let summary = all_pass_with(Some(Focus::Demotions), &Vec::from_iter(1..=60));
+    for path in [
+        "node: a voter was demoted",
+        "node: a demoted voter was promoted",
+        "node: a replica started without hearing every voter",
+    ] {
+        assert!(summary.rare[path].1 >= 20, "{summary}");
+    }
+}
+
+#[test]
 fn it_finds_a_disk_that_vouches_for_itself() {
     is_found(Bug::VouchForOwnDisk, &["without the committed entry"]);
 }

@@ -2,8 +2,13 @@
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    /// Of each replica. The last three are the ones that the map wants, so four make one move and five make two.
+    /// Of each replica. The last are the ones that the map wants, so with three voters four make one move and five make two.
     pub machines: &'static [u8],
+    pub voters: usize,
+    /// The voters that a writer may find absent, and so demote, though they are running.
+    pub absent: &'static [usize],
+    /// An operator may have a demoted voter count again without a nomination. No disk goes back unnoticed after that.
+    pub reinstates: bool,
     /// What the map wants once one move has been made.
     pub sequel: Option<Sequel>,
     /// Who may lead the first term. Founder 1 is like 0 if it is leaving, and like 2 if it is staying.
@@ -24,7 +29,7 @@ pub struct Bounds {
     pub doubts: bool,
     /// Besides those losses, one machine at a time may go back, or with `twins` be cloned, with nothing to notice it.
     pub unnoticed: bool,
-    /// An operator may waive any voters at any time, though they are running, unless a disk has gone back unnoticed.
+    /// An operator may vouch for a disk and waive any voters at any time, though they are running, unless a disk has gone back unnoticed.
     pub waivers: bool,
     /// The process of one lost disk may go on running, beside the one that replaces it.
     pub twins: bool,
@@ -85,9 +90,31 @@ pub enum Flaw {
     VouchesForItself,
     /// A replica is sound as soon as it has a floor. That was too.
     SoundBelowFloor,
+    /// A replica goes on once a majority of undoubted disks has answered, with its own among them.
+    TrustsOneUndoubtedDisk,
+    /// Acknowledgements and ballots say nothing of the other voters' starts.
+    NoVectorWithVotes,
+    /// A voter is excused as soon as its demotion has been proposed.
+    TrustsUncommittedDemotion,
+    PromotesWithoutNomination,
+    /// A demoted voter's log sets no floor.
+    DemotedIsLearner,
+    /// The same, but only once its demotion has committed.
+    DemotedIsLearnerOnceCommitted,
+    /// A replica that knows its disk to be bad excuses the demoted voter too.
+    DoubtedExcusesDemoted,
+    /// It takes a demoted voter for a sound witness.
+    TrustsDemotedWitness,
+    /// A candidate or a leader goes on in its term when it is told to count the demoted voter.
+    KeepsVotesAtReinstatement,
 }
 
 impl Bounds {
+    /// Whether a replica can start without a word to some voter, who may be leading or standing.
+    pub fn skips_voters(&self) -> bool {
+        self.voters > 3 || !self.absent.is_empty()
+    }
+
     pub fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }

@@ -26,6 +26,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Three fixed members, one wipe and one election.
 const LEAST: Bounds = Bounds {
     machines: &[0, 1, 2],
+    voters: 3,
+    absent: &[],
+    reinstates: false,
     sequel: None,
     first_leaders: &[0, 2],
     terms: 2,
@@ -98,7 +101,19 @@ const AN_UNNOTICED_DISK_AMONG_OTHERS: Bounds =
 const AN_UNNOTICED_DISK_IN_A_MOVE: Bounds = Bounds { unnoticed: true, restores: true, ..TWO_DISKS_IN_A_MOVE };
 const AN_UNNOTICED_CLONE: Bounds = Bounds { twins: true, restarts: 0, ..AN_UNNOTICED_DISK_AMONG_OTHERS };
 
+const ONE_UNNOTICED_DISK: Bounds =
+    Bounds { first_leaders: &[2], calls: 1, restores: true, doubts: true, unnoticed: true, ..LEAST };
+const FIVE: Bounds = Bounds { machines: &[0, 1, 2, 3, 4], voters: 5, fragile: Some(1), ..ONE_UNNOTICED_DISK };
+const DEMOTION: Bounds = Bounds { absent: &[0], changes: 3, ..ONE_UNNOTICED_DISK };
+const REINSTATEMENT: Bounds = Bounds { changes: 1, reinstates: true, waivers: true, ..DEMOTION };
+const CLONE_IN_A_DEMOTION: Bounds = Bounds { twins: true, losses: 2, changes: 1, ..DEMOTION };
+const DEMOTION_IN_A_MOVE: Bounds =
+    Bounds { machines: &[0, 1, 2, 3], changes: 4, calls: 0, fragile: Some(2), ..DEMOTION };
+
 const SHORT: &[Bounds] = &[
+    FIVE,
+    DEMOTION,
+    REINSTATEMENT,
     AN_UNNOTICED_CLONE,
     AN_UNNOTICED_DISK_AMONG_OTHERS,
     SEVERAL_DISKS,
@@ -158,6 +173,26 @@ const WIDE: &[Bounds] = &[
     Bounds { restarts: 1, slow_syncs: true, ..AN_UNNOTICED_CLONE },
     Bounds { losses: 3, ..AN_UNNOTICED_CLONE },
     Bounds { terms: 3, campaigns: 2, ..AN_UNNOTICED_CLONE },
+    DEMOTION_IN_A_MOVE,
+    Bounds { absent: &[0, 1], changes: 4, ..DEMOTION },
+    Bounds { losses: 2, waivers: true, ..DEMOTION },
+    Bounds { restarts: 1, slow_syncs: true, forgets_commits: true, ..DEMOTION },
+    Bounds { terms: 3, campaigns: 2, ..DEMOTION },
+    Bounds { terms: 3, campaigns: 2, changes: 1, losses: 2, ..DEMOTION },
+    Bounds { twins: true, ..DEMOTION },
+    Bounds { copies: true, ..DEMOTION },
+    Bounds { terms: 3, campaigns: 2, changes: 3, calls: 0, ..REINSTATEMENT },
+    Bounds { fragile: Some(1), ..DEMOTION_IN_A_MOVE },
+    Bounds { absent: &[1], fragile: None, ..DEMOTION_IN_A_MOVE },
+    Bounds { machines: &[0, 1, 2, 0], absent: &[1], fragile: Some(0), ..DEMOTION_IN_A_MOVE },
+    Bounds { fragile: Some(2), restarts: 1, slow_syncs: true, ..FIVE },
+    Bounds { campaigns: 2, calls: 0, ..FIVE },
+    Bounds { absent: &[0], changes: 1, ..FIVE },
+    Bounds { machines: &[0, 1, 2, 3], voters: 4, fragile: None, losses: 2, ..FIVE },
+    Bounds { machines: &[0, 1, 2, 3], voters: 4, fragile: None, twins: true, ..FIVE },
+    Bounds { changes: 3, losses: 2, ..REINSTATEMENT },
+    Bounds { fragile: None, losses: 2, ..FIVE },
+    CLONE_IN_A_DEMOTION,
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -204,6 +239,31 @@ fn it_finds_a_start_on_a_doubted_majority() {
 fn it_finds_an_old_disk_that_vouches_for_an_empty_one() {
     finds(Flaw::VouchesForItself, AN_UNNOTICED_DISK_AMONG_OTHERS, NOTHING_LOST);
     finds(Flaw::SoundBelowFloor, AN_UNNOTICED_DISK_AMONG_OTHERS, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_trust_in_a_majority_that_has_the_listeners_own_disk() {
+    finds(Flaw::TrustsOneUndoubtedDisk, DEMOTION, NOTHING_LOST);
+    finds(Flaw::TrustsOneUndoubtedDisk, FIVE, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_an_unheard_voter_that_counts_a_forgotten_vote() {
+    finds(Flaw::NoVectorWithVotes, FIVE, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_voter_that_is_excused_while_it_may_count() {
+    finds(Flaw::TrustsUncommittedDemotion, DEMOTION, NOTHING_LOST);
+    finds(Flaw::PromotesWithoutNomination, DEMOTION, NOTHING_LOST);
+    finds(Flaw::DoubtedExcusesDemoted, REINSTATEMENT, NOTHING_LOST);
+    finds(Flaw::KeepsVotesAtReinstatement, REINSTATEMENT, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_demoted_voter_that_is_taken_for_a_learner() {
+    finds(Flaw::DemotedIsLearner, DEMOTION, NOTHING_LOST);
+    finds(Flaw::DemotedIsLearnerOnceCommitted, DEMOTION, NOTHING_LOST);
 }
 
 #[test]
@@ -266,6 +326,7 @@ fn it_finds_a_replica_that_forgets_whom_to_ignore() {
 #[test]
 fn it_finds_a_clone_that_relies_on_the_promise_of_an_emptied_disk() {
     finds(Flaw::KeepsAnswerOfLostDisk, AN_UNNOTICED_CLONE, NOTHING_LOST);
+    finds(Flaw::TrustsDemotedWitness, CLONE_IN_A_DEMOTION, NOTHING_LOST);
 }
 
 #[test]

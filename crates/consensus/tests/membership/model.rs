@@ -4,9 +4,10 @@
 //! replica from acting, such as a leader's standing down or a trial that fails, are left out.
 
 use crate::bounds::{Bounds, Flaw};
-use crate::rosters::{Roster, Set, Who, has, rosters};
+use crate::rosters::{Roster, Set, Who, group_member, has, rosters};
 use crate::state::{End, Entry, REPLICAS_MAX, Reign, Replica, Role, Spent, State, VoteRequest};
 use stateright::{Model, Property};
+use zonedb_consensus::hearing::acknowledges_with_vector;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -34,6 +35,16 @@ pub enum Step {
         who: Who,
         term: u8,
         index: u8,
+    },
+    /// The same, but the acknowledgement is lost, with the news of a start that it has for the leader.
+    AcceptUnheard {
+        who: Who,
+        term: u8,
+        index: u8,
+    },
+    /// Stands down, and counts a demoted voter from now on.
+    Reinstate {
+        who: Who,
     },
     Sync {
         who: Who,
@@ -69,7 +80,7 @@ pub enum Step {
         map: Option<u8>,
         /// Neither knows whether the last membership in its log has committed.
         forgets: bool,
-        /// All those that it has not heard are waived, and the doubted are written off.
+        /// An operator vouches for its disk, and waives all those that it has not heard.
         waives: bool,
     },
     /// Takes the log of another replica up to `index`, and tells nobody.
@@ -112,6 +123,11 @@ impl Group {
         self.roster(*state.log(end).last().expect("the log has an entry"))
     }
 
+    /// For each `Set`, whether `who` takes it for a majority under this roster.
+    pub fn majorities<'a>(&self, state: &State, who: Who, roster: &'a Roster) -> &'a [bool] {
+        if has(state.reinstating, who) { &roster.is_plain_majority } else { &roster.is_majority }
+    }
+
     fn election_steps(&self, state: &State, who: Who, floor: End, steps: &mut Vec<Step>) {
         let me = &state.replicas[who];
         let replica = self.replica_of(state, who);
@@ -122,7 +138,10 @@ impl Group {
         }
         for &VoteRequest { term, candidate, end, ballots } in &state.vote_requests {
             if Who::from(candidate) == who {
-                let has_won = || self.in_force(state, me.end).is_majority[self.replicas_of(state, ballots)];
+                let has_won = || {
+                    self.majorities(state, who, self.in_force(state, me.end))
+                        [self.replicas_of(state, ballots)]
+                };
                 steps.extend(
                     ((me.role, me.term) == (Role::Candidate, term) && has_won()).then_some(Step::Win { who }),
                 );
@@ -149,7 +168,11 @@ impl Group {
                     .iter()
                     .any(|it| has(self.roster(*it).group_members, replica));
                 if is_member && !state.holds(me.end, reign.at(index)) {
-                    steps.push(Step::Accept { who, term: reign.term, index });
+                    let term = reign.term;
+                    steps.push(Step::Accept { who, term, index });
+                    if state.is_led(reign) && self.has_news_for(state, who, reign.leader.into()) {
+                        steps.push(Step::AcceptUnheard { who, term, index });
+                    }
                 }
             }
         }
@@ -182,8 +205,12 @@ impl Group {
         if is_settled && state.spent.changes < self.bounds.changes {
             let next = self.roster(since_commit[0]).next.iter();
             let replica = self.replica_of(state, who);
-            let keeping_itself =
-                next.filter(|roster| has(self.rosters[usize::from(**roster)].voters, replica));
+            let (me, was_demoted) =
+                (Some(group_member(replica)), self.roster(since_commit[0]).members.demoted);
+            let keeping_itself = next.filter(|roster| {
+                let Roster { voters, members, .. } = &self.rosters[usize::from(**roster)];
+                has(*voters, replica) && (members.demoted != me || was_demoted == me)
+            });
             steps.extend(keeping_itself.map(|&roster| Step::Propose { who, roster }));
         }
     }
@@ -259,7 +286,7 @@ impl Group {
         state.replicas[who].end = reign.end();
     }
 
-    fn accept(&self, state: &mut State, who: Who, term: u8, index: u8) {
+    fn accept(&self, state: &mut State, who: Who, term: u8, index: u8, is_heard: bool) {
         if self.appends_teach(state, who, term, index) {
             self.teach(state, who);
             if state.is_superseded(who) {
@@ -267,7 +294,11 @@ impl Group {
             }
         }
         let (end, leader) = (state.reign(term).at(index), Who::from(state.reign(term).leader));
-        if end.term == term && self.heeds(state, leader, who) {
+        if is_heard && end.term == term && self.heeds(state, leader, who) {
+            if state.is_led(state.reign(term)) && acknowledges_with_vector(&self.in_force(state, end).members)
+            {
+                self.pass_on_starts(state, who, leader);
+            }
             let is_news =
                 !state.replicas[leader].knows_successor && self.acknowledgement_teaches(state, who, end);
             let reign = state.reign_mut(term);
@@ -298,7 +329,8 @@ impl Group {
                     self.processes(state).filter(|who| reach(*who) >= index).map(|who| 1 << who).sum(),
                 )
             };
-            let is_majority = &self.roster(reign.log[reign.log.len() - 1]).is_majority;
+            let is_majority =
+                self.majorities(state, reign.leader.into(), self.roster(reign.log[reign.log.len() - 1]));
             let mut open = reign.commit + 1..=reign.end().index;
             let commit =
                 open.rfind(|index| reign.at(*index).term == reign.term && is_majority[holders(*index)]);
@@ -334,6 +366,7 @@ impl Model for Group {
             spent: Spent::default(),
             unmended: 0,
             superseded: None,
+            reinstating: 0,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -347,6 +380,11 @@ impl Model for Group {
             if let Some(floor) = me.floor {
                 self.election_steps(state, who, floor, steps);
                 self.follower_steps(state, who, steps);
+                let may_be_told =
+                    self.bounds.reinstates && !has(state.reinstating, who) && state.unmended == 0;
+                if may_be_told && me.end.index > 0 && self.in_force(state, me.end).members.demoted.is_some() {
+                    steps.push(Step::Reinstate { who });
+                }
                 if self.bounds.copies && me.role != Role::Leader {
                     self.copy_steps(state, who, steps);
                 }
@@ -363,6 +401,10 @@ impl Model for Group {
         match step {
             Step::Campaign { who, term } => Self::campaign(&mut state, who, term),
             Step::Vote { who, term, candidate } => {
+                self.pass_on_starts(&mut state, who, candidate.into());
+                if state.replicas[who].knows_successor && self.passes_on_starts() {
+                    self.teach(&mut state, candidate.into());
+                }
                 let me = &mut state.replicas[who];
                 (me.term, me.has_voted, me.role) = (term, true, Role::Follower);
                 state
@@ -380,7 +422,14 @@ impl Model for Group {
                 state.spent.changes += 1;
                 self.append(&mut state, who, Some(roster));
             }
-            Step::Accept { who, term, index } => self.accept(&mut state, who, term, index),
+            Step::Accept { who, term, index } => self.accept(&mut state, who, term, index, true),
+            Step::AcceptUnheard { who, term, index } => self.accept(&mut state, who, term, index, false),
+            Step::Reinstate { who } => {
+                state.reinstating |= 1 << who;
+                if !self.bounds.has(Flaw::KeepsVotesAtReinstatement) {
+                    state.replicas[who].role = Role::Follower;
+                }
+            }
             Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,
             Step::Lose { machine, kept, is_noticed } => self.lose(&mut state, machine, kept, is_noticed),
             Step::Replace { who, kept, is_noticed } => self.replace(&mut state, who, kept, is_noticed),
@@ -436,7 +485,7 @@ fn nothing_lost(_: &Group, state: &State) -> bool {
 fn spare_machine(group: &Group, state: &State) -> bool {
     let all: Set = (1 << group.everyone().len()) - 1;
     state.reigns.iter().all(|reign| {
-        let is_majority = &group.roster(reign.log[reign.log.len() - 1]).is_majority;
+        let is_majority = &group.roster(reign.log[reign.log.len() - 1]).is_plain_majority;
         group.bounds.machines.iter().all(|machine| is_majority[usize::from(all - group.on_machine(*machine))])
     })
 }

@@ -2,11 +2,11 @@
 
 use crate::bounds::{Bounds, Flaw, Sequel};
 use std::ops::Range;
-use zonedb_consensus::members::Beliefs;
+use zonedb_consensus::members::{Beliefs, next, next_for_absence};
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_model::{NodeId, ReplicaId};
 
-/// A replica, counted from 0. The first three are the founders.
+/// A replica, counted from 0. The first are the founders.
 pub type Who = usize;
 /// Replicas, as bits.
 pub type Set = u8;
@@ -29,6 +29,8 @@ pub struct Roster {
     pub group_members: Set,
     /// For each `Set`.
     pub is_majority: Vec<bool>,
+    /// The same if the demoted voter counts.
+    pub is_plain_majority: Vec<bool>,
     /// The rosters that may be proposed after it.
     pub next: Vec<u8>,
     /// The moves are done.
@@ -39,7 +41,7 @@ pub struct Roster {
 
 /// The voters that the map wants, one list after another.
 fn wishes(bounds: &Bounds) -> Vec<Range<Who>> {
-    let last = bounds.machines.len() - 3..bounds.machines.len();
+    let last = bounds.machines.len() - bounds.voters..bounds.machines.len();
     match bounds.sequel {
         None => vec![last],
         Some(Sequel::SecondMove) => vec![1..4, last],
@@ -50,8 +52,10 @@ fn wishes(bounds: &Bounds) -> Vec<Range<Who>> {
 /// The first has the founders as voters, and the others that are wanted at first as learners.
 pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
     let (count, wishes) = (bounds.machines.len(), wishes(bounds));
-    let (voters, learners) =
-        ((0..3).map(group_member).collect(), (3..wishes[0].end).map(group_member).collect());
+    let (voters, learners) = (
+        (0..bounds.voters).map(group_member).collect(),
+        (bounds.voters..wishes[0].end).map(group_member).collect(),
+    );
     let (mut found, mut rosters) =
         (vec![(0, Members { voters, learners, ..Members::default() })], Vec::new());
     while let Some((wish, members)) = found.get(rosters.len()).cloned() {
@@ -70,12 +74,14 @@ pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
         let is_mapped = is_last || is_done && bounds.sequel == Some(Sequel::SecondMove);
         let counted =
             Members { swap: members.swap.filter(|_| !bounds.has(Flaw::FourVoters)), ..members.clone() };
+        let majorities = |members: &Members| {
+            (0..1 << count).map(|set| members.has_majority(|it| has(set, who(it)))).collect()
+        };
         rosters.push(Roster {
             voters: members.voters.iter().map(|group_member| 1 << who(*group_member)).sum(),
             group_members: members.group_members().map(|group_member| 1 << who(group_member)).sum(),
-            is_majority: (0..1 << count)
-                .map(|set| counted.has_majority(|group_member| has(set, who(group_member))))
-                .collect(),
+            is_majority: majorities(&counted),
+            is_plain_majority: majorities(&counted.with_demoted(None)),
             next,
             is_last,
             retired: is_mapped.then(|| retired.map(|who| 1 << who).sum()),
@@ -92,11 +98,20 @@ fn successors(members: &Members, wanted: &[GroupMember], bounds: &Bounds) -> Vec
         let beliefs = Beliefs {
             is_following: &|group_member| has(following, who(group_member)),
             is_ready: &|group_member| has(following & ready, who(group_member)),
+            is_absent: &|it| !has(following, who(it)) && bounds.absent.contains(&who(it)),
+            is_present: &|it| has(following, who(it)),
             share_a_machine: &|one, other| bounds.machines[who(one)] == bounds.machines[who(other)],
         };
-        all.extend(
-            zonedb_consensus::members::next(members, wanted, &beliefs).filter(|next| !all.contains(next)),
-        );
+        let mut for_absence = next_for_absence(members, &beliefs);
+        if let Some(nominated) =
+            for_absence.as_mut().filter(|it| it.nominee.is_some() && it.nominee == it.demoted)
+            && bounds.has(Flaw::PromotesWithoutNomination)
+        {
+            *nominated = nominated.with_demoted(None);
+        }
+        for successor in [for_absence, next(members, wanted, &beliefs)] {
+            all.extend(successor.filter(|it| !all.contains(it)));
+        }
     }
     all
 }

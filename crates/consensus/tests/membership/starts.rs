@@ -5,7 +5,7 @@ use crate::model::{Group, Step};
 use crate::rosters::{Roster, Set, Who, group_member, has, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
-use zonedb_consensus::hearing::{Hearing, Outlook};
+use zonedb_consensus::hearing::{Hearing, Outlook, OwnDisk};
 use zonedb_format::members::Members;
 use zonedb_format::replication::{DiskState, RecoveryResponse};
 
@@ -60,6 +60,11 @@ impl Group {
 
     fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
         let victims = self.victims(state, machine);
+        // Beside a demoted voter, a replaced process that runs on is itself an old disk that nobody else may know of.
+        let has_old_process = state.superseded.is_some_and(|it| !state.replicas[Who::from(it)].has_stopped());
+        let may_go_unnoticed = self.bounds.unnoticed
+            && state.reinstating == 0
+            && (self.bounds.absent.is_empty() || !has_old_process);
         let is_elsewhere = |who| !has(self.on_machine(machine), self.replica_of(state, who));
         let are_others_mended =
             !self.processes(state).any(|who| has(state.unmended, who) && is_elsewhere(who));
@@ -71,7 +76,7 @@ impl Group {
             let (first, second) = (lengths.next().unwrap_or(0), lengths.next().unwrap_or(0));
             for kept in (0..=first).flat_map(|first| (0..=second).map(move |second| [first, second])) {
                 steps.push(Step::Lose { machine, kept, is_noticed: self.bounds.doubts });
-                if self.bounds.unnoticed && are_others_mended && kept != [0; 2] {
+                if may_go_unnoticed && are_others_mended && kept != [0; 2] {
                     steps.push(Step::Lose { machine, kept, is_noticed: false });
                 }
             }
@@ -84,7 +89,7 @@ impl Group {
                     kept,
                     is_noticed: self.bounds.doubts,
                 }));
-                if self.bounds.unnoticed && are_others_mended {
+                if may_go_unnoticed && are_others_mended {
                     steps.extend((1..=most).map(|kept| Step::Replace { who, kept, is_noticed: false }));
                 }
             }
@@ -136,7 +141,8 @@ impl Group {
     pub fn note_mended(&self, state: &mut State) {
         for who in self.processes(state) {
             let Replica { floor, end, .. } = state.replicas[who];
-            let still_matters = state.spent.losses < self.bounds.losses || self.bounds.waivers;
+            let still_matters =
+                state.spent.losses < self.bounds.losses || self.bounds.waivers || self.bounds.reinstates;
             let has_caught_up = floor.is_some_and(|floor| end >= floor.max(state.committed()));
             if !still_matters || has_caught_up || state.replicas[who].has_stopped() {
                 // A successor that has caught up also makes up for the process that it has replaced.
@@ -183,7 +189,8 @@ impl Group {
             let is_last = state.log(end)[usize::from(index)..].iter().all(|it| it.roster == entry.roster);
             let is_committed =
                 state.holds(state.committed(), End { term: entry.term, index }) && !(forgets && is_last);
-            if is_committed || self.bounds.has(Flaw::NewestMembershipOnly) {
+            let is_trusted = members.demoted.is_some() && self.bounds.has(Flaw::TrustsUncommittedDemotion);
+            if is_committed || is_trusted || self.bounds.has(Flaw::NewestMembershipOnly) {
                 recovery_response.settled = members;
             } else {
                 recovery_response.proposed.push(members);
@@ -192,6 +199,14 @@ impl Group {
         let last = recovery_response.proposed.last().unwrap_or(&recovery_response.settled);
         if self.bounds.has(Flaw::IgnoresLearners) && last.learners.contains(&group_member(witness)) {
             return RecoveryResponse { term: recovery_response.term, disk, ..RecoveryResponse::default() };
+        }
+        let is_demoted = |members: &Members| members.demoted == Some(group_member(witness));
+        let is_settled =
+            self.bounds.has(Flaw::DemotedIsLearnerOnceCommitted) && is_demoted(&recovery_response.settled);
+        if is_demoted(last) && (self.bounds.has(Flaw::DemotedIsLearner) || is_settled) {
+            recovery_response.proposed.pop();
+            recovery_response.proposed.push(std::mem::take(&mut recovery_response.settled));
+            recovery_response.end = Default::default();
         }
         recovery_response
     }
@@ -262,27 +277,37 @@ impl Group {
         let is_beside = |group_member| bounds.machines[who(group_member)] == bounds.machines[me];
         let is_retired =
             &|group_member| mapped.and_then(|it| it.retired).is_some_and(|it| has(it, who(group_member)));
+        let disk = match is_doubted {
+            _ if bounds.has(Flaw::StartsOnDoubtedMajority) => OwnDisk::VouchedFor,
+            true if bounds.has(Flaw::DoubtedExcusesDemoted) => OwnDisk::Unproven,
+            true => OwnDisk::Doubted,
+            false if waives || bounds.has(Flaw::VouchesForItself) => OwnDisk::VouchedFor,
+            false => OwnDisk::Unproven,
+        };
         let outlook = Outlook {
             me: group_member(me),
-            is_doubted: is_doubted && !bounds.has(Flaw::StartsOnDoubtedMajority),
+            disk,
+            are_others_vouched_for: waives || bounds.has(Flaw::TrustsDemotedWitness),
             founders: None,
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
             is_waived: &|_| waives,
-            is_written_off: &|_| {
-                waives || bounds.has(Flaw::VouchesForItself) || bounds.has(Flaw::StartsOnDoubtedMajority)
-            },
             is_beside: &|group_member| is_beside(group_member) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
             && hearing.sum().settled.voters.iter().copied().any(is_retired);
-        let is_enough = hearing.is_enough(&outlook) && !waits || bounds.has(Flaw::NoHearing);
+        let is_undoubted = |it| hearing.has_heard(it) && !hearing.is_doubted(it);
+        let trusts_a_majority =
+            bounds.has(Flaw::TrustsOneUndoubtedDisk) && hearing.sum().settled.has_majority(is_undoubted);
+        let is_enough =
+            hearing.is_enough(&outlook) && !waits || trusts_a_majority || bounds.has(Flaw::NoHearing);
         (is_enough, waives && hearing.rests_on_a_word(&outlook))
     }
 
     /// Suppose that the map learns that the moves have ended, and that all power fails before any disk has that news.
+    /// Beside a doubted disk, that rightly waits for an operator.
     pub fn comes_back(&self, state: &State) -> bool {
-        if !self.bounds.forgets_commits {
+        if !self.bounds.forgets_commits || state.replicas.iter().any(|it| it.is_doubted) {
             return true;
         }
         let mapped = self.in_force(state, state.committed());

@@ -71,7 +71,7 @@ pub struct Reign {
     pub log: Arc<[Entry]>,
     /// 0 until it has committed an entry of its own.
     pub commit: u8,
-    /// How far each has ever said that it has synced, if that is beyond `commit`. It is never taken back.
+    /// How far each has ever said that it has synced, if that is beyond `commit`. Only news of a later start takes it back.
     pub acknowledged: [u8; REPLICAS_MAX],
     /// How much of the log is on the leader's own disk.
     pub synced: u8,
@@ -111,6 +111,8 @@ pub struct State {
     pub unmended: Set,
     /// The process that has been replaced while it ran.
     pub superseded: Option<u8>,
+    /// The processes that count a demoted voter like any other, by an operator's word.
+    pub reinstating: Set,
 }
 
 /// How much of each bound has been used.

@@ -6,12 +6,16 @@
 //!
 //! A successor that is not doubted hears each witness only once. So where a clone can go unnoticed, the vectors also name the
 //! processes that have started on a lost disk, and have thereby forgotten their promise to ignore the superseded one.
+//!
+//! They also name those processes where a replica can start without a word to its leader or its candidate. That one learns of the
+//! start from another's acknowledgement or ballot, and drops the earlier process's.
 
 use crate::bounds::Flaw;
 use crate::model::Group;
 use crate::rosters::{Set, Who, group_member, has};
-use crate::state::{End, Replica, State};
+use crate::state::{End, REPLICAS_MAX, Replica, State};
 use std::sync::Arc;
+use zonedb_consensus::hearing::acknowledges_with_vector;
 
 impl Group {
     /// The place of the successor.
@@ -53,11 +57,44 @@ impl Group {
         {
             Arc::make_mut(hearing).forget(group_member(superseded.into()).node);
         }
+        self.drop_votes(state, who, 1 << superseded);
+    }
+
+    /// `counter` no longer counts the acknowledgements and ballots of these processes.
+    fn drop_votes(&self, state: &mut State, counter: Who, processes: Set) {
+        let processes = if self.bounds.skips_voters() { processes & !(1 << counter) } else { return };
+        for reign in state.reigns.iter_mut().filter(|it| Who::from(it.leader) == counter) {
+            for process in (0..REPLICAS_MAX).filter(|it| has(processes, *it)) {
+                (reign.acknowledged[process], reign.informing[process]) = (0, 0);
+            }
+        }
+        let requests = state.vote_requests.iter_mut().filter(|it| Who::from(it.candidate) == counter);
+        requests.for_each(|it| it.ballots &= !processes);
+    }
+
+    pub fn passes_on_starts(&self) -> bool {
+        self.bounds.skips_voters() && !self.bounds.has(Flaw::NoVectorWithVotes)
+    }
+
+    /// Whether `sender` knows of a third replica's start that `receiver` does not.
+    pub fn has_news_for(&self, state: &State, sender: Who, receiver: Who) -> bool {
+        let [theirs, mine] = [sender, receiver].map(|it| state.replicas[it].crash_vector);
+        let is_third = |it: &Who| [sender, receiver].iter().all(|one| self.replica_of(state, *one) != *it);
+        self.passes_on_starts() && self.everyone().filter(is_third).any(|it| theirs[it] > mine[it])
+    }
+
+    /// An acknowledgement or a ballot comes with its sender's vector.
+    pub fn pass_on_starts(&self, state: &mut State, sender: Who, receiver: Who) {
+        if self.passes_on_starts() {
+            self.take_vector(state, sender, receiver);
+        }
     }
 
     /// `who` has just started on a lost disk.
     pub fn number_start(&self, state: &mut State, who: Who) {
-        if self.bounds.twins && self.bounds.unnoticed && !self.bounds.has(Flaw::KeepsAnswerOfLostDisk) {
+        let has_clones =
+            self.bounds.twins && self.bounds.unnoticed && !self.bounds.has(Flaw::KeepsAnswerOfLostDisk);
+        if has_clones || self.bounds.skips_voters() {
             let replica = self.replica_of(state, who);
             state.replicas[who].crash_vector[replica] = state.spent.losses + 1;
         }
@@ -67,18 +104,25 @@ impl Group {
     pub fn exchange_crash_vectors(&self, state: &mut State, listener: Who, witness: Who) {
         let asker = self.replica_of(state, listener);
         let start = state.replicas[listener].crash_vector[asker];
-        Self::learn_of_start(&mut state.replicas[witness], asker, start);
-        let theirs = state.replicas[witness].crash_vector;
-        for replica in self.everyone().filter(|replica| *replica != asker) {
-            Self::learn_of_start(&mut state.replicas[listener], replica, theirs[replica]);
+        self.learn_of_start(state, witness, asker, start);
+        self.take_vector(state, witness, listener);
+    }
+
+    fn take_vector(&self, state: &mut State, sender: Who, receiver: Who) {
+        let (theirs, own) = (state.replicas[sender].crash_vector, self.replica_of(state, receiver));
+        for replica in self.everyone().filter(|replica| *replica != own) {
+            self.learn_of_start(state, receiver, replica, theirs[replica]);
         }
     }
 
-    /// However it learns of a later process, it drops the earlier one's answer, as the server's `Claimant::learn` does.
-    fn learn_of_start(me: &mut Replica, replica: Who, start: u8) {
+    /// However it learns of a later process, it drops what the earlier one said, as the server's `Claimant::learn` does.
+    fn learn_of_start(&self, state: &mut State, who: Who, replica: Who, start: u8) {
+        let me = &mut state.replicas[who];
         if start > me.crash_vector[replica] {
             me.crash_vector[replica] = start;
             me.hearing.iter_mut().for_each(|it| Arc::make_mut(it).forget(group_member(replica).node));
+            let processes = self.processes(state).filter(|it| self.replica_of(state, *it) == replica);
+            self.drop_votes(state, who, processes.map(|it| 1 << it).sum());
         }
     }
 
@@ -100,7 +144,7 @@ impl Group {
     pub fn acknowledgement_teaches(&self, state: &State, who: Who, end: End) -> bool {
         !self.bounds.has(Flaw::NoVectorWithAcknowledgement)
             && state.replicas[who].knows_successor
-            && self.in_force(state, end).members.nominee.is_some()
+            && acknowledges_with_vector(&self.in_force(state, end).members)
     }
 
     /// The leader of `term` reads the acknowledgements that come with the news.

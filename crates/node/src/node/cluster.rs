@@ -381,18 +381,8 @@ impl Node {
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
-            Order::Override { mut without } => {
-                without.retain(|node| *node != self.context.me());
-                // Of a node that runs, only the disk is written off. A stored name could come back with an old disk.
-                let peers = &self.context.peers;
-                let away = without.iter().copied().filter(|it| !peers.is_up(*it) || !peers.is_in_touch(*it));
-                self.context.trust.waive(away);
-                self.context.trust.store(&mut self.context.writes);
-                self.replicas.iter_mut().for_each(|replica| replica.consensus.write_off(&without));
-                self.roll_call.stop_waiting_for(&without);
-                self.replicas.rouse_all(self.context.now);
-                Response::Done { map_version: self.context.atlas.version() }
-            }
+            Order::Override { without } => self.stop_waiting_for(without, false),
+            Order::OverrideForGood { without } => self.stop_waiting_for(without, true),
             Order::Directory(order)
                 if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
                     && let Some(answer) = directory.answer_from_commands(&order) =>
@@ -407,6 +397,19 @@ impl Node {
             }
         };
         self.context.send(from, Message::Response { ticket, response });
+    }
+
+    fn stop_waiting_for(&mut self, lost: Vec<NodeId>, is_for_good: bool) -> Response {
+        self.context.name_as_away(&lost);
+        for replica in self.replicas.iter_mut() {
+            replica.drive(&mut self.context, |consensus, host| consensus.go_on_without(host, &lost));
+            if is_for_good {
+                replica.consensus.give_up(&lost);
+            }
+        }
+        self.roll_call.stop_waiting_for(&lost);
+        self.replicas.rouse_all(self.context.now);
+        Response::Done { map_version: self.context.atlas.version() }
     }
 
     pub(super) fn on_found(&mut self, map: Map) -> Response {

@@ -70,7 +70,7 @@ impl DiskJudge<'_> {
         let (answer, doubt) = self.context.trust.exchange(from, header.versions, &mut self.context.writes);
         // One that hears nothing from this node would never answer it, and so stays named.
         if header.versions.heard.is_some() && self.context.peers.hears_me(from, header) {
-            self.context.trust.end_waiver(from);
+            self.context.named.remove(&from);
             // A newer map may name more nodes to ask.
             if header.map_version <= self.context.atlas.version() {
                 self.context.trust.check.unanswered.remove(&from);

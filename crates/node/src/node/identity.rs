@@ -7,8 +7,6 @@
 //! - Any other process first probes. It stops if anyone has heard from the node meanwhile.
 //! - A process that learns of a greater incarnation stops, if the news comes from a node that had accepted it.
 //!   Otherwise the other may only be an earlier start that its disk has forgotten, and it tries to take the id again.
-//! - A process that `zonedb stop-waiting` has named, although it was running, goes on as a new incarnation. So it must hear
-//!   every voter, as if it had restarted, and they can all tell an old disk that the name is out of date.
 
 use super::Node;
 use super::disk_judge::DiskJudge;
@@ -447,15 +445,6 @@ impl Claimant<'_> {
                 }
             }
             (Fencing::Superseded(by), Peer::Node(from), State::Holding) => self.learn_own(from, by),
-            (Fencing::Named(named), Peer::Node(_), State::Holding)
-                if named == self.context.peers.badge.incarnation =>
-            {
-                tracing::warn!(
-                    "`zonedb stop-waiting` has named this node, so it starts again as after a restart"
-                );
-                self.drop_promises();
-                self.take_id(named, 0);
-            }
             (Fencing::Vacated(vacated), Peer::Node(_), State::Holding) => self.on_vacated(from, vacated),
             (Fencing::Returned(nodes), Peer::Node(_), State::Holding) => {
                 self.forget_vacated(|_, node| nodes.contains(&node))
@@ -476,27 +465,15 @@ impl Claimant<'_> {
         if incarnation != Incarnation::default() {
             self.context.incarnations.set_heard(from, self.context.now);
         }
-        let must_start_again = self.context.trust.is_waived(from) && self.shares_a_group_with(from);
-        if must_start_again {
-            self.context.send(Peer::Node(from), Message::Fencing(Fencing::Named(incarnation)));
-        }
-        !must_start_again
-    }
-
-    fn shares_a_group_with(&self, other: NodeId) -> bool {
-        let both = [self.context.me(), other];
-        self.context
-            .map()
-            .groups()
-            .any(|(_, it)| both.iter().all(|node| it.nodes().any(|held| held == *node)))
+        true
     }
 
     fn learn(&mut self, node: NodeId, incarnation: Incarnation) -> Ordering {
         let order = self.context.incarnations.learn(node, incarnation, self.context.writes.next_id());
         if order.is_gt() {
-            // What an earlier process told a starting replica does not cover what the later one may have done.
-            self.replicas.iter_mut().for_each(|replica| replica.consensus.forget_answer_of(node));
-            self.context.trust.end_waiver(node);
+            // What an earlier process said does not cover what the later one may have done.
+            self.replicas.iter_mut().for_each(|replica| replica.consensus.forget_word_of(node));
+            self.context.named.remove(&node);
             // A node that was away when the rest of the cluster moved has come back where it was.
             let is_back = |(other, address): &(NodeId, String)| {
                 *other == node && Incarnation::hash(address) == incarnation.address

@@ -31,7 +31,7 @@ use zonedb_format::feed::Outline;
 use zonedb_format::map::{Atlas, Map};
 use zonedb_format::operator::{Disk, Order, Response, Role, Stall};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::Health;
+use zonedb_format::replication::{Health, Item};
 use zonedb_format::request::{Ask, Decline, Presence, Request};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::logic::LoadLogic;
@@ -45,6 +45,8 @@ const TICK: Duration = Duration::from_millis(50);
 
 const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
 const HANDOVERS_PER_TICK: usize = 8;
+/// At this pace, the writer of 2,000 zones demotes a machine in all of them within an orderly stop.
+const DEMOTIONS_PER_TICK: usize = 64;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
@@ -297,7 +299,7 @@ impl Node {
         self.begin_shutdown(now);
     }
 
-    /// Hands over writers, and sends readers elsewhere.
+    /// Hands over writers, has voters that are down demoted, and sends readers elsewhere.
     pub fn begin_shutdown(&mut self, now: Moment) {
         self.context.set_time(now);
         self.stopping_since.get_or_insert(now);
@@ -316,6 +318,7 @@ impl Node {
     pub fn inherit(&mut self, earlier: &Self) {
         self.claimant().inherit(earlier);
         self.context.trust.inherit(&earlier.context.trust);
+        self.context.named.clone_from(&earlier.context.named);
         self.context.peers.clock.inherit(&earlier.context.peers.clock);
         self.context.with_time(|time| time.inherit(&earlier.context.time));
     }
@@ -385,6 +388,7 @@ impl Node {
         self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
         node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
         node.budgets.handovers = HANDOVERS_PER_TICK;
+        node.budgets.demotions = DEMOTIONS_PER_TICK;
         let last_tick = std::mem::replace(&mut self.last_tick, now);
         node.writes.watch(now, last_tick);
         if !self.stopped && self.replicas.iter().next().is_some() {
@@ -427,9 +431,13 @@ impl Node {
     fn judge_health(&mut self) {
         let node = &mut self.context;
         if let Some(stopping) = self.stopping_since.map(|since| node.now - since) {
+            let awaited = BTreeSet::from_iter(self.replicas.iter().flat_map(|it| it.demoters_to_await(node)));
+            awaited.iter().for_each(|other| node.post(*other, Item::Stopping));
             let handed_over =
                 || node.health() >= Health::Unwell && !self.replicas.iter().any(Replica::is_handing_over);
-            if !self.stopped && (stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over()) {
+            if !self.stopped
+                && (stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over() && awaited.is_empty())
+            {
                 self.stopped = true;
                 node.trust.store_news(&mut node.writes);
             }

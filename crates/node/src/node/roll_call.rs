@@ -65,7 +65,7 @@ impl RollCall {
         }
         let RollCall { answers, waived, .. } = self;
         let is_left_out = |other: NodeId| {
-            waived.contains(&other) && node.trust.is_waived(other) && !node.peers.is_in_touch(other)
+            waived.contains(&other) && node.named.contains(&other) && !node.peers.is_in_touch(other)
         };
         let holders = other_holders(node).into_iter();
         holders.filter(|other| !answers.contains_key(other) && !is_left_out(*other)).collect()

@@ -240,6 +240,8 @@ impl Node {
                 )
             }
             Item::Preload(game) => self.games.preload(&self.context, sender, &game),
+            Item::Stopping => self.context.peers.on_stopping(sender),
+            Item::Named(names) => self.context.on_names(names),
             Item::WholeDiskHeard(version) => self.disk_judge().on_whole_disk_heard(version),
             Item::CaughtUp(version, groups) => self.context.trust.on_caught_up(sender, version, groups),
             Item::CaughtUpHeard(version, group) => self.disk_judge().on_caught_up_heard(version, group),
@@ -296,6 +298,7 @@ impl Node {
                 return;
             }
             self.disk_judge().tell_of_later_disks(from.node, group);
+            self.context.pass_on_names(from.node);
         }
         if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
             self.replicas.give(group, self.context.now, |replica| {

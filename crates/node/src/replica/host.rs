@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonedb_consensus::{Consensus, Host, Output, View, WriteId};
 use zonedb_format::map::{Map, Placement};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{DiskVersion, Health, Item};
+use zonedb_format::replication::{DiskVersion, Health, Item, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, ReplicaId};
 
 /// `N` is a shared or a mutable reference to the node.
@@ -57,7 +57,15 @@ impl Replica {
         let group = self.group;
         match output {
             Output::Send { to, message, needs_crash_vector, is_urgent } => {
-                let vector = if needs_crash_vector { node.incarnations.vector() } else { Vec::new() };
+                let vector = match message {
+                    _ if !needs_crash_vector => Vec::new(),
+                    // Acknowledgements are many, so they name only the group's nodes.
+                    ReplicaMessage::Appended { .. } => {
+                        let members = self.log().members().group_members();
+                        members.filter_map(|it| Some((it.node, node.incarnations.of(it.node)?))).collect()
+                    }
+                    _ => node.incarnations.vector(),
+                };
                 let item = Item::ReplicaMessage {
                     group,
                     from: self.id,
@@ -175,11 +183,7 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
     }
 
     fn is_waived(&self, node: NodeId) -> bool {
-        self.node.trust.is_waived(node)
-    }
-
-    fn was_told(&self, node: NodeId) -> bool {
-        self.node.trust.was_told(node)
+        self.node.named.contains(&node)
     }
 
     fn first_version(&self) -> DiskVersion {

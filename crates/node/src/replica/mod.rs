@@ -220,6 +220,7 @@ impl Replica {
     }
 
     pub fn role(&self) -> Role {
+        let is_demoted = self.log().members().demoted.is_some_and(|it| it.replica == self.id);
         if !self.has_started() {
             Role::Starting
         } else if self.writer.is_some() || self.planner.is_some() {
@@ -228,7 +229,7 @@ impl Replica {
             Role::CatchingUp
         } else if self.leader().is_none() || self.consensus.is_leader() {
             Role::Electing
-        } else if self.caught_up && self.consensus.is_catch_up_durable() {
+        } else if self.caught_up && self.consensus.is_catch_up_durable() && !is_demoted {
             Role::Follower
         } else {
             Role::CatchingUp

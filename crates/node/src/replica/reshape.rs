@@ -1,15 +1,15 @@
 //! Brings a group's members and writer in line with the map, one step at a time, and moves a writer off a node
-//! that is unwell or whose clock is not confirmed.
+//! that is unwell or whose clock is not confirmed. It also demotes a voter that is gone, and promotes it on its return.
 
 use super::Replica;
 use crate::context::NodeContext;
 use std::time::Duration;
 use zonedb_consensus::Consensus;
-use zonedb_consensus::members::Beliefs;
+use zonedb_consensus::members::{self, Beliefs};
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::record::Payload;
 use zonedb_format::replication::Health;
-use zonedb_model::{ReplicaId, rare};
+use zonedb_model::{NodeId, ReplicaId, rare};
 
 /// A follower is level enough to be promoted, or to take over, if it lacks no more committed entries than this,
 const LAG_MAX: u64 = 64;
@@ -42,7 +42,20 @@ impl Followers<'_> {
             || node.peers.is_up(group_member.node) && self.consensus.lag_of(group_member).is_some()
     }
 
-    fn next_members(&self, node: &NodeContext, wanted: &[GroupMember]) -> Option<Members> {
+    /// A membership is in force at once, so one without a working majority would stop the group.
+    fn can_commit(&self, node: &NodeContext, next: &Members) -> bool {
+        self.consensus
+            .log()
+            .electorate(next)
+            .has_majority(|it| it.replica == self.leader || self.is_fit(node, it))
+    }
+
+    /// Takes a `step` from the membership in force, by what this leader believes.
+    fn next_members(
+        &self,
+        node: &NodeContext,
+        step: impl FnOnce(&Members, &Beliefs) -> Option<Members>,
+    ) -> Option<Members> {
         let members = self.consensus.log().members();
         let has_members =
             |group_member: GroupMember| self.consensus.matched(group_member) >= Some(members.index);
@@ -51,10 +64,18 @@ impl Followers<'_> {
         };
         let beliefs = Beliefs {
             is_following: &|group_member| self.is_following(node, group_member),
-            is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
+            is_present: &|it| {
+                it.replica == self.leader || node.peers.is_up(it.node) && node.peers.is_in_touch(it.node)
+            },
+            is_ready: &|it| self.is_fit(node, it) && has_members(it),
+            is_absent: &|it| {
+                let is_urgent = node.named.contains(&it.node)
+                    || members.counted().any(|it| node.peers.is_stopping(it.node));
+                node.peers.is_gone(it.node) || is_urgent && !node.peers.is_up(it.node)
+            },
             share_a_machine: &|one, other| machine(one) == machine(other),
         };
-        zonedb_consensus::members::next(members, wanted, &beliefs)
+        step(members, &beliefs)
     }
 }
 
@@ -77,7 +98,7 @@ impl Replica {
         self.is_reshaping = if (is_unwell || node.time.is_doubt_lasting()) && self.flee(node, !is_unwell) {
             true
         } else {
-            self.change_members(node) || self.restore_writer(node)
+            self.follow_absences(node) | (self.change_members(node) || self.restore_writer(node))
         };
     }
 
@@ -85,8 +106,7 @@ impl Replica {
     /// `for_its_clock` gains nothing by a transferee that may not write either.
     fn flee(&mut self, node: &mut NodeContext, for_its_clock: bool) -> bool {
         let placement = node.placement(self.group);
-        let mut voters = self.log().members().voters.clone();
-        voters.retain(|it| it.replica != self.id);
+        let mut voters = Vec::from_iter(self.log().members().counted().filter(|it| it.replica != self.id));
         let stays = |it: &GroupMember| placement.replicas.contains(&(it.replica, it.node));
         let is_well = |it: &GroupMember| node.peers.health(it.node) < Health::Unwell;
         let must_leave = !stays(&GroupMember { replica: self.id, node: node.me() });
@@ -126,8 +146,7 @@ impl Replica {
     /// Returns whether it has anything left to do.
     fn restore_writer(&mut self, node: &mut NodeContext) -> bool {
         let wanted = node.placement(self.group).writer;
-        let transferee =
-            self.log().members().voters.iter().copied().find(|group_member| group_member.node == wanted);
+        let transferee = self.log().members().counted().find(|group_member| group_member.node == wanted);
         let Some(transferee) = transferee.filter(|transferee| {
             self.followers().is_fit(node, *transferee) && node.peers.well_for(wanted) >= WELL_FOR
         }) else {
@@ -138,6 +157,61 @@ impl Replica {
             node.budgets.handovers -= 1;
         }
         true
+    }
+
+    /// Demotes a voter that is gone, or takes the next step in its return. Returns whether a step may soon be due.
+    fn follow_absences(&mut self, node: &mut NodeContext) -> bool {
+        if !self.log().proposed_members().is_empty() || node.writes.has_failed() {
+            return false;
+        }
+        let demoted = self.log().members().demoted;
+        let Some(next) = self.followers().next_members(node, members::next_for_absence) else { return false };
+        if demoted.is_none() {
+            // Until it is promoted again, the group cannot do without the others. So they must be in good order.
+            let is_well = |it: GroupMember| {
+                node.peers.health(it.node) < Health::Unwell || node.peers.is_stopping(it.node)
+            };
+            if !next.has_majority(is_well) {
+                return false;
+            }
+            if node.budgets.demotions == 0 {
+                return true;
+            }
+        }
+        if self.followers().can_commit(node, &next) {
+            match (demoted, next.demoted) {
+                (None, _) => {
+                    rare!("node: a voter was demoted");
+                    node.budgets.demotions -= 1;
+                }
+                (_, None) => rare!("node: a demoted voter was promoted"),
+                _ => {}
+            }
+            tracing::debug!(group = %self.group, members = ?next, "following a voter's absence");
+            self.propose_members(node, next);
+        }
+        true
+    }
+
+    /// For a node that is stopping: the nodes that could still demote a voter that is down, so that this replica can restart.
+    pub fn demoters_to_await(&self, node: &NodeContext) -> Vec<NodeId> {
+        let members = self.log().settled_members();
+        let is_well = |it: &GroupMember| node.peers.health(it.node) < Health::Unwell;
+        let is_wanted = members.demoted.is_none()
+            && members.can_demote()
+            && members.counted().any(|it| !node.peers.is_up(it.node))
+            && members.has_majority(|it| it.replica == self.id || is_well(&it));
+        let is_possible = self.has_started()
+            && members.is_voter(self.id)
+            && self.consensus.leaderless_for(node.now) < DELAY_MAX
+            && node.health() != Health::Gone
+            && !node.writes.is_blocked(node.now);
+        let others = members.counted().filter(|it| it.replica != self.id && is_wanted && is_possible);
+        others.filter(is_well).map(|it| it.node).collect()
+    }
+
+    fn propose_members(&mut self, node: &mut NodeContext, next: Members) {
+        self.propose(node, &Payload::Members(Members { index: self.log().end().index + 1, ..next }));
     }
 
     /// Returns whether the members are still to be changed.
@@ -153,20 +227,14 @@ impl Replica {
         if stale_map || as_wanted || node.writes.has_failed() {
             return false;
         }
-        let (me, wanted) = (GroupMember { replica: self.id, node: node.me() }, wanted.collect::<Vec<_>>());
-        match self.followers().next_members(node, &wanted) {
+        let wanted = Vec::from_iter(wanted);
+        match self.followers().next_members(node, |now, beliefs| members::next(now, &wanted, beliefs)) {
             // A leader never removes itself: it hands over, and is removed by its transferee.
             Some(next) if !next.is_voter(self.id) => _ = self.flee(node, false),
-            // A membership is in force at once, so one without a working majority would stop the group.
-            Some(next)
-                if next.has_majority(|group_member| {
-                    group_member == me || self.followers().is_fit(node, group_member)
-                }) =>
-            {
+            Some(next) if self.followers().can_commit(node, &next) => {
                 rare!("node: a group's members changed");
-                let next = Members { index: self.log().end().index + 1, ..next };
                 tracing::info!(group = %self.group, members = ?next, "changing members");
-                self.propose(node, &Payload::Members(next));
+                self.propose_members(node, next);
             }
             _ => {}
         }

@@ -213,7 +213,7 @@ fn a_node_that_is_heard_but_hears_nothing_stays_named() {
     let [_, deaf, restarted] = rig.cast();
     rig.hosts[deaf].deaf = true;
     rig.run(ms(2000));
-    rig.order(restarted, Order::Override { without: vec![NodeId(deaf as u32)] });
+    crate::old_disks::stop_waiting(&mut rig, deaf);
     rig.run(ms(2000));
     rig.restart(restarted);
     calls_go_on(&mut rig);

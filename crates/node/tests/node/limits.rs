@@ -4,7 +4,7 @@
 use crate::clocks::{HOUR, beats, restart_with, ticking, write_on_time};
 use crate::doubts::start_in_place;
 use crate::fencing::one_zone;
-use crate::old_disks::{commit_more, stop};
+use crate::old_disks::commit_more;
 use crate::rig::ms;
 use zonedb_node::Recovered;
 
@@ -15,18 +15,6 @@ fn a_world_goes_on_after_a_power_cut_that_destroys_one_machine() {
     let mut rig = one_zone();
     rig.hosts.iter_mut().for_each(|host| host.crash());
     (0..2).for_each(|node| rig.restart(node));
-    commit_more(&mut rig);
-}
-
-/// The price of x-witnessed-clone.
-#[test]
-#[should_panic(expected = "calls commit")]
-fn a_shard_goes_on_after_an_orderly_restart_while_a_machine_is_away() {
-    let mut rig = one_zone();
-    rig.hosts[2].crash();
-    rig.run(ms(4000));
-    stop(&mut rig, 0);
-    rig.restart(0);
     commit_more(&mut rig);
 }
 

@@ -10,6 +10,7 @@ mod failover;
 mod feeds;
 mod fencing;
 mod grey;
+mod healing;
 mod isolation;
 mod leases;
 mod limits;

@@ -448,12 +448,11 @@ fn nodes_restart_in_turn_once_a_voter_that_is_away_has_been_named() {
 
 /// Bug x-witnessed-clone. The start may be that of a clone, of which the voter that is away must learn.
 #[test]
-fn an_orderly_restart_waits_for_a_voter_that_is_away() {
+fn a_restart_waits_for_a_voter_that_is_away_and_not_yet_demoted() {
     let mut rig = one_zone();
     let [stopped, _, away] = rig.cast();
     rig.hosts[away].crash();
     rig.run(ms(4000));
-    stop(&mut rig, stopped);
     rig.restart(stopped);
     rig.run(ms(5000));
     assert_eq!(rig.role(stopped), Some(Role::Starting));

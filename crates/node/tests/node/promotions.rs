@@ -129,7 +129,7 @@ fn until_sent(
     sent.take().unwrap()
 }
 
-/// Bug x-forgotten-vote. The leaver forgets its vote, and the winner its term. The other voter answers the leaver before it votes.
+/// Bug x-forgotten-vote. The leaver forgets its vote, and the candidate its term. The other voter answers the leaver before it votes.
 #[test]
 fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_writer() {
     use ReplicaMessage::{Append, Appended, Ballot, Inquiry, RecoveryResponse, VoteRequest};
@@ -175,13 +175,16 @@ fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_writer() 
         move |from, _, it| from == other && matches!(it, RecoveryResponse { .. }),
     );
     rig.deliver_late(NEW, other, request);
-    until_sent(
-        &mut rig,
-        move |from, to, _| [(NEW, other), (other, NEW)].contains(&(from, to)),
-        move |from, to, it| (from, to) == (other, NEW) && matches!(it, Appended { .. }),
-    );
+    let has_won = Rc::new(Cell::new(false));
+    let seen = has_won.clone();
+    rig.lose(move |from, to, it| {
+        seen.set(seen.get() || from == NEW && matches!(it, Append { .. }));
+        ![(NEW, other), (other, NEW)].contains(&(from, to))
+    });
+    rig.run(ms(100));
+    assert!(!has_won.get(), "the other voter's ballot has not voided the leaver's");
 
-    // It has won, and loses its disk. The old writer still hears nothing of that term.
+    // It loses its disk. The old writer still hears nothing of that term.
     rig.hosts[NEW].crash();
     rig.hosts[NEW].disk.groups.remove(&ZONE.into());
     rig.restart(NEW);
@@ -194,7 +197,7 @@ fn a_voter_that_has_forgotten_its_vote_in_a_swap_does_not_help_the_old_writer() 
         before,
         "the old writer has committed calls that a later term lacks"
     );
-    // The other voter has the winner's entry, and is the first to stand.
+    // The other voter has the later term, and is the first to stand.
     rig.lose(move |from, _, it| from != other && matches!(it, VoteRequest { .. }));
     rig.run(ms(3000));
     rig.lose_nothing();

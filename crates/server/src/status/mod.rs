@@ -21,7 +21,7 @@ use zonedb_operator::Status;
 
 /// Lists of zones are cut to this length. `--json` has them all.
 const LISTED_MAX: usize = 10;
-const STARTING: &str = "has restarted and waits to hear from every other voter";
+const STARTING: &str = "has restarted and waits to hear from other voters";
 const SILENT: &str = "is silent";
 const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those. If one is gone for good, and no \
     other node's disk has been put back to an earlier state, run `zonedb stop-waiting NODE --no-disk-was-restored`.";

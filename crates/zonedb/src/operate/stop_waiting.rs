@@ -11,9 +11,9 @@ use zonedb_server::access::Access;
 const WRITERS_WITHIN: Duration = Duration::from_secs(30);
 
 const HELP: &str = "\
-A replica that restarts asks every other voter before it takes part. This lets it go on without the nodes that you
-name, until they are heard again. A node that runs can be named only if `zonedb status` advises that, because its
-folder is empty, moved, copied or old. A replica in such a folder goes on waiting for sound ones.
+A replica that restarts asks the other voters before it takes part. This lets those that wait now go on without the
+nodes that you name. A node that runs can be named only if `zonedb status` advises that, because its folder is empty,
+moved, copied or old. A replica in such a folder goes on waiting for sound ones.
 
 The command is your word that no other node's disk has been put back to an earlier state. If one has, from a
 snapshot or a copy, the command loses the calls that only the named nodes still have, and nothing shows it.
@@ -25,6 +25,10 @@ pub struct Args {
     /// The nodes that are gone, or whose disks are: ids, addresses or machines' names.
     #[arg(required = true)]
     lost: Vec<String>,
+    /// Your word that the nodes will never start on their present folders again. A shard needs it if a demoted replica must
+    /// take their place. Empty the folders before you start those nodes, or a later restore of another disk can lose calls.
+    #[arg(long)]
+    for_good: bool,
     #[command(flatten)]
     word: super::word::Word,
     #[command(flatten)]
@@ -38,12 +42,14 @@ pub async fn run(args: Args) -> Result<()> {
     let map = operator.map().await?;
     let lost =
         args.lost.iter().map(|name| super::nodes_named(&map, name)).collect::<Result<Vec<_>>>()?.concat();
-    operator.stop_waiting_for(lost.clone()).await?;
-    let unsettled = |status: &Status| lacks_writer(status).filter(|_| cannot_start(status, &lost).is_none());
+    operator.stop_waiting_for(lost.clone(), args.for_good).await?;
+    let unsettled = |status: &Status| {
+        lacks_writer(status).filter(|_| cannot_start(status, &lost, args.for_good).is_none())
+    };
     let outcome = operator.wait_until(WRITERS_WITHIN, unsettled).await;
     super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
-    if let Some(why) =
-        outcome.map_or_else(|error| Some(error.to_string()), |status| cannot_start(&status, &lost))
+    if let Some(why) = outcome
+        .map_or_else(|error| Some(error.to_string()), |status| cannot_start(&status, &lost, args.for_good))
     {
         bail!("the nodes have taken the order, but {why}");
     }
@@ -62,12 +68,17 @@ fn lacks_writer(status: &Status) -> Option<String> {
 }
 
 /// Names a group that no order can start, and says why.
-fn cannot_start(status: &Status, lost: &[NodeId]) -> Option<String> {
+fn cannot_start(status: &Status, lost: &[NodeId], is_for_good: bool) -> Option<String> {
     status.map.groups().find_map(|(group, placement)| {
         let left = placement.nodes().filter(|node| !lost.contains(node)).count();
         let replicas = usize::from(status.map.world.replicas);
-        match status.stall(group).filter(|it| it.cause.nodes_to_write_off().is_none()) {
-            Some(stall) if matches!(stall.cause, StallCause::Doubted { .. } | StallCause::DataLost) => {
+        let stays = |cause: &StallCause| match cause {
+            StallCause::Demoted { .. } => !is_for_good,
+            StallCause::Doubted { .. } | StallCause::DataLost => cause.nodes_to_write_off().is_none(),
+            _ => false,
+        };
+        match status.stall(group) {
+            Some(stall) if stays(&stall.cause) => {
                 Some(format!("{group} goes on waiting, because it could lose calls. It {stall}"))
             }
             _ => (left * 2 <= replicas).then(|| {

@@ -153,9 +153,9 @@ async fn a_node_whose_files_are_deleted_while_another_is_away_goes_on_storing_wh
 #[tokio::test]
 async fn a_shard_whose_every_checkpoint_is_lost_waits_for_them_and_does_not_start_empty() {
     let mut cluster = filled_cluster().await;
-    // A trim is stored a moment after it is made.
+    // A trim is stored a moment after it is made. The nodes stop together, or the first would be demoted and not be waited for.
+    futures_util::future::join_all(cluster.nodes.iter_mut().map(Process::terminate)).await;
     for node in &mut cluster.nodes {
-        node.terminate().await;
         fs::rename(node.data.join("checkpoints"), node.data.with_extension("kept")).unwrap();
     }
     cluster.nodes.iter_mut().for_each(Process::start);

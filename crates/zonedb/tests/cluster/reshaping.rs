@@ -169,6 +169,31 @@ async fn shards_that_wait_for_a_lost_machine_go_on_when_it_is_named() {
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
 }
 
+#[tokio::test]
+async fn a_demoted_machine_takes_the_place_of_one_that_is_gone_for_good() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    let machine = cluster.machine(1);
+    cluster.nodes[0].kill();
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    cluster.nodes[1].kill();
+    cluster.nodes[1].start();
+    crowd.carry_on().await;
+
+    cluster.nodes[1].kill();
+    cluster.nodes[0].start();
+    crate::lost_files::wait_for_complaint(&cluster, "--no-disk-was-restored --for-good").await;
+    let refused = cluster.cli(&["stop-waiting", "--no-disk-was-restored", &machine]).await;
+    assert!(
+        !refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--for-good"),
+        "{refused:?}"
+    );
+    let accepted = cluster.cli(&["stop-waiting", "--no-disk-was-restored", "--for-good", &machine]).await;
+    assert!(accepted.status.success(), "{accepted:?}");
+    crowd.carry_on().await;
+    crowd.audit(&cluster).await;
+}
+
 /// Bugs tools-11 and leads-16. The second machine's disk is full, so nothing moves until after the undo.
 #[tokio::test]
 async fn a_drain_says_why_it_waits_and_does_not_undo_an_undo() {

@@ -109,7 +109,7 @@ async fn after_all_nodes_have_restarted_the_world_says_whom_it_waits_for() {
     };
     assert_eq!(writers().await, 0);
 
-    cluster.operator.stop_waiting_for(vec![id]).await.unwrap();
+    cluster.operator.stop_waiting_for(vec![id], false).await.unwrap();
     eventually("the other zones to write", async || (writers().await == 2).then_some(())).await;
     cluster.nodes[absent].start();
     eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;

@@ -1,0 +1,312 @@
+//! Restarts beside machines that are gone, and the demotion and return of their voters.
+
+use crate::doubts::start_in_place;
+use crate::fencing::{core, one_zone};
+use crate::names::{
+    Absence, bring_back, go_back_unnoticed, leave_an_old_disk_beside_a_lagging_one, take_away,
+};
+use crate::old_disks::{commit_more, stop, stop_waiting};
+use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_format::operator::{Order, Role, StallCause};
+use zonedb_format::replication::ReplicaMessage;
+use zonedb_model::NodeId;
+use zonedb_node::Recovered;
+use zonedb_node::trust::Trust;
+
+fn five_replicas() -> Rig {
+    Rig::new(Shape { nodes: 5, replicas: 5, columns: 1, ..Shape::default() })
+}
+
+/// For each of a node's groups, the node whose demotion it knows to have committed.
+fn demoted(rig: &Rig, node: usize) -> Vec<Option<NodeId>> {
+    core(rig, node).logs().map(|log| log.settled_members().demoted.map(|it| it.node)).collect()
+}
+
+fn has_demoted(rig: &Rig, node: usize, absent: Option<usize>) -> bool {
+    demoted(rig, node).into_iter().all(|it| it == absent.map(|it| NodeId(it as u32)))
+}
+
+fn lose_for_long(rig: &mut Rig, node: usize, absence: Absence) {
+    take_away(rig, node, absence);
+    rig.run(ms(6000));
+}
+
+#[track_caller]
+fn assert_nothing_commits(rig: &mut Rig) {
+    rig.run(ms(1000));
+    let before = rig.players.acknowledged.len();
+    rig.run(ms(8000));
+    assert_eq!(rig.players.acknowledged.len(), before, "the zone has gone on");
+}
+
+#[test]
+fn either_of_two_replicas_reboots_beside_a_dead_machine() {
+    for dead in 0..3 {
+        let mut rig = one_zone();
+        lose_for_long(&mut rig, dead, Absence::Down);
+        for node in rig.running() {
+            rig.restart(node);
+            commit_more(&mut rig);
+            stop(&mut rig, node);
+            rig.restart(node);
+            commit_more(&mut rig);
+        }
+        rig.finish();
+    }
+}
+
+/// The logical clock's roll call still waits for the dead machine.
+#[test]
+fn two_replicas_start_on_each_others_word_after_a_power_cut() {
+    let mut rig = one_zone();
+    lose_for_long(&mut rig, 2, Absence::Down);
+    (0..2).for_each(|node| rig.restart(node));
+    rig.until("both have started", ms(3000), |rig| rig.nodes_that_are(Role::Starting).is_empty());
+    stop_waiting(&mut rig, 2);
+    rig.finish();
+}
+
+/// Bug x-witnessed-clone.
+#[test]
+fn a_machine_that_has_just_died_is_demoted_before_another_stops_in_order() {
+    for (stopped, dead) in [(0, 1), (1, 2), (2, 0)] {
+        let mut rig = Rig::new(Shape::default());
+        take_away(&mut rig, dead, Absence::Down);
+        stop(&mut rig, stopped);
+        rig.restart(stopped);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_rolling_restart_demotes_nobody() {
+    let mut rig = one_zone();
+    for node in 0..3 {
+        stop(&mut rig, node);
+        rig.run(ms(2000));
+        rig.restart(node);
+        rig.until("all are ready", ms(5000), Rig::is_ready);
+    }
+    assert!(core(&rig, 0).logs().all(|log| log.members().index == 1));
+}
+
+#[test]
+fn the_writer_can_be_lost_as_soon_as_a_demoted_machine_is_ready() {
+    let mut rig = one_zone();
+    let [writer, _, returned] = rig.cast();
+    lose_for_long(&mut rig, returned, Absence::Down);
+    rig.restart(returned);
+    rig.until("it is ready", ms(5000), |rig| core(rig, returned).is_ready());
+    rig.hosts[writer].crash();
+    rig.finish();
+}
+
+#[test]
+fn five_replicas_restart_in_turn_beside_one_dead_machine_at_once_and_beside_two_later() {
+    let mut rig = five_replicas();
+    for (dead, after) in [(0, 0), (1, 7000)] {
+        rig.hosts[dead].crash();
+        rig.run(ms(after));
+        for node in rig.running() {
+            rig.restart(node);
+            rig.until("it has started", ms(2000), |rig| rig.role(node) != Some(Role::Starting));
+            commit_more(&mut rig);
+        }
+    }
+    rig.finish();
+}
+
+#[test]
+fn four_disks_of_five_start_after_a_power_cut_and_three_do_not() {
+    let mut rig = five_replicas();
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(8000));
+    assert_eq!(rig.nodes_that_are(Role::Starting), [0, 1, 2]);
+    rig.restart(3);
+    rig.until("they have started", ms(3000), |rig| rig.nodes_that_are(Role::Starting).is_empty());
+    stop_waiting(&mut rig, 4);
+    rig.finish();
+}
+
+#[test]
+fn five_replicas_outlive_a_second_fault_that_three_would_wait_after() {
+    let sequences: [fn(&mut Rig); 4] = [
+        |rig| {
+            lose_for_long(rig, 0, Absence::Down);
+            take_away(rig, 1, Absence::Down);
+            rig.restart(0);
+        },
+        |rig| {
+            rig.hosts[0].disk = Recovered::default();
+            (0..5).for_each(|node| rig.restart(node));
+        },
+        |rig| {
+            lose_for_long(rig, 0, Absence::Down);
+            start_in_place(rig, 1, Recovered::default());
+        },
+        |rig| (0..2).for_each(|node| start_in_place(rig, node, Recovered::default())),
+    ];
+    for sequence in sequences {
+        let mut rig = five_replicas();
+        sequence(&mut rig);
+        rig.finish();
+    }
+}
+
+/// A follower forgets an entry that it has acknowledged, and starts without asking the writer.
+#[test]
+fn a_writer_drops_what_a_follower_has_acknowledged_before_its_restart() {
+    let mut rig = five_replicas();
+    rig.players.active = false;
+    rig.run(ms(500));
+    let writer = rig.nodes_that_are(Role::Writer)[0];
+    let [forgetful, late, ..] = <[usize; 4]>::try_from(rig.nodes_that_are(Role::Follower)).unwrap();
+    let copy = rig.hosts[forgetful].disk.clone();
+    rig.lose(move |from, to, it| {
+        from == writer && to != forgetful && matches!(it, ReplicaMessage::Append { .. })
+    });
+    rig.players.active = true;
+    rig.run(ms(100));
+    let committed = rig.replica(writer, ZONE).unwrap().position;
+
+    let is_the_writers = move |from, to| from == writer || to == writer;
+    rig.lose(move |from, to, _| is_the_writers(from, to));
+    go_back_unnoticed(&mut rig, forgetful, copy);
+    rig.until("it has started", ms(3000), |rig| rig.role(forgetful) != Some(Role::Starting));
+    rig.lose(move |from, to, _| is_the_writers(from, to) && from != late && to != late);
+    rig.run(ms(1000));
+    assert_eq!(
+        rig.replica(writer, ZONE).unwrap().position,
+        committed,
+        "a call has committed on two disks of five"
+    );
+    rig.lose_nothing();
+    rig.finish();
+}
+
+/// The disk goes back to when the third was demoted. Its nomination is on the other disk, so they wait for it.
+#[test]
+fn an_old_disk_does_not_revive_a_demotion() {
+    for absence in [Absence::Down, Absence::Frozen] {
+        let mut rig = one_zone();
+        let cast @ [restored, behind, returned] = rig.cast();
+        lose_for_long(&mut rig, returned, absence);
+        let copy = rig.hosts[restored].disk.clone();
+        assert!(has_demoted(&rig, restored, Some(returned)));
+        bring_back(&mut rig, returned);
+        rig.until("it is promoted", ms(3000), |rig| has_demoted(rig, restored, None));
+        take_away(&mut rig, behind, absence);
+        commit_more(&mut rig);
+        leave_an_old_disk_beside_a_lagging_one(&mut rig, cast, copy, |_| {});
+        assert_eq!(rig.role(restored), Some(Role::Starting));
+        rig.players.active = true;
+        rig.restart(returned);
+        rig.finish();
+    }
+}
+
+#[test]
+fn an_empty_disk_waits_for_a_demoted_voter_and_then_for_the_operators_word() {
+    for absence in [Absence::Down, Absence::Frozen] {
+        let mut rig = one_zone();
+        lose_for_long(&mut rig, 2, absence);
+        start_in_place(&mut rig, 1, Recovered::default());
+        assert_nothing_commits(&mut rig);
+        bring_back(&mut rig, 2);
+        assert_nothing_commits(&mut rig);
+        rig.write_off(&[1]);
+        rig.finish();
+    }
+}
+
+/// The writer's last entries reach only the demoted voter, and it then loses them in a crash. They are the others' floor.
+#[test]
+fn a_demoted_voter_with_the_longest_log_is_elected() {
+    let mut rig = one_zone();
+    let [writer, other, returned] = rig.cast();
+    lose_for_long(&mut rig, returned, Absence::Frozen);
+    rig.lose(move |_, to, it| to == other && matches!(it, ReplicaMessage::Append { .. }));
+    let copy = rig.hosts[writer].disk.clone();
+    bring_back(&mut rig, returned);
+    rig.run(ms(2000));
+    rig.lose_nothing();
+    go_back_unnoticed(&mut rig, writer, copy);
+    rig.finish();
+}
+
+#[test]
+fn a_demoted_voter_takes_the_place_of_a_dead_one_only_if_that_is_gone_for_good() {
+    for absence in [Absence::Down, Absence::Frozen] {
+        let mut rig = one_zone();
+        let [survivor, dead, returned] = rig.cast();
+        lose_for_long(&mut rig, returned, absence);
+        take_away(&mut rig, dead, Absence::Down);
+        bring_back(&mut rig, returned);
+        rig.run(ms(1000));
+        stop_waiting(&mut rig, dead);
+        assert_nothing_commits(&mut rig);
+        let (demoted, without) = (NodeId(returned as u32), vec![NodeId(dead as u32)]);
+        let cause = rig.replica(survivor, ZONE).unwrap().stall.unwrap().cause;
+        assert_eq!(cause, StallCause::Demoted { demoted, absent: without.clone() });
+
+        for node in rig.running() {
+            rig.order(node, Order::OverrideForGood { without: without.clone() });
+        }
+        commit_more(&mut rig);
+        rig.until("the dead one is demoted", ms(1000), |rig| has_demoted(rig, survivor, Some(dead)));
+        rig.restart(survivor);
+        commit_more(&mut rig);
+        start_in_place(&mut rig, dead, Recovered::default());
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_demoted_voter_is_replaced_like_any_other() {
+    let mut rig = Rig::new(Shape { columns: 1, repair_after: ms(8000), ..Shape::default() });
+    let [writer, other, dead] = rig.cast();
+    let new = rig.add_node();
+    lose_for_long(&mut rig, dead, Absence::Down);
+    assert!(has_demoted(&rig, writer, Some(dead)));
+    rig.until("it is replaced", ms(20_000), |rig| {
+        rig.role(new) == Some(Role::Follower) && has_demoted(rig, writer, None)
+    });
+    rig.run(ms(500));
+    rig.hosts[other].crash();
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_keeps_freezing_is_demoted_ever_later() {
+    let mut rig = one_zone();
+    let [writer, _, starved] = rig.cast();
+    rig.players.active = false;
+    let freeze = |_| {
+        lose_for_long(&mut rig, starved, Absence::Frozen);
+        let was_demoted = demoted(&rig, writer).iter().any(Option::is_some);
+        bring_back(&mut rig, starved);
+        rig.run(ms(2000));
+        was_demoted
+    };
+    assert_eq!([0; 5].map(freeze), [true, true, false, false, false]);
+}
+
+#[test]
+fn no_name_is_stored_and_one_that_an_earlier_release_has_stored_is_ignored() {
+    let mut rig = one_zone();
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    for node in 0..2 {
+        let mut trust = Trust::restore(&rig.hosts[node].disk);
+        trust.record.waived.insert(NodeId(2));
+        rig.hosts[node].disk.apply(trust.transcribe());
+        rig.restart(node);
+    }
+    assert_nothing_commits(&mut rig);
+    stop_waiting(&mut rig, 2);
+    commit_more(&mut rig);
+    let stored =
+        zonedb_format::trust::TrustRecord::decode(rig.hosts[0].disk.trust.as_ref().unwrap()).unwrap();
+    assert!(stored.0.waived.is_empty());
+    rig.finish();
+}

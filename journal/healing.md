@@ -1,0 +1,71 @@
+# Healing without an operator
+
+**Problem.** [No disk vouches for itself](no-disk-vouches.md) bought safety with waits. On real processes with 16 zones, ten ordinary sequences that etcd 3.4 healed within 7 s left zones of release 0.4 stopped after a minute.
+With one machine of three dead, rebooting another stopped the world. But etcd lost 20 of 20 acknowledged writes after a silent rollback, where we rightly waited.
+The way out was `zonedb stop-waiting`, whose stored names an old disk could bring back ([x-revived-word](bugs/x-revived-word-old-disk-revives-a-name.md)), and whose help said that it loses no data. After a rollback it lost 36 acknowledged calls.
+
+## What no system can prevent
+
+A, B and C are a shard's replicas. Each pair of histories leaves the same disks and messages.
+
+| Harmless | Loses calls if the shard goes on | What we do |
+|---|---|---|
+| All lose power, and C is destroyed | B dies. A and C commit. C dies, and A's disk goes back to when B died | Wait for `stop-waiting` |
+| C is down. A stops, its folder is copied and adopted, and B is emptied | The same, but A and B commit between the copy and the stop | Wait for `adopt` |
+| C is demoted and dead. B is cut off for a while, and A reboots | C is demoted. B is cut off, C returns, and A and C commit. C dies, and A's disk goes back | Let A and C commit only after `--for-good` |
+
+Both commands now require `--no-disk-was-restored`. The third pair is why a reboot beside a dead machine, and a return beside one, cannot both heal. We chose the reboot, which every rolling restart needs.
+
+## The rules
+
+**Count witnesses.** A starting replica goes on once every majority that may have committed has one sound witness, or two undoubted disks of which its own may be one. With three voters that is the old rule. With five, four disks suffice.
+The writer or a candidate may now be unheard. So ballots carry the crash vector, and so do acknowledgements unless the group is three plain voters. Whoever learns of a later process drops the earlier one's votes.
+An acknowledgement names only its group's nodes. During a move, every voter that counts must still answer, because moves are short and have had the most bugs.
+
+**Demote an absent voter.** The writer commits a membership in which one voter does not count, while a majority keeps its size. It returns by a committed nomination, and then a promotion.
+
+- Its log sets a floor, so it may be the only one that can be elected. It may therefore stand, and needs the votes of a majority of the others.
+- To raft-rs it is a learner. That keeps the majority's size only for an odd number of voters, so even groups demote nobody.
+- It is stored among both the voters and the learners, which no earlier membership was. So no stored record has changed.
+- A node proposes at most 64 demotions in 50 ms, and only while the remaining majority is well. From its third absence within ten minutes, the same process is given 10, 20 and then 40 s.
+
+**Store no name.** `stop-waiting` and `adopt` set one flag in memory: this disk is its node's latest. A name excuses a voter only for a replica that has that flag. Running nodes pass names on to one that restarts, for its jury and the roll call.
+That deleted the stored names, their check by a started voter, the forced restart of a named process, and the list of written-off disks.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Trust a majority of undoubted disks, as etcd does | The model loses an entry in 10 steps |
+| Excuse a voter once its demotion is proposed | Loses an entry |
+| Promote without a nomination | Loses an entry |
+| Treat the demoted voter as a learner, at once or after the commit | Loses an entry |
+| No crash vector with votes | Loses an entry with five voters |
+| Let the demoted voter elect, but not commit | By reasoning, A wins a term with C's vote, goes back, hears only B, and wins that term again |
+| Let an adoption excuse absent voters too | `restore --from-folders` adopts copies of different ages, and must hear the latest |
+| Promote only a voter that has caught up | Built first. A test of a returning node that fetches a snapshot while a second dies then stopped for good. A voter that lags holds nothing up, so it is promoted at its first heartbeat |
+| Demote a node as soon as it stops in order | Built first. Every rolling restart then wrote three memberships in every shard. A stopping node now asks for the demotion of another that is down |
+| Let any `stop-waiting` promote the demoted voter | Built first. Both tests of x-revived-word then lost calls again, one of which had been safe in 0.4. It needs the further word that the named folder never returns |
+
+## What the model added to the design
+
+The design came from a smaller model, which had no clones and no operator's promotion. The project's own model has both, and each of these is a flaw that it must find:
+
+- **A doubted replica does not excuse the demoted voter.** After `--for-good`, a voter that was only frozen still believes in the demotion. An emptied disk went on by its word.
+- **A replica stands down when it is told to count the demoted voter.** We had not foreseen this one. The others restart without telling that voter, so it held a ballot that its sender had forgotten, and won with it.
+- **A doubted replica does not take the demoted voter for sound.** A clone of A starts on B's promise alone, and B is then emptied. The frozen original and C both look sound, and neither knows of the clone. The operator's word ends that wait.
+
+**One guarantee is narrower.** If B's disk goes back unnoticed in that last history, B and the frozen original look exactly like a reboot beside a dead machine. Release 0.4 waited for C there.
+So beside a demoted voter, a replaced process that still runs counts as an unnoticed old disk, in the fault model and in the model's bounds.
+
+## Evidence
+
+The model's places 42 and up, in `crates/consensus/tests/membership/main.rs`, are new. [x-model-bounds](bugs/x-model-bounds.md) says which have run to their end.
+`crates/node/tests/node/healing.rs` runs the sequences on the cores, and `zonedb-sim --focus demotions` aims faults at demotions and returns.
+On real processes, in a debug build on a busy machine, all 16 zones committed within 1.0 s of a reboot beside a dead machine, and of a rolling restart beside one. Each is one run.
+
+## Not done
+
+- After all nodes restart, the [roll call](roll-call.md) still waits for every node. So a power cut beside a dead machine needs `stop-waiting`, although the replicas have started. A roll call of a majority of each shard would end that.
+- A clock that steps beside a dead machine still stops the zones that do not read the time.
+- If the second machine is up but its disk is full or has hung, it cannot store the nomination, and the returning voter stays demoted.
