@@ -9,7 +9,7 @@ We went through every field of a shard's system state. Each is now carried, refu
 |---|---|
 | Timers, in a shard or in an envelope | Carried on their row's line, and for shared rows in `shared-tables.json` |
 | The cursor of idle runs | Folded into each repeating timer's time, as a new writer does. Otherwise a timer would fire twice for one time |
-| Ticks' last runs | Carried, as the latest period of each slow tick |
+| Ticks' last runs | Carried: the latest period of each tick on a file's first line, and each row's last turns on its own |
 | Leases | Carried as `online`. Without a row, they refuse the export if the game has an `onDisconnect` |
 | Records of calls | Replaced by one time: the new world answers *unknown* to calls that were born before its last load. A shop's retried HTTP call had run in both worlds |
 | Counters and histories of keys | Carried in `keys.ndjson`. Only keys that rows still named had been reserved |
@@ -38,7 +38,8 @@ We first thought of making every handler of the `--for-load` game throw, since a
 So the writer knows that a game is paused, and fires no timer and runs no tick.
 
 That replaced a trick in JavaScript, by which each slow tick used up every period that it saw under `--for-load`. A world that was exported at 23:58 and published at 00:05 lost the new day's payout by it.
-Now the load records the period in which the tick last changed something in the old world. That is what a failover goes by too.
+Now the load records the period in which the tick last ran in the old world. That is what a failover goes by too.
+At first that was all, and `elapsed` then left out the time that the move took. So each row brings its last turn, which also makes up for a pass that the pause has cut in half.
 
 ## Messages are refused, not carried
 
@@ -50,7 +51,7 @@ The export tries later moments for 3 s before it refuses. `--tables` is how scri
 
 ## Not covered
 
-- A pass of `everyRow` that the pause or the export cuts in half is not finished in the new world. Runs that change nothing leave no record, so an export cannot tell that from a finished pass. T1 allows the skip.
+- Zones are not the same in another grid, so every zone counts an `everyZone` from the latest turn of any. One that was behind loses that lag.
 - The old world is not stopped by its export. What it does afterwards is lost, which is why the manual stops its gateways and pauses it first.
 - `zonedb status` does not say that a game is paused.
 

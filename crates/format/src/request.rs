@@ -339,6 +339,8 @@ pub enum AroundLoad {
 pub struct Carried {
     /// All the timers of each row that has any.
     pub timers: Vec<(RowId, Vec<Timer>)>,
+    /// The period of a row's last turn in the tick of this name.
+    pub turns: Vec<(RowId, String, Timestamp)>,
     /// The players of these rows are owed their disconnect hook, which runs once the game is newer than `game_version`.
     pub online: Vec<RowId>,
     pub game_version: u64,

@@ -16,7 +16,7 @@ use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Carried, HeldJob, Load, Outcome};
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::minting::Source;
-use zonedb_model::{FastMap, FastSet, Faults, Key, NewRow, RowId, ShardId, TableId, Value, codec};
+use zonedb_model::{FastMap, FastSet, Faults, Key, NewRow, RowId, ShardId, TableId, Timestamp, Value, codec};
 
 /// A row from a file, or why there is none.
 pub type ParsedRow = std::result::Result<FileRow, String>;
@@ -29,11 +29,13 @@ pub struct FileRow {
     pub timers: Vec<Timer>,
     /// The keys in their arguments.
     pub timers_keys: Vec<Key>,
+    /// The period of its last turn in each of its table's ticks.
+    pub turns: Vec<(String, Timestamp)>,
 }
 
 impl From<NewRow> for FileRow {
     fn from(row: NewRow) -> Self {
-        Self { row, source: None, timers: Vec::new(), timers_keys: Vec::new() }
+        Self { row, source: None, timers: Vec::new(), timers_keys: Vec::new(), turns: Vec::new() }
     }
 }
 
@@ -49,6 +51,7 @@ pub struct CheckedLoad {
     pub online: FastSet<RowId>,
     /// The timers that commit with the rows.
     pub timers: Timers,
+    turns: FastMap<RowId, Vec<(String, Timestamp)>>,
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
@@ -93,8 +96,13 @@ impl Operator {
     ) -> Result<CheckedLoad> {
         let map = self.latest_map().await?;
         let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
-        let mut online = FastSet::default();
+        let (mut online, mut turns) = (FastSet::default(), FastMap::default());
         let rows = rows.inspect(|(_, row)| {
+            if let Ok(FileRow { row: NewRow { table, key: Some(key), .. }, turns: own, .. }) = row
+                && !own.is_empty()
+            {
+                turns.insert(RowId::new(*table, *key), own.clone());
+            }
             if let Ok(FileRow { row, source: Some(Source { online: true, .. }), .. }) = row
                 && map.game.schema.presence == Some(row.table)
             {
@@ -110,6 +118,7 @@ impl Operator {
             missing: 0,
             online,
             timers,
+            turns,
             map,
             job,
             file: records,
@@ -177,7 +186,10 @@ impl Operator {
         let purpose = if load.job.is_some() { Purpose::MakeHeld } else { Purpose::Make };
         let carried_by = |part: &Load| {
             let ids = part.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key?)));
+            let turns_of =
+                |id| load.turns.get(&id).into_iter().flatten().map(move |it| (id, it.0.clone(), it.1));
             Carried {
+                turns: ids.clone().flat_map(turns_of).collect(),
                 timers: ids.clone().filter_map(|id| Some((id, load.timers.get(&id)?.clone()))).collect(),
                 online: ids.filter(|id| load.online.contains(id)).collect(),
                 game_version: load.map.game_version,
@@ -236,7 +248,7 @@ fn read(
     let mut all_timers = Timers::default();
     let mut take = |row: ParsedRow| {
         count += 1;
-        let FileRow { row, source, timers, timers_keys } =
+        let FileRow { row, source, timers, timers_keys, .. } =
             row.map_err(|why| Error::BadRow { number: count, why })?;
         let (table, key) = (row.table, row.key);
         keys.add_row(map, table, key, &row.cells, source.as_ref());

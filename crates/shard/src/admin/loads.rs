@@ -20,6 +20,7 @@ use zonedb_format::shard::ticks::LastRun;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Host;
 use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_model::{Key, Position, RowId, Timestamp, Value, codec, rare};
 
 pub fn serve_load(tx: Transaction, schema: &Schema, load: &Load) -> Held {
@@ -51,6 +52,13 @@ fn make(
         Ok(plan) => {
             revive_trails(&mut tx, load);
             carried.online.iter().for_each(|row| leases::open_loaded(&mut tx, *row, carried.game_version));
+            for (row, name, period) in &carried.turns {
+                let is_its = |it: &&TickDef| matches!(it.schedule, Schedule::EveryRow(_, table) if table == row.table());
+                if let Some(tick) = schema.ticks().filter(is_its).find(|it| it.name == *name) {
+                    let period = tick.schedule.period().map(|interval| interval.period_at(*period));
+                    tx.writer.set_own_turn(tx.state, *row, tick, period);
+                }
+            }
             tx.carry_out(plan, schema);
             done
         }
@@ -104,9 +112,12 @@ fn take_over(tx: &mut Transaction, schema: &Schema, ran: Option<&[(String, Times
         let Some(interval) = tick.schedule.period().filter(|_| is_new) else { continue };
         // A tick that has not run gets a record too, so that a later load without a list leaves its period alone.
         let earlier = Timestamp(tx.wall.0.saturating_sub(interval.duration().as_micros() as u64));
-        let listed =
-            |ran: &[(String, Timestamp)]| ran.iter().find(|it| it.0 == tick.name).map_or(earlier, |it| it.1);
-        let period = interval.period_at(ran.map_or(tx.wall, listed));
+        let listed = ran.into_iter().flatten().find(|it| it.0 == tick.name).map(|it| it.1);
+        let period = interval.period_at(listed.unwrap_or(if ran.is_some() { earlier } else { tx.wall }));
+        // Rows bring their own last turns.
+        if listed.is_some() && matches!(tick.schedule, Schedule::EveryZone(_)) {
+            tx.writer.last_turns.pass(tick, (None, RowId::LAST), period, tx.wall);
+        }
         tx.note(SystemChange::TickRan(LastRun { name: tick.name.clone(), period, row: RowId::LAST }));
     }
 }

@@ -4,13 +4,14 @@ use crate::restore::in_transit::under_way;
 use crate::shard::Shard;
 use crate::timers::gaps;
 use crate::writer::idle_runs::fired_through;
-use std::collections::BTreeMap;
+use crate::writer::last_turns::{NO_TURN, own_turn, period_of};
 use std::time::Duration;
 use zonedb_format::log::{DeadLetter, RowMessage};
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::row_metadata::RowMetadata;
 use zonedb_format::shard::timers::{Timer, insert_timer};
+use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_model::{FastMap, FastSet, RowId, Seq, Timestamp};
 
 impl Shard {
@@ -63,14 +64,28 @@ impl Shard {
         sent.chain(kept).filter(|it| it.leg.runs_logic() && it.event().is_none())
     }
 
-    /// For each tick: the start of the latest period in which it has changed something in any zone.
-    pub fn ticks_at_cut(shards: &[Self]) -> BTreeMap<&str, Timestamp> {
-        let mut periods = BTreeMap::new();
-        for last in shards.iter().flat_map(|shard| &shard.state().system_state.ticks) {
-            let period = periods.entry(last.name.as_str()).or_insert(last.period);
-            *period = last.period.max(*period);
-        }
-        periods
+    /// The start of the latest period in which any zone is known to have run this tick.
+    pub fn last_period_at_cut(shards: &[Self], tick: &TickDef) -> Option<Timestamp> {
+        let periods = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
+            let with_effect =
+                state.ticks.iter().filter(|last| last.name == tick.name).map(|last| last.period);
+            with_effect.chain(state.last_turns.get(tick).into_iter().flatten().map(|(_, period)| *period))
+        });
+        periods.filter(|period| *period != NO_TURN).max()
+    }
+
+    /// The period of the last turn in this tick, for each row that has had one.
+    pub fn turns_at_cut(shards: &[Self], tick: &TickDef) -> FastMap<RowId, Timestamp> {
+        let Schedule::EveryRow(_, table) = tick.schedule else { return FastMap::default() };
+        let resting = shards.iter().map(Self::state).flat_map(|state| {
+            let (orders, spans) = (&state.system_state.orders, state.system_state.last_turns.get(tick));
+            state.rows.keys().filter(move |row| row.table() == table).filter_map(move |row| {
+                Some((*row, own_turn(orders.get(row), tick).or_else(|| Some(period_of(spans?, *row)))?))
+            })
+        });
+        let moving =
+            travelling(shards).filter_map(|it| Some((it.id, own_turn(Some(&it.extras.order), tick)?)));
+        moving.chain(resting).filter(|(_, period)| *period != NO_TURN).collect()
     }
 
     /// Whether the start hook of this name has succeeded here.

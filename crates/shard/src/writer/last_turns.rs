@@ -39,7 +39,7 @@ pub fn has_stood_for(last: Timestamp, period: Timestamp, wall: Timestamp) -> boo
     (period..=wall + TICK_TURN_KEPT_WITHIN).contains(&last) && !planted.iter().any(|bug| bug.is_planted())
 }
 
-fn period_of(spans: &TurnSpans, row: RowId) -> Timestamp {
+pub fn period_of(spans: &TurnSpans, row: RowId) -> Timestamp {
     spans.get(spans.partition_point(|(last, _)| *last < row)).map_or(NO_TURN, |(_, period)| *period)
 }
 
@@ -60,7 +60,7 @@ fn own_turns(order: Option<&Order>) -> &[(TickDef, Timestamp)] {
     }
 }
 
-fn own_turn(order: Option<&Order>, tick: &TickDef) -> Option<Timestamp> {
+pub fn own_turn(order: Option<&Order>, tick: &TickDef) -> Option<Timestamp> {
     own_turns(order).iter().find(|(other, _)| other == tick).map(|(_, period)| *period)
 }
 

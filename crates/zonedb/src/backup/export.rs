@@ -53,8 +53,9 @@ A line's `claim` says which account has its key. FOLDER/claims.ndjson has the cl
 reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
-All the tables are of one moment. A line has its row's `timers`, `online` if its player was, and under `ticks` the period
-in which each slow tick last ran. FOLDER/keys.ndjson lists the keys that the world has generated, and
+All the tables are of one moment. A line has its row's `timers`, `online` if its player was, and under `turns` the period
+in which each tick last ran for it. A file's first line has the same for the world, under `ticks`.
+FOLDER/keys.ndjson lists the keys that the world has generated, and
 FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
 The export is refused if the world has work that no file carries: a message or an exchange under way, a timer that has
 lost its handler, a start hook that has yet to succeed, or an online player without a row. --rows-only and --tables
@@ -345,7 +346,7 @@ fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
 }
 
-/// Every line has its source, its migrations, its claim and the ticks, so that they stay with any lines that are picked out.
+/// Every line has its source, its migrations and its claim, so that they stay with any lines that are picked out.
 fn write_table(
     schema: &Schema,
     table: &Table,
@@ -355,7 +356,7 @@ fn write_table(
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
     let migrations = format!(r#","migrations":{}"#, json!(had));
-    let ticks =
+    let mut ticks =
         holdings.ticks.as_ref().map(|it| format!(r#","ticks":{}"#, json_line(json!(it)))).unwrap_or_default();
     let incomplete = if holdings.obstacles.is_empty() { "" } else { r#","incomplete":true"# };
     rows.iter().try_for_each(|row| {
@@ -370,10 +371,13 @@ fn write_table(
         };
         let claim =
             claims.get(row.id.key()).map(|it| format!(r#","claim":{}"#, json!(it))).unwrap_or_default();
+        let turns = Some(holdings.turns_of(row.id)).filter(|turns| !turns.is_empty());
+        let turns = turns.map(|it| format!(r#","turns":{}"#, json_line(json!(it)))).unwrap_or_default();
+        let ticks = std::mem::take(&mut ticks);
         let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
         writeln!(
             out,
-            r#"{{"table":{name},"row":{row},{source}{migrations}{claim}{timers}{ticks}{incomplete}}}"#
+            r#"{{"table":{name},"row":{row},{source}{migrations}{claim}{timers}{turns}{ticks}{incomplete}}}"#
         )
     })
 }

@@ -2,17 +2,13 @@
 
 use crate::operate::timers::{self, ExportedTimer, Time};
 use std::collections::BTreeMap;
-use std::time::Duration;
 use zonedb_backup::Restored;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::Schedule;
-use zonedb_model::{FastMap, FastSet, Key, RowId};
+use zonedb_model::{FastMap, FastSet, Key, RowId, Timestamp};
 use zonedb_script::Handlers;
 use zonedb_shard::Shard;
-
-/// A period that is shorter than this has ended before a world's rows can be exported and loaded.
-const SHORTEST_MOVE: Duration = Duration::from_secs(5);
 
 /// The default is that of an export which has only rows.
 #[derive(Default)]
@@ -22,8 +18,10 @@ pub struct Holdings {
     timers: FastMap<RowId, Vec<Timer>>,
     /// The players who are online, and have rows.
     pub online: FastSet<RowId>,
-    /// The last period in which each slow tick has changed something, if the game has any such tick.
+    /// The last period in which each tick has run, if the game has any tick.
     pub ticks: Option<BTreeMap<String, Time>>,
+    /// By the names of the ticks.
+    turns: Vec<(String, FastMap<RowId, Timestamp>)>,
     /// A sentence for each kind of thing that cannot be carried, with what to do about it.
     pub obstacles: Vec<String>,
 }
@@ -40,7 +38,12 @@ impl Holdings {
                 holdings.online.extend(rowless.take(&id));
             }
         }
-        holdings.ticks = slow_ticks(restored);
+        for tick in schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart) {
+            let last =
+                Shard::last_period_at_cut(shards, tick).map(|period| (tick.name.clone(), Time(period)));
+            holdings.ticks.get_or_insert_default().extend(last);
+            holdings.turns.push((tick.name.clone(), Shard::turns_at_cut(shards, tick)));
+        }
         holdings.find_obstacles(restored, rowless);
         holdings
     }
@@ -49,6 +52,11 @@ impl Holdings {
     pub fn timers_of(&self, schema: &Schema, row: RowId) -> (Vec<ExportedTimer>, Vec<Key>) {
         let timers = self.timers.get(&row).map_or(&[][..], Vec::as_slice);
         (timers::write(schema, &self.handlers, timers), timers::keys_in(&self.handlers, timers))
+    }
+
+    /// The period of a row's last turn in each of its table's ticks.
+    pub fn turns_of(&self, row: RowId) -> BTreeMap<&str, Time> {
+        self.turns.iter().filter_map(|(name, rows)| Some((name.as_str(), Time(*rows.get(&row)?)))).collect()
     }
 
     fn find_obstacles(&mut self, restored: &Restored, mut rowless: FastSet<RowId>) {
@@ -84,15 +92,6 @@ impl Holdings {
             ));
         }
     }
-}
-
-fn slow_ticks(restored: &Restored) -> Option<BTreeMap<String, Time>> {
-    let periods = Shard::ticks_at_cut(&restored.shards);
-    let ticks = restored.game.schema.ticks();
-    let mut slow =
-        ticks.filter(|it| it.schedule.period().is_some_and(|it| it.duration() >= SHORTEST_MOVE)).peekable();
-    slow.peek()?;
-    Some(slow.filter_map(|it| Some((it.name.clone(), Time(*periods.get(it.name.as_str())?)))).collect())
 }
 
 /// Says how often each name comes, unless none does.

@@ -155,7 +155,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         };
     let rows = rows.map(|(line, mut row)| {
         spinner.inc(1);
-        if let Ok(FileRow { source: Some(source), .. }) = &mut row {
+        if let Ok(FileRow { source: Some(source), turns, .. }) = &mut row {
+            // A row that joins a world in play is owed nothing for the time before.
+            turns.retain(|_| pause == Some(Pause::ForLoad));
             is_export = true;
             // This world has had its own hooks for the players of its own past.
             source.online &= !source.cluster.is_related_to(map.world.history);
@@ -252,7 +254,7 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
 #[derive(Default)]
 pub struct Notes {
     claims: Claims,
-    /// The period in which each slow tick last ran, if any line says so.
+    /// The period in which each tick last ran, if any line says so.
     ticks: Option<Vec<(String, Timestamp)>>,
     /// The world had work that the export lacks.
     is_incomplete: bool,
@@ -299,6 +301,8 @@ struct Line {
     timers: Vec<ExportedTimer>,
     ticks: Option<BTreeMap<String, Time>>,
     #[serde(default)]
+    turns: BTreeMap<String, Time>,
+    #[serde(default)]
     incomplete: bool,
 }
 
@@ -336,6 +340,7 @@ fn row(
         claim,
         timers,
         ticks,
+        turns,
         incomplete,
     } = serde_json::from_str(line).map_err(|why| {
         anyhow!(
@@ -370,13 +375,14 @@ fn row(
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
     let timers = timers::read(schema, handlers, timers)?;
     let timers_keys = timers::keys_in(handlers, &timers);
+    let periods = |all: BTreeMap<String, Time>| all.into_iter().map(|(name, it)| (name, it.0)).collect();
     notes.is_incomplete |= incomplete;
     if notes.ticks.is_none() {
-        notes.ticks = ticks.map(|ticks| ticks.into_iter().map(|(name, period)| (name, period.0)).collect());
+        notes.ticks = ticks.map(periods);
     }
     row.key.zip(claim).map_or(Ok(()), |(key, claim)| notes.claims.add(key, claim))?;
     if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {
         notes.claims.note_named(table, &row, &timers_keys);
     }
-    Ok(FileRow { row, source, timers, timers_keys })
+    Ok(FileRow { row, source, timers, timers_keys, turns: periods(turns) })
 }

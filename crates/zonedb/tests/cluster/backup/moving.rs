@@ -230,7 +230,7 @@ async fn work_that_no_file_carries_refuses_the_export() {
     }
 }
 
-/// The old world has paid in this period, and has not had a reason to give a bonus.
+/// The old world has paid in this period, and has never had the bonus.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_moved_world_repeats_no_call_key_or_period_and_skips_none() {
     let game = "import { everyRow } from 'zonedb';
@@ -250,9 +250,10 @@ async fn a_moved_world_repeats_no_call_key_or_period_and_skips_none() {
         }).addressedTo('who').requires('shop');";
     let (_turn, key) = (take_turn().await, json!({ "who": 1 }));
     let (mut old, mut new) = two_worlds(game).await;
-    stdout(publish(&old, game, &["--pause"]).await);
+    let first = game.replace("export const bonus", "// ");
+    stdout(publish(&old, &first, &["--pause"]).await);
     stdout(give(&old, &["load", "player.csv"], "id\n1\n").await);
-    stdout(publish(&old, &game.replace("add(ctx, id, 'bonus', 1)", "{}"), &[]).await);
+    stdout(publish(&old, &first, &[]).await);
     eventually("the pay", async || (rows(&old, "player").await[0]["gold"] == 1).then_some(())).await;
     old.add_gateway().start();
     old.wait_ready().await;
@@ -277,4 +278,43 @@ async fn a_moved_world_repeats_no_call_key_or_period_and_skips_none() {
     let minted = async |world: &Cluster| lines(&exported(world, "keys.ndjson").await);
     let (before, after) = (minted(&old).await, minted(&new).await);
     assert!(before.len() == 1 && before == after, "{before:?} {after:?}");
+}
+
+/// Each run adds its `elapsed` to the time up to which it has paid, which must then be the start of its period.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticks_elapsed_time_covers_the_move() {
+    let game = "import { everyRow } from 'zonedb';
+        export const farm = table({ id: t.key(), at: t.position(), until: t.float().default(0), lost: t.float().default(0) });
+        export const town = table({ id: t.key(), at: t.position(), until: t.float().default(0), lost: t.float().default(0) });
+        const pay = (ctx, table, { id, until, lost }, elapsed) => {
+          const period = Math.floor(ctx.now / 500) * 500;
+          ctx.update(table, id, { until: period, lost: lost + (until ? period - until - elapsed : 0) });
+        };
+        export const grow = everyRow(farm, 500, (ctx, row, elapsed) => pay(ctx, farm, row, elapsed));
+        export const tax = everyZone(500, (ctx, elapsed) => ctx.all(town).forEach((row) => pay(ctx, town, row, elapsed)));";
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(game).await;
+    stdout(publish(&old, game, &[]).await);
+    let paid_after = async |world: &Cluster, table: &str| {
+        let time = (now().0 / 1000) as f64;
+        let are_paid =
+            |all: &Vec<Json>| all.len() == 2 && all.iter().all(|it| it["until"].as_f64() > Some(time));
+        eventually("a period", async || Some(rows(world, table).await).filter(are_paid)).await
+    };
+    for table in ["farm", "town"] {
+        stdout(give(&old, &["load", &format!("{table}.csv")], "id,at.x,at.y\n1,5,5\n2,6,6\n").await);
+        paid_after(&old, table).await;
+    }
+    stdout(publish(&old, game, &["--pause"]).await);
+    stdout(old.cli(&["export", "out"]).await);
+    sleep(Duration::from_secs(2)).await;
+    take(&new, "load", &old, "farm.jsonl").await;
+    take(&new, "load", &old, "town.jsonl").await;
+    let have_arrived = async || (new.rows(zonedb_model::ShardId(0)).await.len() == 4).then_some(());
+    eventually("the rows to reach their zone", have_arrived).await;
+    stdout(publish(&new, game, &[]).await);
+    for table in ["farm", "town"] {
+        let paid = paid_after(&new, table).await;
+        assert!(paid.iter().all(|row| row["lost"] == 0.0), "{paid:?}");
+    }
 }
