@@ -47,7 +47,9 @@ export const hunt = everyRow(wolf, 100, (ctx, { id, at, den, hp, readyAt }, elap
     .nearby(player, at, SCENT)
     .find((one) => one.online && !isInTown(ctx, one.at) && distance(one.at, den) <= TERRITORY);
   if (!prey || distance(at, prey.at) > REACH / 2) {
-    ctx.update(wolf, id, { at: towards(at, prey?.at ?? den, (METRES_A_SECOND * Math.min(elapsed, 1000)) / 1000) });
+    ctx.update(wolf, id, {
+      at: towards(at, prey?.at ?? den, (METRES_A_SECOND * Math.min(elapsed, 1000)) / 1000),
+    });
   } else if (isReady) {
     ctx.update(wolf, id, { readyAt: ctx.now + BLOW_EVERY });
     ctx.ask(player, prey.id, bite, { from: at });

@@ -324,10 +324,13 @@ fn a_node_that_was_given_up_and_can_send_but_not_hear_does_not_hold_up_the_clock
 fn the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_ticked_once() {
     let mut scene = Scene::new();
     assert_eq!(scene.map.ticks_from, Some(Timestamp(0)));
-    let old = Map { ticks_from: None, ..scene.map };
+    let old = Map { version: 1, ticks_from: None, awaits_issuers: true, ..scene.map };
     let rig = &mut scene.rig;
-    // Such a map is stored without the three zeros before its version, and without the `None` and the cluster's version after it.
-    let stored = [&[1], &codec::encode(&old)[6..]].concat();
+    // Such a map is stored with only these fields.
+    let Map { version, world, nodes, gateways, directory, placements, regions, game_version, game, .. } =
+        &old;
+    let stored =
+        codec::encode(&(version, world, nodes, gateways, directory, placements, regions, game_version, game));
     assert_eq!(codec::decode(&stored), Ok(old.clone()));
 
     let wall = |rig: &Rig| Timestamp(1_800_000_000_000_000 + rig.now.0);
