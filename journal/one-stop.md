@@ -48,6 +48,12 @@ A game's three flags and its missing lineage became one ordered `Edition`.
 Keeping 0.4's tokens would have kept the addendum and the trailer of their state. The cipher has a new label, so an earlier seal does not open and its client gets `BadToken`.
 A plan no longer keeps the bytes of its exact definition, since a token needs only the fingerprint of its meaning. The seal's checksum of a query is [keyed and wider](bugs/x-bad-token.md).
 
+## What the deletion of the preloader cost
+
+An export names its game by a checksum of the stored JavaScript, which includes the wrappers that a publish generates for CommonJS files. Those wrappers lost the preloader, so the same source now has another checksum.
+On real processes, an export of 0.4 with a reused column name loaded into a new world of 0.4, and was refused by one of 0.5. The refusal names `--ignore-migrations`, and so does the changelog.
+Only the deleted generator could compute the earlier checksum. Any later change to those wrappers has the same effect.
+
 ## What stayed
 
 - **The retired subprotocols.** Their deletion was written and taken back. They let no old client run: they only tell it to upgrade, in a `Goodbye` that a browser can show. That is the audit's promise N28.
