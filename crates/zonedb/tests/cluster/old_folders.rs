@@ -79,16 +79,21 @@ async fn so_do_folders_of_format_4() {
 async fn a_folder_opens_whole_although_its_first_starts_are_killed() {
     let _turn = take_turn().await;
     let (mut cluster, _ports) = old_cluster(FORMAT_4).await;
-    for step in 0..25 {
-        cluster.nodes.iter_mut().for_each(|node| node.start());
-        tokio::time::sleep(std::time::Duration::from_millis(step * step / 2)).await;
-        cluster.nodes.iter_mut().for_each(|node| node.kill());
-    }
+    kill_first_starts(&mut cluster).await;
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.add_gateway().start();
     cluster.wait_ready().await;
     assert_holds_the_world(FORMAT_4, &cluster).await;
     assert!(cluster.nodes.iter().all(|node| !node.data.join("corrupt").exists()));
+}
+
+/// Starts and kills all nodes many times, each time a little later.
+pub async fn kill_first_starts(cluster: &mut Cluster) {
+    for step in 0..25 {
+        cluster.nodes.iter_mut().for_each(|node| node.start());
+        tokio::time::sleep(std::time::Duration::from_millis(step * step / 2)).await;
+        cluster.nodes.iter_mut().for_each(|node| node.kill());
+    }
 }
 
 /// The seed stands for a node of release 0.2. It greets as that does, and refuses the version of whoever has dialled.

@@ -6,7 +6,7 @@
 
 use crate::adopting::adopt;
 use crate::harness::{Cluster, Shape, eventually, take_turn};
-use crate::old_folders::{Fixture, ROWS_A_ZONE, assert_holds_the_world, old_cluster};
+use crate::old_folders::{Fixture, ROWS_A_ZONE, assert_holds_the_world, kill_first_starts, old_cluster};
 use serde_json::{Value as Json, json};
 use zonedb_model::{Key, Value};
 
@@ -43,6 +43,17 @@ async fn folders_of_a_world_that_had_stopped_waiting_for_a_dead_machine_open_wit
 }
 
 #[tokio::test]
+async fn folders_of_release_0_4_open_whole_although_their_first_starts_are_killed() {
+    let _turn = take_turn().await;
+    let (mut cluster, _ports) = old_cluster(RELEASE_0_4).await;
+    cluster.nodes.iter().for_each(adopt);
+    kill_first_starts(&mut cluster).await;
+    start(&mut cluster, 3).await;
+    assert_whole(RELEASE_0_4, &cluster).await;
+    assert!(cluster.nodes.iter().all(|node| !node.data.join("corrupt").exists()));
+}
+
+#[tokio::test]
 async fn backups_of_releases_0_3_and_0_4_are_restored_whole() {
     for fixture in [RELEASE_0_3, RELEASE_0_4, NEVER_FINALIZED, NAMED_MACHINE] {
         restore(fixture, "backup.tar.gz", &["--from", "backup"]).await;
@@ -61,11 +72,7 @@ async fn open_in_place(fixture: Fixture, live_nodes: usize) {
     let (mut cluster, _ports) = old_cluster(fixture).await;
     // An unpacked folder is a copy, and its world has been off for days.
     cluster.nodes[..live_nodes].iter().for_each(adopt);
-    cluster.nodes[..live_nodes].iter_mut().for_each(|node| node.start());
-    let accept = async || cluster.cli(&["accept-time"]).await.status.success().then_some(());
-    eventually("the world to accept the time", accept).await;
-    give_up_dead_nodes(&cluster, live_nodes).await;
-    cluster.add_gateway().start();
+    start(&mut cluster, live_nodes).await;
     assert_whole(fixture, &cluster).await;
 
     // What this release has made of the folders opens too.
@@ -76,6 +83,14 @@ async fn open_in_place(fixture: Fixture, live_nodes: usize) {
     for node in &cluster.nodes[..live_nodes] {
         assert!(!node.log().contains("damaged") && !node.data.join("corrupt").exists(), "{}", node.log());
     }
+}
+
+async fn start(cluster: &mut Cluster, live_nodes: usize) {
+    cluster.nodes[..live_nodes].iter_mut().for_each(|node| node.start());
+    let accept = async || cluster.cli(&["accept-time"]).await.status.success().then_some(());
+    eventually("the world to accept the time", accept).await;
+    give_up_dead_nodes(cluster, live_nodes).await;
+    cluster.add_gateway().start();
 }
 
 async fn give_up_dead_nodes(cluster: &Cluster, live_nodes: usize) {
