@@ -25,8 +25,8 @@ Such a world now refuses both, until its operator has loaded a list or run `zone
 | Keys that have rows | Scenery has rows too, and a player's key may only be named by others' rows |
 | **Every unclaimed key of a world that began before release 0.4** | Chosen. Such a world with one issuer needs one command at its upgrade |
 
-The map has the mark. A map or backup of cluster version 1 gets it when it is read. A world that release 0.4 finalized looks like one that it founded, except in its record of commands, so the directory's planner sets the mark from that.
-That misses a world whose `finalize` has left the last 4,096 commands, and one that was restored from a backup of version 2 or later. Their keys go to the first account, as those of rows that an operator loads without claims do.
+The map has the mark. A map or backup of cluster version 1 gets it when it is read, and a backup's segments store it from version 3 on. A world that release 0.4 finalized looks like one that it founded, except in its record of commands, so the directory's planner sets the mark from that.
+That misses a world whose `finalize` has left the last 4,096 commands, one that was restored from a backup of version 2, and one that has loaded an export. Their keys go to the first account, as those of rows that an operator loads without claims do.
 
 ## Test
 

@@ -30,7 +30,7 @@ pub struct Restored {
     pub ticks_from: Option<Timestamp>,
     /// The version that the cluster had.
     pub cluster_version: ClusterVersion,
-    /// That of the world's map. A backup tells it only by its cluster version.
+    /// That of the world's map.
     pub awaits_issuers: bool,
     /// The version of `game`. No shard has used a later one.
     pub game_version: u64,
@@ -231,7 +231,7 @@ impl Backup<'_> {
                         time: point.time,
                         ticks_from: segment.ticks_from,
                         cluster_version: segment.cluster_version,
-                        awaits_issuers: segment.cluster_version == ClusterVersion::FIRST,
+                        awaits_issuers: segment.awaits_issuers,
                         game_version,
                         game,
                         shards,

@@ -27,9 +27,10 @@ fn check(rig: &Rig) -> Restored {
     }
     let (status, latest) = (rig.agent.status(), rig.restore(Target::Latest).unwrap());
     let mut map = rig.agent.map().clone();
-    map.ticks_from = Some(Timestamp(0));
+    (map.ticks_from, map.awaits_issuers) = (Some(Timestamp(0)), false);
     latest.complete_map(&mut map);
     assert_eq!(map.ticks_from, rig.agent.map().ticks_from);
+    assert!(map.awaits_issuers, "a restore has ended the wait for a word on the issuers");
     assert!(status.is_current(), "{status:?}");
     assert_eq!((status.newest, moments.last()), (Some(latest.time), Some(&latest.time)));
     latest

@@ -111,7 +111,7 @@ impl Rig {
             version: 1,
             ticks_from: Some(Timestamp(7)),
             cluster_version: Default::default(),
-            awaits_issuers: false,
+            awaits_issuers: true,
             world,
             nodes: [(NODE, Member::new("", "", Holds::Both))].into(),
             gateways: BTreeMap::new(),
