@@ -82,3 +82,17 @@ With both changes, the peak after a kill fell from 77, 83 and 78 to 72, 71 and 7
 
 Three of six runs with slow gateways still missed, with 83 to 85. In each of those, and in no other, two gateways were given up for their first stalls, which followed each other directly.
 An edge became wary only once the first was usable again, which took its threads several hundred milliseconds. It now does so when the hub answers.
+
+## The result
+
+All nine runs of the final code held every bound. They were made as above, but not in turns with the old code.
+
+| Scenario | Moves a player | Peak mirrors a thread | Frames a player-second afterwards |
+|---|--:|--:|--:|
+| Three slow | 1.9, 1.2, 2.1 | 80, 66, 69 | 4.3, 5.1, 4.7 |
+| One killed | 0.6, 0.5, 0.6 | 73, 70, 71 | 4.7, 4.7, 4.9 |
+| All slow | 0.3, 0.2, 0.2 | 58, 57, 57 | 5.0, 5.3, 5.6 |
+
+A slow gateway began to lose zones after 5 to 16 s. That is later than the rules' 4 s, probably because it must first be busier than the others, which nearly fill their quotas too.
+In two of the three runs, slow gateways got their shares back while they were still slow, and began to lose them again. A process on a quota looks fast once it is relieved, so only such a trial can tell.
+The doubling rest bounds how often that happens. Smaller rises might make it cheaper, and have not been tried.
