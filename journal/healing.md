@@ -58,6 +58,16 @@ The design came from a smaller model, which had no clones and no operator's prom
 **One guarantee is narrower.** If B's disk goes back unnoticed in that last history, B and the frozen original look exactly like a reboot beside a dead machine. Release 0.4 waited for C there.
 So beside a demoted voter, a replaced process that still runs counts as an unnoticed old disk, in the fault model and in the model's bounds.
 
+Likewise, if A and B both go back unnoticed to a time when C was demoted, they start without C, where 0.4 waited for it. That is within the fault model's case of two unnoticed disks.
+
+## A loss that the model missed
+
+An independent tester (a model) read the code, and then lost 36 acknowledged calls with five replicas. D and E are cut off while A, B and C commit and die. A's disk goes back, and the operator names only B, or adopts A's folder beside an empty B.
+A, D and E then went on without C, which had every call and was never named. The operator's word was false, but the fault model allows no loss while such a C is unnamed, and 0.4 waited.
+
+A word turned off the count of witnesses, and kept the right to skip a voter, which only that count makes safe. A replica that is vouched for now skips an unnamed voter only where any other replica could.
+The model could not reach this, because it gives no word once a disk has gone back unnoticed. **It still gives no false words,** so those are covered only by tests.
+
 ## Evidence
 
 The model's places 42 and up, in `crates/consensus/tests/membership/main.rs`, are new. [x-model-bounds](bugs/x-model-bounds.md) says which have run to their end.

@@ -184,8 +184,11 @@ impl Hearing {
                 && members.swap.is_none()
                 && outlook.may_be_last(&members)
                 && outlook.disk != OwnDisk::New;
+            // An operator's word replaces the count of witnesses, so it must not also excuse a voter that it has not named.
+            let may_skip_a_voter = is_steady
+                && (outlook.disk != OwnDisk::VouchedFor || !self.lacks_witnesses(outlook, &members));
             members.counted().chain(members.nominee).all(is_excused)
-                || is_steady && !members.could_go_on_with(|it| it == outlook.me || !is_excused(it))
+                || may_skip_a_voter && !members.could_go_on_with(|it| it == outlook.me || !is_excused(it))
         })
     }
 
@@ -400,6 +403,26 @@ mod tests {
         assert!(
             hearing.is_enough(&Outlook { disk: OwnDisk::VouchedFor, ..Outlook::unmapped(group_member(1)) })
         );
+    }
+
+    /// The operator's word may be false, and replica 3 may have committed with 1 and 2 alone.
+    #[test]
+    fn an_operators_word_excuses_no_voter_of_five_that_it_does_not_name() {
+        let mut own = knowing(10, [1, 2, 3], &[]);
+        own.settled.voters.extend([4, 5].map(group_member));
+        let mut hearing = Hearing::default();
+        hearing.add(group_member(1), own.clone());
+        for id in [4, 5] {
+            hearing.add(group_member(id), RecoveryResponse { is_sound: true, ..own.clone() });
+        }
+        assert!(!is_enough_without(&hearing, 1, &[], &[2]));
+        assert!(is_enough_without(&hearing, 1, &[], &[2, 3]));
+
+        hearing.add(group_member(2), RecoveryResponse::default());
+        let adopted = Outlook { disk: OwnDisk::VouchedFor, ..Outlook::unmapped(group_member(1)) };
+        assert!(!hearing.is_enough(&adopted));
+        hearing.add(group_member(3), own);
+        assert!(hearing.is_enough(&adopted));
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {
