@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import shutil
 import threading
 import time
 from pathlib import Path
@@ -53,7 +54,9 @@ class World(launcher.World):
         self.must("load", "rows.jsonl")
 
     def rows(self, table):
-        self.must("export", "rows", "--replace", "--tables", table)
+        # The folder may have another world's export, and earlier releases lack `--replace`.
+        shutil.rmtree(self.stage.folder / "rows", ignore_errors=True)
+        self.must("export", "rows", "--tables", table)
         lines = (self.stage.folder / f"rows/{table}.jsonl").read_text().splitlines()
         return sorted((json.loads(line)["row"] for line in lines), key=lambda row: row["id"])
 
