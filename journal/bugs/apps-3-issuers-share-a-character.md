@@ -1,6 +1,6 @@
 # apps-3: Accounts of two issuers share one character
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -26,12 +26,17 @@ Such a world now refuses both, until its operator has loaded a list or run `zone
 | **Every unclaimed key of a world that began before release 0.4** | Chosen. Such a world with one issuer needs one command at its upgrade |
 
 The map has the mark. A map or backup of cluster version 1 gets it when it is read, and a backup's segments store it from version 3 on. A world that release 0.4 finalized looks like one that it founded, except in its record of commands, so the directory's planner sets the mark from that.
-That misses a world whose `finalize` has left the last 4,096 commands, one that was restored from a backup of version 2, and one that has loaded an export. Their keys go to the first account, as those of rows that an operator loads without claims do.
+A restore from a backup of version 2 does the same with that backup's commands.
+
+## What is left
+
+The mark misses a world whose `finalize` has left the last 4,096 commands, one that release 0.4 has restored, and one that has loaded an export. No test shows these cases. Their keys go to the first account, as those of rows that an operator loads without claims do.
 
 ## Test
 
 `a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed` in `crates/gateway/tests/gateway/key_claims.rs`. `an_export_and_a_load_leave_each_key_with_its_account` and `a_key_without_an_account_goes_only_to_the_issuer_that_the_operator_has_named` in `crates/zonedb/tests/cluster/identities.rs`.
 `an_old_world_gives_no_issuers_user_a_key_until_its_operator_has_said_whose_they_are` there, and `a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers_once` in the directory's `plans`.
+`a_backup_of_a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers` in `crates/zonedb/tests/cluster/old_worlds.rs`.
 
 ## Cost
 

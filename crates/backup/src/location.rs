@@ -17,6 +17,7 @@ use std::time::Duration;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage, Segment};
 use zonedb_format::backup::{TimelineStart, Tip};
 use zonedb_format::command::Command;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{HistoryId, ShardId, Stamp, TimelineId, Timestamp};
 
 /// Two agents' clocks may differ by this much, or by the length of a gap if that is more.
@@ -294,6 +295,24 @@ impl<'a> Location<'a> {
 
     /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
     pub fn restore(&self, target: Target) -> Result<Restored> {
+        let mut restored = self.rebuild(target)?;
+        if restored.cluster_version != ClusterVersion::SECOND {
+            return Ok(restored);
+        }
+        // Only the commands tell a world that release 0.4 upgraded from one that it founded.
+        match self.commands() {
+            Ok(mut commands) => {
+                commands.retain(|it| it.name != Command::ISSUERS || it.time <= restored.time);
+                restored.awaits_issuers = Command::leave_issuers_open(&commands);
+            }
+            Err(error) => restored.warnings.push(format!(
+                "{error}, so it is not known whether the world began before release 0.4, and needs its issuers' subjects listed"
+            )),
+        }
+        Ok(restored)
+    }
+
+    fn rebuild(&self, target: Target) -> Result<Restored> {
         let (chain, mut found) = (self.readable(), Vec::new());
         for (index, Timeline { backup, .. }) in chain.iter().enumerate() {
             found.extend(match target {

@@ -60,6 +60,23 @@ async fn backups_of_releases_0_3_and_0_4_are_restored_whole() {
     }
 }
 
+/// Bug apps-3. Only the added command tells this backup from that of a world which release 0.4 has founded.
+#[tokio::test]
+async fn a_backup_of_a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers() {
+    use zonedb_format::backup::objects;
+    let _turn = take_turn().await;
+    let cluster = Cluster::unfounded(Shape { game: None, ..Shape::default() });
+    RELEASE_0_4.unpack("backup.tar.gz", cluster.folder());
+    let timeline = cluster.folder().join("backup/2972890907028835");
+    let segment = format!("{}/000000000/000000000002", objects::LOG);
+    let (history, _) = objects::unframe(&segment, &std::fs::read(timeline.join(&segment)).unwrap()).unwrap();
+    let name = format!("{}/{:020}-{:020}", objects::COMMANDS, 0, 0);
+    let upgrade = vec![zonedb_format::command::Command::new(1, "finalize", "cluster version 2")];
+    std::fs::write(timeline.join(&name), objects::encode(&name, history, &upgrade)).unwrap();
+    succeed(&cluster, &["restore", "--from", "backup"]).await;
+    assert!(cluster.operator.map().await.unwrap().awaits_issuers);
+}
+
 #[tokio::test]
 async fn folders_of_releases_0_3_and_0_4_are_restored_whole() {
     for fixture in [RELEASE_0_3, RELEASE_0_4, NEVER_FINALIZED, NAMED_MACHINE] {
