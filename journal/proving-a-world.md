@@ -33,7 +33,7 @@ The nonce is the session, which is random already. The TypeScript client has its
 
 ## What no default can prevent
 
-Suppose that a client dials a new URL, and whatever is there forwards its bytes to the real world. That may be the world's new load balancer, or a stranger who reads along. The client and the world see the same bytes in both histories.
+Suppose that a client dials a new URL, and whatever is there forwards its bytes to the real world. That may be the world's new load balancer, or a stranger who reads along. The client and the world see the same bytes in [both histories](bugs/lock-1-relay-gets-a-guests-credential.md).
 Only the operator knows which URLs are its own. So the proof covers the dialled URL, and a world with `--guest-url` answers only for those. Taking the names from the TLS certificate was considered, but a balancer that encrypts again shows clients another certificate, and their guests would be locked out.
 
 ## Cost

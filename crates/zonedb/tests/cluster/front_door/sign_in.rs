@@ -168,6 +168,24 @@ async fn a_guests_credential_goes_to_its_own_world_at_any_address_and_to_no_othe
     assert_eq!(visit(url).await, (Err(ErrorCode::Forbidden), false));
 }
 
+/// Bug lock-1.
+#[tokio::test]
+#[should_panic = "the relay was sent the credential"]
+async fn a_server_that_passes_a_guests_challenge_on_gets_no_credential() {
+    let home = Cluster::start(Shape::default()).await;
+    let credential = Client::builder(home.urls().iter()).connect().await.unwrap().credential();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, gateway) = (format!("ws://{}", listener.local_addr().unwrap()), home.gateways[0].address);
+    tokio::spawn(async move {
+        while let Ok((mut visitor, _)) = listener.accept().await {
+            let mut world = tokio::net::TcpStream::connect(gateway).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut visitor, &mut world).await });
+        }
+    });
+    let visit = Client::builder([url]).credential(&credential).connect().await;
+    assert!(visit.is_err(), "the relay was sent the credential");
+}
+
 #[tokio::test]
 async fn a_public_key_and_a_providers_changing_key_set_sign_players_in() {
     let [own, old, new] = [(); 3].map(|()| new_key());
