@@ -77,6 +77,24 @@ Place 38 has never run to its end. With the smaller search it found a real loss 
 The fix changes the rule and the model, for a replica that hears a doubted voter. **Every count in this file is from before that fix.** It only adds a round of answers, and the ordinary tests' bounds hold with it.
 We stopped the next run of place 38 unfinished, after 51 minutes of processor time and with no failure. No wide bound has run to its end since the fix, so those with `doubts`, places 27 to 41, are worth running on an idle machine.
 
+## Since demotions
+
+[Healing](../healing.md) changed the rule for starts again, and added places 42 to 61. With that rule, the ordinary tests' bounds hold, and so do these:
+
+| Place | Millions of states | Place | Millions of states |
+|--:|--:|--:|--:|
+| 1 | 12.2 | 42 | 0.6 |
+| 2, 3 | 3.7, 12.5 | 43, 44 | 0.6, 7.8 |
+| 7 | 0.8 | 48, 49 | 0.4, 0.1 |
+| 10, 12 | 9.4, 5.8 | 51, 52 | 2.7, 8.0 |
+| 13, 15 | 0.3, 1.2 | 54, 55 | 0.1, 0.6 |
+| 22, 23 | 16.6, 3.0 | 56, 57 | 9.4, 8.2 |
+| 28 | 0.6 | 58 | 0.1 |
+| 34, 35 | 4.5, 0.9 | 61 | 10.3 |
+
+We stopped places 45, 46, 47, 50, 53, 59 and 60 unfinished, after three to five minutes on four cores of a busy machine, with no failure. The other places have not run to their end with this rule.
+Place 45 first failed the check of progress, which had assumed that no disk is doubted. It now says so.
+
 ## Test
 
 `crates/consensus/tests/membership/traces.rs` has that trace, which failed before the model was corrected, and the two histories.

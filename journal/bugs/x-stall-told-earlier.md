@@ -20,4 +20,5 @@ Let the checker also count the shards that the stream's frontier had during the 
 
 ## Test
 
-`a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told`, in `testing/sim/tests/seeds.rs`, runs both seeds and is expected to fail.
+`a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told`, in `testing/sim/tests/seeds.rs`, runs both seeds. Since [absent voters are demoted](../healing.md), they take another course and pass, though the checker is unchanged.
+Seeds 92000000 to 92000599 of that focus did not show the report either, so the bug has no test that is expected to fail.

@@ -220,7 +220,7 @@ fn an_empty_disk_waits_for_a_demoted_voter_and_then_for_the_operators_word() {
     }
 }
 
-/// The writer's last entries reach only the demoted voter, and it then loses them in a crash. They are the others' floor.
+/// The writer's last entries reach only the demoted voter, and it then loses them in a crash. They become its floor.
 #[test]
 fn a_demoted_voter_with_the_longest_log_is_elected() {
     let mut rig = one_zone();
@@ -230,8 +230,11 @@ fn a_demoted_voter_with_the_longest_log_is_elected() {
     let copy = rig.hosts[writer].disk.clone();
     bring_back(&mut rig, returned);
     rig.run(ms(2000));
-    rig.lose_nothing();
+    rig.lose(move |from, _, it| from == other && matches!(it, ReplicaMessage::RecoveryResponse { .. }));
     go_back_unnoticed(&mut rig, writer, copy);
+    rig.run(ms(300));
+    rig.lose_nothing();
+    rig.until("it is elected", ms(2000), |rig| rig.role(returned) == Some(Role::Writer));
     rig.finish();
 }
 
