@@ -4,6 +4,7 @@
 //! rides out failovers. Only what changes the map needs the directory.
 
 mod clocks;
+mod cut;
 mod error;
 mod finalize;
 mod hub;
@@ -25,6 +26,7 @@ mod troubles;
 mod writers;
 
 pub use clocks::Acceptance;
+pub use cut::Cut;
 pub use error::{Error, Result};
 pub use job_file::JobFile;
 pub use load_job::{CheckedLoad, FileRow, ParsedRow};

@@ -6,6 +6,7 @@ mod dev;
 pub mod operate;
 mod play;
 mod project;
+mod sql;
 
 use clap::{Parser, Subcommand};
 use std::path::PathBuf;
@@ -65,6 +66,8 @@ enum Verb {
     Restore(backup::restore::Args),
     /// Write the tables as JSON lines, as they are now or as they were at a moment in a backup.
     Export(backup::export::Args),
+    /// Run a SQL statement that reads the world, as it is now or as it was at a moment in a backup.
+    Sql(sql::Args),
     /// List publishes and operators' other commands, with their times.
     Commands(operate::commands::Args),
     /// Move everything off a node, so that it can be taken away.
@@ -106,6 +109,7 @@ impl Verb {
             Self::Backup(verb) => verb.run().await,
             Self::Restore(args) => backup::restore::run(args).await,
             Self::Export(args) => backup::export::run(args).await,
+            Self::Sql(args) => sql::run(args).await,
             Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::Finalize(args) => operate::finalize::run(args).await,

@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, RENEW_EVERY};
 use zonedb_format::log::Batch;
 use zonedb_format::map::Map;
-use zonedb_format::{Message, Peer};
+use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::{FastMap, NodeId, Position, Row, ShardId};
 use zonedb_net::{Config, Event, Net, Refusal};
 
@@ -77,8 +77,17 @@ impl Tail {
 
 impl Operator {
     pub fn tail(&self, shards: impl IntoIterator<Item = (ShardId, TailFrom)>) -> Tail {
+        self.filtered_tail(shards, FeedFilter::ALL)
+    }
+
+    /// Every transaction still comes, but without the changes that the filter does not carry.
+    pub(crate) fn filtered_tail(
+        &self,
+        shards: impl IntoIterator<Item = (ShardId, TailFrom)>,
+        filter: FeedFilter,
+    ) -> Tail {
         let (out, reads) = mpsc::channel(READS_QUEUED_MAX);
-        let feed = |(shard, from)| (shard, Feed { cursor: Cursor::new(from), ..Feed::default() });
+        let feed = |(shard, from)| (shard, Feed { cursor: Cursor::new(from), filter, ..Feed::default() });
         let (operator, feeds) = (self.clone(), shards.into_iter().map(feed).collect());
         tokio::spawn(async move {
             let follow = async { Task::new(&operator, feeds).await?.run(&out).await };
@@ -94,6 +103,7 @@ impl Operator {
 #[derive(Default)]
 struct Feed {
     cursor: Cursor,
+    filter: FeedFilter,
     opening: u64,
     /// Where it is open.
     node: Option<NodeId>,
@@ -207,7 +217,7 @@ impl Task {
                     feed: id,
                     start,
                     stories: true,
-                    feed_filter: zonedb_format::FeedFilter::ALL,
+                    feed_filter: feed.filter,
                 }),
             );
         }

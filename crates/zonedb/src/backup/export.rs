@@ -23,8 +23,8 @@ use zonedb_backup::{Inspection, MemoryStore, Minters, Restored, Resumption, Sett
 use zonedb_format::command::Command;
 use zonedb_model::family::Family;
 use zonedb_model::minting::Source;
-use zonedb_model::schema::{Field, Revision, Schema, Table};
-use zonedb_model::{Cells, ColumnSet, Row, ShardId};
+use zonedb_model::schema::{Field, Game, Revision, Schema, Table};
+use zonedb_model::{Cells, ColumnSet, Grid, Row, ShardId};
 use zonedb_protocol::json::{field_value_to_json, row_to_json};
 use zonedb_script::Signatures;
 use zonedb_server::access::Access;
@@ -169,9 +169,8 @@ async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
     }
 }
 
-/// Returns how many rows it wrote.
-fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: &Args) -> Result<usize> {
-    let (schema, names) = (&restored.game.schema, &args.tables);
+/// The tables that have rows: those with these names, or all if there are none.
+pub(crate) fn chosen_tables<'a>(schema: &'a Schema, names: &[String]) -> Result<Vec<&'a Table>> {
     let stored = || schema.declared_tables().filter(|table| !table.is_event());
     for name in names {
         let all = || stored().map(|table| table.name.as_str()).collect::<Vec<_>>().join(", ");
@@ -181,12 +180,18 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
             all()
         );
     }
+    Ok(stored().filter(|table| names.is_empty() || names.contains(&table.name)).collect())
+}
+
+/// Returns how many rows it wrote.
+fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: &Args) -> Result<usize> {
+    let (schema, names) = (&restored.game.schema, &args.tables);
+    let tables = chosen_tables(schema, names)?;
     let mut rows = vec![Vec::new(); schema.tables.len()];
     for row in Shard::rows_at_cut(&restored.shards) {
         rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
     }
     let mut folder = ExportFolder::open(&args.folder, restored.world.history)?;
-    let tables = Vec::from_iter(stored().filter(|table| names.is_empty() || names.contains(&table.name)));
     let unmigrated = args.folder.join(UNMIGRATED);
     let mut kept = Vec::new();
     if !names.is_empty() && folder.own_files().contains(UNMIGRATED) {
@@ -207,7 +212,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     for table in tables {
         let rows = &mut rows[usize::from(table.id.0)];
         rows.sort_unstable_by_key(|row| row.id);
-        failures.extend(migrate(restored, table, rows)?);
+        failures.extend(migrate(&restored.game, restored.world.grid, table, rows)?);
         let migrations = schema.exported_past(table.id);
         shared_migrations.extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
         folder.write(&file_name(table), |out| {
@@ -295,13 +300,13 @@ fn lines_of_other_tables(path: &Path, tables: &[&Table]) -> Result<Vec<Json>> {
 }
 
 /// Migrates the rows that are behind. It takes out those that fail, and returns each as it was, with the error.
-fn migrate(restored: &Restored, table: &Table, rows: &mut Vec<Row>) -> Result<Vec<Json>> {
-    let (schema, mut failures) = (&restored.game.schema, Vec::new());
+pub(crate) fn migrate(game: &Game, grid: Grid, table: &Table, rows: &mut Vec<Row>) -> Result<Vec<Json>> {
+    let (schema, mut failures) = (&game.schema, Vec::new());
     let evolution = schema.evolution(table.id).filter(|it| rows.iter().any(|row| it.is_behind(&row.cells)));
     let Some(evolution) = evolution else { return Ok(failures) };
-    let mut logic = zonedb_script::load_within(&restored.game, Some(RUN_LIMIT)).map_err(Error::msg)?;
+    let mut logic = zonedb_script::load_within(game, Some(RUN_LIMIT)).map_err(Error::msg)?;
     // A migration reads nothing but its row, so any shard can run it.
-    let mut shard = Shard::new(ShardId(0), restored.world.grid);
+    let mut shard = Shard::new(ShardId(0), grid);
     shard.lead(Limits::default(), 0);
     rows.retain_mut(|row| match shard.migrated(schema, &mut *logic, row) {
         Ok(cells) => {

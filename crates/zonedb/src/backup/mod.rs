@@ -14,7 +14,7 @@ mod witness;
 
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;
-use zonedb_backup::{Location, Store, Target};
+use zonedb_backup::{Location, Restored, Store, Target};
 use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
@@ -49,7 +49,7 @@ impl Verb {
 /// The flags that choose a moment in a backup.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Choosing a moment")]
-struct When {
+pub(crate) struct When {
     /// The last moment that is not after this time, such as 2027-01-05T09:30:00Z. It is in UTC unless it ends in an
     /// offset such as +02:00 [default: the newest]
     #[arg(long, value_name = "TIME", value_parser = time, requires = "from")]
@@ -119,6 +119,12 @@ pub(crate) fn time(text: &str) -> Result<Timestamp> {
 pub async fn stored_commands(location: &str, timeline: Timeline) -> Result<Vec<Command>> {
     let store = store::open(location, false)?;
     Ok(blocking(move || timeline.open(&*store)?.commands()).await?)
+}
+
+/// The world at a moment in the backup at `location`.
+pub(crate) async fn stored_world(location: &str, when: When) -> Result<Restored> {
+    let store = store::open(location, false)?;
+    blocking(move || Ok(when.open(&*store)?.restore(when.target())?)).await
 }
 
 /// Runs work that blocks, away from the thread that serves sockets.

@@ -3,7 +3,7 @@
 use super::log_json;
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::time::{Duration, Instant};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Position, ShardId};
@@ -72,17 +72,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    match print(args).await {
-        // As when piped into `head`.
-        Err(error)
-            if error
-                .downcast_ref::<std::io::Error>()
-                .is_some_and(|it| it.kind() == ErrorKind::BrokenPipe) =>
-        {
-            Ok(())
-        }
-        result => result,
-    }
+    super::unless_reader_left(print(args).await)
 }
 
 async fn print(args: Args) -> Result<()> {

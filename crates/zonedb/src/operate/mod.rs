@@ -21,6 +21,7 @@ pub mod timers;
 mod word;
 
 use anyhow::{Result, bail, ensure};
+use std::io;
 use std::time::Duration;
 use tokio::time::timeout;
 use zonedb_format::Peer;
@@ -57,6 +58,14 @@ pub(crate) async fn reach(access: &Access) -> Result<Operator> {
     };
     drop(search);
     Ok(operator)
+}
+
+/// Counts printing as done if its reader has gone, as when it is piped into `head`.
+pub(crate) fn unless_reader_left(printed: Result<()>) -> Result<()> {
+    printed.or_else(|error| match error.downcast_ref::<io::Error>() {
+        Some(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// The nodes that a person means by an id, an address or a machine's name.

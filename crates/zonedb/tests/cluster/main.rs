@@ -49,6 +49,7 @@ mod runaway_scripts;
 mod rust_bindings;
 mod shared_tables;
 mod spreadsheets;
+mod sql;
 mod starting;
 mod status_check;
 mod syncs;

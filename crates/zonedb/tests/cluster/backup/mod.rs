@@ -101,7 +101,7 @@ impl Store {
     }
 
     /// Runs a verb that reads this store, and that may use the cluster.
-    async fn cli(&self, cluster: Option<&Cluster>, args: &[&str]) -> Output {
+    pub async fn cli(&self, cluster: Option<&Cluster>, args: &[&str]) -> Output {
         let mut command = tokio::process::Command::from(zonedb());
         command.args(args).args(["--from", &self.location]).envs(self.environment.iter().cloned());
         command.envs(cluster.map(|it| ("ZONEDB_JOIN", it.join()))).env("ZONEDB_ADMIN_TOKEN", ADMIN_TOKEN);
