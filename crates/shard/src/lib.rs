@@ -41,7 +41,7 @@ pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;
 pub use restore::cut::Prerequisite;
 pub use shard::Shard;
-pub use state::image::{Image, Rows};
+pub use state::image::{Image, Rows, Scan};
 pub use state::shared_tables::SharedTables;
 pub use txn::context::Context;
 pub use writer::borders::BorderReception;

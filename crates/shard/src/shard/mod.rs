@@ -12,7 +12,7 @@ use crate::outputs::{Held, News, Reception};
 use crate::presence::gateways::Gateways;
 use crate::presence::news;
 use crate::state::State;
-use crate::state::image::{Image, Rows};
+use crate::state::image::{Image, Rows, Scan};
 use crate::state::shared_tables::SharedTables;
 use crate::timers::firing::skip_unlogged_times;
 use crate::timers::ticks::{Ticks, run_start_hooks};
@@ -226,13 +226,23 @@ impl Shard {
     /// What a reader with this feed filter sees at `committed()`. It copies far less than an image. The last part is the rows
     /// that are condemned, which it would see only in the past.
     pub fn feed_snapshot(&self, feed_filter: FeedFilter) -> (Outline, Rows, Rows) {
+        let image = self.visible_image(feed_filter);
+        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows());
+        (outline, rows, condemned)
+    }
+
+    /// The same for a reader that picks its rows a few at a time, and needs no condemned ones.
+    pub fn feed_scan(&self) -> (Outline, Scan) {
+        let image = self.visible_image(FeedFilter::ALL);
+        (image.outline(), image.into_scan())
+    }
+
+    fn visible_image(&self, feed_filter: FeedFilter) -> Image {
         let mut state = self.state.visible(feed_filter);
         if let Some(writer) = &self.writer {
             writer.tail.rewind_visible(&mut state, feed_filter);
         }
-        let image = Image(state);
-        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows());
-        (outline, rows, condemned)
+        Image(state)
     }
 
     /// Its latest lull, of which a writer may not have committed all.

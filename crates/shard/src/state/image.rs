@@ -10,7 +10,7 @@ use zonedb_format::feed::Outline;
 use zonedb_format::log::DeadLetter;
 use zonedb_format::shared::Version;
 use zonedb_model::codec::Malformed;
-use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp};
+use zonedb_model::{Cells, CowMap, FastMap, Position, Row, RowId, Seq, Stamp};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Image(pub(crate) State);
@@ -81,11 +81,20 @@ impl Image {
         [self.into_rows(), Rows(condemned.into_iter())]
     }
 
+    /// The rows that queries see. Unlike `into_snapshotted_rows`, it takes no time that grows with their number.
+    pub(crate) fn into_scan(mut self) -> Scan {
+        for id in Vec::from_iter(self.0.condemned()) {
+            self.0.rows.remove(&id);
+        }
+        Scan::new(self.0.rows, |rows| Box::new(rows.iter()))
+    }
+
     pub fn dead_letters(&self) -> impl Iterator<Item = &DeadLetter> {
         self.0.system_state.dead_letters.iter().map(|row_message| &**row_message)
     }
 }
 
+#[derive(Default)]
 pub struct Rows(IntoIter<RowId, Cells>);
 
 impl ExactSizeIterator for Rows {}
@@ -99,5 +108,23 @@ impl Iterator for Rows {
 
     fn next(&mut self) -> Option<Row> {
         self.0.next().map(|(id, cells)| Row { id, cells })
+    }
+}
+
+type Entries<'a> = Box<dyn Iterator<Item = (&'a RowId, &'a Cells)> + Send + 'a>;
+
+self_cell::self_cell! {
+    /// A walk over frozen rows, which the shard still shares. A reader can look at a few at a time, and copy fewer.
+    pub struct Scan {
+        owner: CowMap<RowId, Cells>,
+        #[not_covariant]
+        dependent: Entries,
+    }
+}
+
+impl Scan {
+    /// Shows `visit` further rows for as long as it returns true. Returns false once there are no more.
+    pub fn visit_while(&mut self, mut visit: impl FnMut(RowId, &Cells) -> bool) -> bool {
+        self.with_dependent_mut(|_, entries| entries.any(|(id, cells)| !visit(*id, cells)))
     }
 }

@@ -43,6 +43,14 @@ impl Zone {
         let ((outline, _, condemned), committed) =
             (self.writer.feed_snapshot(FeedFilter::ALL), self.follower.feed_snapshot(FeedFilter::ALL));
         assert_eq!((outline.expected, condemned.len()), (committed.0.expected, committed.2.len()));
+        let (mut scan, mut scanned) = (self.writer.feed_scan().1, Vec::new());
+        while scan.visit_while(|id, cells| {
+            scanned.push(zonedb_model::Row { id, cells: cells.clone() });
+            false
+        }) {}
+        let mut visible = Vec::from_iter(committed.1);
+        [&mut scanned, &mut visible].into_iter().for_each(|rows| rows.sort_by_key(|row| row.id));
+        assert_eq!(scanned, visible);
         let shown: Vec<_> = self.writer.feed_snapshot(feed_filter).1.collect();
         assert!(shown.iter().all(|row| all.contains(row) && feed_filter.carries(row.id)));
         assert!(
