@@ -331,6 +331,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [door-5](bugs/door-5-players-text-in-commands.md) | `zonedb status` prints a player's text raw, with line breaks and terminal escapes | fixed |
 | [apps-3](bugs/apps-3-issuers-share-a-character.md) | Accounts of two issuers share one character | partly fixed |
 | [lock-1](bugs/lock-1-relay-gets-a-guests-credential.md) | A server that passes a guest's challenge on gets its credential | open |
+| [lock-2](bugs/lock-2-move-loses-a-ticks-lag.md) | Moving a world can drop time from a tick's `elapsed` | open |
+| [siege-4](bugs/siege-4-late-returned-gets-thrown-text.md) | A `.returned()` that is added late gets the thrown text | open |
 | [x-token-positions](bugs/x-token-positions-client-alters-its-token.md) | A client can alter its token's positions | fixed |
 | [record-1](bugs/record-1-expelled-member-reads-on-over-a-slow-link.md) | An expelled member reads on, and misses its new guild's events, for as long as one link is slow | fixed |
 | [record-2](bugs/record-2-expelled-member-reads-on-after-a-pause.md) | The same happens after a gateway is paused | fixed |
@@ -609,7 +611,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [proof-5](bugs/proof-5-throttled-hook-holds-up-kicks.md) | A throttled `onDisconnect` held up the repeats of other players' kicks | fixed |
 | [proof-6](bugs/proof-6-ping-with-an-unknown-member.md) | A JSON `ping` with an unknown member was accepted | fixed |
 | [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
-| [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | open |
+| [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | closed |
 | [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | fixed |
 | [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | fixed |
 | [x-model-bounds](bugs/x-model-bounds.md) | Some of the membership model's bounds have never run to their end | partly fixed |

@@ -1,6 +1,6 @@
 # x-capacity: `capacity.toml` has broken promises that nobody traced
 
-**Status:** open
+**Status:** closed. Its output is lost, and three later full runs broke no promise
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 //! `golden/make.sh` made the files. They are never made again: a change of the format gets a new folder.
 //! The segments of `format-2` have no mark, and those of `format-2-marked` have one as soon as the directory has committed it.
 //! The world of `format-3` restarted halfway, and that of `format-2-continued` was upgraded there.
+//! `format-3-version-3` is of a world at cluster version 3, whose segments have one more field.
 
 use bytes::Bytes;
 use std::path::Path;
@@ -73,6 +74,11 @@ fn format_3_is_restored_across_its_timelines() {
     let store = of_format(3);
     assert_eq!(store.list("").unwrap().len(), 3, "it has `cluster` and two timelines");
     check_contents(store);
+}
+
+#[test]
+fn format_3_at_cluster_version_3_is_restored() {
+    check_contents(of_format("3-version-3"));
 }
 
 #[test]

@@ -353,8 +353,9 @@ mod tests {
     /// A change to the types that still reads the old files, but writes other bytes, is a new format too.
     #[test]
     fn segments_are_written_as_in_the_golden_files() {
-        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join(format!("../backup/tests/golden/format-{}", BACKUP.current));
+        let name = format!("format-{}-version-{}", BACKUP.current, ClusterVersion::THIRD);
+        let folder =
+            std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/tests/golden").join(name);
         let timelines = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         let folder = timelines.filter(|path| path.is_dir()).max().unwrap();
         for name in (0..5).map(segment_name) {
