@@ -401,6 +401,9 @@ fn quorum(status: &Status, group: Group) -> Quorum {
             .find(|(holder, _)| *holder == node)
             .map(|(_, replica)| replica.role);
         let what = match role {
+            Some(Role::Writer) if status.writer(group).is_some_and(|writer| writer != node) => {
+                "is the writer of an earlier term"
+            }
             Some(Role::Writer | Role::Follower) => return None,
             Some(Role::Electing) => "knows no writer",
             Some(Role::CatchingUp) => "is catching up",
