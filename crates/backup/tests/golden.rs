@@ -78,7 +78,8 @@ fn format_3_is_restored_across_its_timelines() {
 
 #[test]
 fn format_3_at_cluster_version_3_is_restored() {
-    check_contents(of_format("3-version-3"));
+    let commands = ["found", "publish", "backup", "backup", "publish"];
+    check_contents_and_commands(of_format("3-version-3"), &commands);
 }
 
 #[test]
@@ -90,12 +91,16 @@ fn a_backup_of_format_2_is_timeline_0_of_the_world_that_was_upgraded() {
 }
 
 fn check_contents(store: MemoryStore) {
+    check_contents_and_commands(store, &["found", "publish", "publish"]);
+}
+
+fn check_contents_and_commands(store: MemoryStore, names: &[&str]) {
     let verified = Location::open(&store, None).unwrap().verify().unwrap();
     assert_eq!((verified.rows, verified.gaps.len()), (4, 0));
     let latest = restore(&store, Target::Latest).unwrap();
     assert_eq!((latest.game_version, purses(&latest)), (2, vec![(1, 970), (2, 1030)]));
     let commands = Location::open(&store, None).unwrap().commands().unwrap();
-    assert_eq!(Vec::from_iter(commands.iter().map(|it| it.name.as_str())), ["found", "publish", "publish"]);
+    assert_eq!(Vec::from_iter(commands.iter().map(|it| it.name.as_str())), names);
     let before = restore(&store, Target::BeforeGame(2)).unwrap();
     assert_eq!((before.game_version, purses(&before)), (1, vec![(1, 990), (2, 1010)]));
 }

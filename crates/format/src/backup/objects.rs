@@ -361,7 +361,8 @@ mod tests {
         for name in (0..5).map(segment_name) {
             let object = std::fs::read(folder.join(&name)).unwrap();
             let (cluster, segment) = decode::<Segment>(&name, &object).unwrap();
-            let (written, body) = (encode(&name, cluster, &segment), codec::encode(&segment));
+            let written = encode_at(&name, (cluster, ClusterVersion::THIRD), &segment);
+            let body = codec::encode(&segment);
             assert_eq!(written[8..FRAME_BYTES], object[8..FRAME_BYTES]);
             assert_eq!(lz4_flex::decompress(&object[FRAME_BYTES..], body.len()).unwrap(), body);
         }

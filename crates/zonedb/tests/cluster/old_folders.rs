@@ -186,14 +186,20 @@ pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
 
 /// Connects with the session that the player had in the fixture.
 pub async fn connect(cluster: &Cluster, player: u64) -> WebSocketStream<TcpStream> {
+    eventually("a welcome", async || try_to_connect(cluster, player).await).await
+}
+
+/// A gateway that a dead node has never heard of turns players away while their zone changes writers.
+async fn try_to_connect(cluster: &Cluster, player: u64) -> Option<WebSocketStream<TcpStream>> {
     let address = cluster.gateways[0].address;
     let builder = ClientBuilder::new().uri(&format!("ws://{address}/")).unwrap();
     let protocol = zonedb_protocol::json::SUBPROTOCOL.parse().unwrap();
     let builder = builder.add_header("sec-websocket-protocol".parse().unwrap(), protocol).unwrap();
     let mut socket = builder.connect_on(TcpStream::connect(address).await.unwrap()).await.unwrap().0;
     let hello = json!({ "type": "hello", "credential": cluster.jwt(Key(player)), "session": player });
-    ask(&mut socket, &hello, &["welcome"]).await;
-    socket
+    let reply = ask(&mut socket, &hello, &["welcome", "goodbye"]).await;
+    assert!(reply["type"] == "welcome" || reply["error"]["code"] == "unavailable", "{reply}");
+    (reply["type"] == "welcome").then_some(socket)
 }
 
 /// Sends a message, and returns the next one of a type that is `wanted`.
@@ -203,10 +209,10 @@ pub async fn ask(socket: &mut WebSocketStream<TcpStream>, message: &Json, wanted
         loop {
             let received = socket.next().await.expect("the socket is open").unwrap();
             let received: Json = received.as_text().map_or(Json::Null, |text| text.parse().unwrap());
-            assert_ne!(received["type"], "goodbye", "{received}");
             if wanted.iter().any(|kind| received["type"] == *kind) {
                 return received;
             }
+            assert_ne!(received["type"], "goodbye", "{received}");
         }
     };
     patiently(wanted[0], answer).await
