@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
+use zonedb_format::versions::Release;
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
 use zonedb_node::{Effect, Fenced, LogView, Node, WriteId};
@@ -43,6 +44,8 @@ pub struct Twin {
     /// Its last, which may be greater than the replacement's: a twin too may take over the id.
     incarnation: Incarnation,
     process: Process,
+    /// The release with which it was started.
+    release: Release,
     wakes_at: Moment,
     killed_at: Moment,
     reaches: Vec<usize>,
@@ -91,6 +94,7 @@ impl Sim {
         if self.twin.is_some() || self.nodes[index].disk_failed || !self.may_harm(index) {
             return false;
         }
+        let release = self.release_of(Host::Node(index));
         let node = &mut self.nodes[index];
         let Some(core) = node.core.take() else { return false };
         let wakes_at = self.now + frozen_for;
@@ -103,6 +107,7 @@ impl Sim {
                 skew_micros: node.process.skew_micros,
                 ..Process::default()
             },
+            release,
             wakes_at,
             killed_at: until,
             reaches,
@@ -131,8 +136,16 @@ impl Sim {
     }
 
     pub fn wake_twin(&mut self) {
+        if let Some(twin) = &self.twin {
+            self.as_release(twin.release, Self::run_twin);
+        }
+    }
+
+    fn run_twin(&mut self) {
         let Some(twin) = &mut self.twin else { return };
-        twin.core.take_if(|core| self.now >= twin.killed_at || core.fenced().is_some());
+        let is_shut_out =
+            self.upgrade.is_finalized && twin.release == Release::BUILT && !twin.inbox.is_empty();
+        twin.core.take_if(|core| self.now >= twin.killed_at || core.fenced().is_some() || is_shut_out);
         let Some(core) = &mut twin.core else { return trace!(self, "the twin has stopped") };
         // A twin that only believes that it leads keeps no gateway from the group's real writer.
         let is_deposed = |own: &LogView| {
@@ -215,6 +228,7 @@ mod tests {
             incarnation: core.incarnation(),
             core: Some(core),
             process: Process { origin: sim.nodes[node].process.origin, ..Process::default() },
+            release: Release::BUILT,
             wakes_at: woke,
             killed_at: woke + millis(500),
             reaches: Vec::new(),

@@ -24,13 +24,20 @@ pub struct Upgrade {
 }
 
 impl Sim {
+    pub fn release_of(&self, host: Host) -> Release {
+        if self.upgrade.running.contains(&host) { NEXT } else { Release::BUILT }
+    }
+
     /// Handles an event as the release of the process that it is for. The simulator's own tools are of the next release.
     pub fn as_release_of(&mut self, host: Option<Host>, work: impl FnOnce(&mut Self)) {
+        self.as_release(host.map_or(NEXT, |host| self.release_of(host)), work);
+    }
+
+    pub fn as_release(&mut self, release: Release, work: impl FnOnce(&mut Self)) {
         if !self.scenario.upgrades {
             return work(self);
         }
-        let is_old = host.is_some_and(|host| !self.upgrade.running.contains(&host));
-        let former = play_in_thread(Some(if is_old { Release::BUILT } else { NEXT }));
+        let former = play_in_thread(Some(release));
         work(self);
         play_in_thread(former);
     }
