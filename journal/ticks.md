@@ -103,6 +103,8 @@ A note for each transaction would have doubled what a pass logs beside its chang
 
 Two cases were not obvious. A row that is made just after an outage must not be paid for that outage, so it gets an entry too. And a zone whose clock is behind must skip the periods that another zone's `elapsed` has covered, though no run took place in them. It does so for up to 10 s, which is the bound on clocks.
 
+A third case was found by seed 90 of `--focus ticks`. A row arrived after the pass of a period, the clock went back by 265 ms, and the row was run for an earlier period. Its own entry was then dropped in favour of the spans, which were two periods ahead, so it lost those. The entry now goes only once the spans agree with it.
+
 A run that throws uses up its turn. Otherwise a step that had left the world would grow with each period, and never succeed.
 
 This gives up a documented rule, that the world does not jump after a failover. A game can bound a long `elapsed`, but could never recover a short one. One history cannot be told from an outage: a zone whose runs change nothing, that commits nothing else, and that then fails over. Its next run stands for that time again, of which nothing had taken effect.

@@ -246,8 +246,8 @@ impl Tick {
 
     /// Uses up a row's turn, whatever its run has done.
     fn end_turn(&mut self, state: &mut State, writer: &mut Writer, row: RowId, wall: Timestamp) {
-        writer.set_own_turn(state, row, &self.declared, None);
         self.come_by(writer, row, wall);
+        writer.end_own_turn(state, row, &self.declared, self.period.expect("a pass has a period"));
     }
 
     /// If the tick last took effect with another interval, for any table or for the zone, bars the periods of this one in

@@ -162,6 +162,16 @@ impl Writer {
         }
     }
 
+    /// For a row that has had its turn in `period`, and that the pass has come by. If the clock has gone back, the spans may
+    /// be at a later period, for which the row has not been run. The row then keeps an entry of its own.
+    #[inline]
+    pub fn end_own_turn(&mut self, state: &mut State, row: RowId, tick: &TickDef, period: Timestamp) {
+        if own_turn(state.system_state.orders.get(&row), tick).is_some() {
+            let by_spans = period_of(&self.last_turns.ticks[tick], row);
+            self.set_own_turn(state, row, tick, (by_spans != period).then_some(period));
+        }
+    }
+
     /// For a row that is made or arrives. Unless it brings its last turn, it is owed no period before the present one.
     #[inline]
     pub fn begin_turns(&mut self, state: &mut State, row: RowId, wall: Timestamp) {

@@ -63,6 +63,23 @@ fn a_row_that_is_in_transit_as_passes_begin_is_paid_for_them_by_its_next_run() {
 }
 
 #[test]
+fn a_row_that_has_just_arrived_loses_no_period_when_the_clock_goes_back() {
+    let mut world = world(Limits::default());
+    let key = world.join(A, A);
+    pass(&mut world, 500);
+    let (before, start) = (paid(&world, key), world.wall);
+    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    world.wall = start + Duration::from_millis(2500);
+    world.tick(B);
+    pass(&mut world, 0);
+    world.wall = start + Duration::from_millis(1000);
+    pass(&mut world, 0);
+    assert_eq!(paid(&world, key), before + 1000);
+    pass(&mut world, 2000);
+    assert_eq!(paid(&world, key), before + 3000);
+}
+
+#[test]
 fn no_period_is_lost_or_paid_twice_through_crossings_failovers_outages_and_clocks_that_differ() {
     for seed in 0..40 {
         let (mut world, mut random) = (world(limits()), SmallRng::seed_from_u64(seed));
