@@ -7,7 +7,7 @@ use crate::limits::{
     BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, Limits, PROBE_AFTER_CHECKS, REST_CHECKS,
     STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
 };
-use crate::link::{Channel, Route, Up};
+use crate::link::{Channel, Reach, Route, Up};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use zonedb_format::Peer;
@@ -214,8 +214,11 @@ impl Gateways {
             if Some(gateway) == preferred { f64::INFINITY } else { Share { gateway, weight }.bid(session) }
         };
         let allowed = self.iter().filter(|(id, gateway)| gateway.is_usable() && is_allowed(*id, gateway));
-        let ranked =
-            allowed.map(|(id, it)| ((!it.standing.is_avoided, it.weight > 0), bid(id, it.weight), id));
+        // A gateway behind a slow link can still commit, so one that is avoided for being stranded comes last.
+        let rank = |Gateway { standing, weight, .. }: &Gateway| {
+            (!(standing.is_avoided && standing.reach == Reach::Stranded), !standing.is_avoided, *weight > 0)
+        };
+        let ranked = allowed.map(|(id, it)| (rank(it), bid(id, it.weight), id));
         ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., id)| id)
     }
 
@@ -448,6 +451,24 @@ mod tests {
             gateways.get(id).unwrap().standing.must_be_left = true;
             gateways.restart(id, false);
             assert_eq!(Vec::from_iter(gateways.usable()), [id]);
+        }
+    }
+
+    #[test]
+    fn a_gateway_behind_a_slow_link_is_picked_before_a_stranded_one() {
+        let mut gateways = Gateways::new(EdgeId(1), None, Limits::default());
+        let [far, stranded] = [1, 2].map(|id| {
+            gateways.add(GatewayId(id), String::new().into(), &mut Vec::new());
+            let gateway = gateways.get(GatewayId(id)).unwrap();
+            (gateway.is_ready, gateway.standing.is_avoided) = (true, true);
+            GatewayId(id)
+        });
+        gateways.get(stranded).unwrap().standing.reach = Reach::Stranded;
+        for weight in [Share::WHOLE, 0] {
+            gateways.get(far).unwrap().weight = weight;
+            for (session, preferred) in (0..20).zip([None, Some(stranded)].into_iter().cycle()) {
+                assert_eq!(gateways.pick(SessionId(session), preferred, |_, _| true), Some(far));
+            }
         }
     }
 

@@ -69,6 +69,27 @@ fn a_gateway_that_keeps_edges_waiting_is_emptied_and_returns_later_after_each_re
 }
 
 #[test]
+fn a_gateway_that_is_far_from_its_nodes_loses_its_zones() {
+    let (mut stage, far) = (peopled(8, 8, 3, 300), GatewayId(2));
+    stage.settle();
+    assert!(clients_of(&stage, far) > 30);
+    stage.node_round_trips.insert(far, Duration::from_millis(120));
+    stage.run(10);
+    assert_eq!((clients_of(&stage, far), stage.map().weight_of(far)), (0, 0));
+}
+
+/// Bug storm-3.
+#[test]
+#[should_panic(expected = "the thread keeps its clients")]
+fn a_thread_that_keeps_edges_waiting_loses_its_zones_although_its_sibling_is_quick() {
+    let (mut stage, slow) = (of_size(3, 2, 600), threads_of(1).nth(1).unwrap());
+    assert!(stage.gateway_of_each_client().contains(&slow));
+    stage.waits.insert(slow, Duration::from_millis(450));
+    stage.run(20);
+    assert!(!stage.gateway_of_each_client().contains(&slow), "the thread keeps its clients");
+}
+
+#[test]
 fn a_lag_that_load_explains_costs_a_gateway_only_as_much_as_ends_it() {
     let (mut stage, lagging) = (half_busy(), GatewayId(4));
     for _ in 0..9 {
@@ -98,6 +119,16 @@ fn in_a_small_world_a_slow_machine_has_a_smaller_weight() {
     stage.slowness.insert(GatewayId(1), 2.0);
     stage.run(5);
     assert_eq!([1, 2, 3].map(|id| stage.map().weight_of(GatewayId(id))), [500, 1000, 1000]);
+}
+
+/// Gateways that do not steer get their clients by these weights alone.
+#[test]
+fn in_a_large_world_gateways_that_share_a_crowded_zone_have_the_whole_weight() {
+    let mut stage = peopled(6, 6, 4, 0);
+    stage.clients = vec![ShardId(0); 2400];
+    stage.run(30);
+    assert!(stage.map().owners(ShardId(0)).count() > 1);
+    assert_eq!([1, 2, 3, 4].map(|id| stage.map().weight_of(GatewayId(id))), [1000; 4]);
 }
 
 #[test]

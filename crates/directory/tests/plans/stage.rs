@@ -27,6 +27,8 @@ pub struct Stage {
     pub slowness: BTreeMap<GatewayId, f64>,
     /// How long edges wait for some of them.
     pub waits: BTreeMap<GatewayId, Duration>,
+    /// How long some of them wait for their nodes.
+    pub node_round_trips: BTreeMap<GatewayId, Duration>,
     /// The work that a client takes in a second, and how many times as much it takes in some zones.
     pub client_work: Duration,
     pub dearness: BTreeMap<ShardId, f64>,
@@ -68,6 +70,7 @@ impl Stage {
             run_times: BTreeMap::new(),
             gateways: BTreeSet::new(),
             waits: BTreeMap::new(),
+            node_round_trips: BTreeMap::new(),
             client_work: Duration::from_micros(20),
             dearness: BTreeMap::new(),
             slowness: BTreeMap::new(),
@@ -234,7 +237,8 @@ impl Stage {
                 .sum::<Duration>()
                 .min(Duration::from_secs(1));
             let edges_wait = self.waits.get(&id).copied().unwrap_or_default();
-            let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, ..Pace::default() }.into();
+            let node_round_trip = self.node_round_trips.get(&id).copied().unwrap_or_default();
+            let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, node_round_trip }.into();
             let report = GatewayReport {
                 release: Default::default(),
                 edges: Vec::new(),

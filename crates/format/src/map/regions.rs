@@ -116,13 +116,15 @@ impl Map {
         !self.regions.contains_key(&zone) || self.owners(zone).any(|share| share.gateway == gateway)
     }
 
-    /// A gateway's weight for the clients that no region claims, which is that of its largest share. So a gateway from
-    /// which the directory has taken every zone has none. One that the directory has yet to hear of has the whole.
+    /// A gateway's weight for the clients that no region claims. One from which the directory has taken every zone has
+    /// none, and one that the directory has yet to hear of has the whole. Only in a small world does a share say how fast
+    /// its gateway is. In a large one it may be a sliver of a crowded zone, so every owner has the whole.
     pub fn weight_of(&self, gateway: GatewayId) -> u16 {
         if self.regions.is_empty() || !self.gateways.contains_key(&gateway) {
             return Share::WHOLE;
         }
         let own = self.regions.values().flatten().filter(|share| share.gateway == gateway);
-        own.map(|share| share.weight).max().unwrap_or(0)
+        let largest = own.map(|share| share.weight).max().unwrap_or(0);
+        if self.is_small() || largest == 0 { largest } else { Share::WHOLE }
     }
 }
