@@ -24,3 +24,8 @@ The disk is the limit, and not the processor. The suite is not the longest step 
 Suites in the idle class now keep their files in `/dev/shm`, and the build is synced before any server starts.
 
 **Clusters in `/dev/shm`** would end all such trouble. That was rejected: their syncs would take no time, which closes the windows that their faults aim at.
+
+## A fault of the harness that the overlap showed
+
+One test broke L1 and S5 on a busy machine, with all three nodes losing touch for 6 s at a time, together, for 90 s. Its relays run on the test's own thread, and so did the checker.
+A first check came before the streams had converged, and took 6 s. That cut the nodes apart, and the 0.2 s before the next check were too short to elect writers. The checker now runs on another thread, and no limit has changed.

@@ -225,7 +225,9 @@ impl Stage {
         loop {
             tokio::time::sleep(4 * self.setting.clock_error).await;
             let record = self.record(due).await;
-            let verdict = zonedb_checker::check(&record);
+            // The relays run on this thread, so a check on it would cut the nodes apart for as long as it took.
+            let check = move || (zonedb_checker::check(&record), record);
+            let (verdict, record) = tokio::task::spawn_blocking(check).await.unwrap();
             let may_yet_hold = verdict
                 .broken
                 .keys()
