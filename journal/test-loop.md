@@ -29,3 +29,7 @@ Suites in the idle class now keep their files in `/dev/shm`, and the build is sy
 
 One test broke L1 and S5 on a busy machine, with all three nodes losing touch for 6 s at a time, together, for 90 s. Its relays run on the test's own thread, and so did the checker.
 A first check came before the streams had converged, and took 6 s. That cut the nodes apart, and the 0.2 s before the next check were too short to elect writers. The checker now runs on another thread, and no limit has changed.
+
+## The result
+
+At `5ef96b58`, `.ci/run` passed in a fresh clone in 791 s on an idle machine of 32 cores, with 320 core-minutes. That is one run. The build takes 195 s, and the simulator's seeds then take 594 s, of which they have the machine alone for the last 220.
