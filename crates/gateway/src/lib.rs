@@ -32,6 +32,8 @@ mod router;
 mod scheduler;
 mod service_calls;
 mod signing_record;
+#[doc(hidden)]
+pub mod tape;
 #[cfg(test)]
 mod testing;
 pub mod turn;

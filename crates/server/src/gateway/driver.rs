@@ -9,6 +9,7 @@
 use super::http_calls;
 use super::links::{Down, Links, Up};
 use super::metrics::Figures;
+use super::recorder::Recorder;
 use super::sign_in::SignIn;
 use crate::clock::Clock;
 use crate::edge::clients::Clients;
@@ -16,6 +17,7 @@ use crate::edge::network::{self, Request};
 use crate::signals::Exit;
 use crate::workers::Port;
 use anyhow::Result;
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::time::Duration;
 use zonedb_edge::{EdgeLinks, Input};
@@ -23,6 +25,7 @@ use zonedb_format::edge::EdgeMessage;
 use zonedb_format::feed::FeedEvent;
 use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::News;
+use zonedb_gateway::tape::{Identity, Record};
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
 use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, Timestamp};
 use zonedb_net::NextWrite;
@@ -48,6 +51,7 @@ pub struct Driver {
     sign_in: SignIn,
     http_calls: http_calls::Pending,
     figures: Figures,
+    recorder: Recorder,
     clock: Clock,
     next_check: Moment,
     exit: Exit,
@@ -58,9 +62,9 @@ impl Driver {
         (id, core): (GatewayId, Gateway),
         edges: EdgeLinks,
         own_edge: Clients,
-        hub: Port<Links>,
-        next_write: NextWrite,
+        (hub, next_write): (Port<Links>, NextWrite),
         sign_in: SignIn,
+        recorder: Recorder,
         clock: Clock,
     ) -> Self {
         let (http_calls, figures, next_check, exit) = Default::default();
@@ -76,6 +80,7 @@ impl Driver {
             clock,
             http_calls,
             figures,
+            recorder,
             next_check,
             exit,
         }
@@ -95,6 +100,7 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Down>) -> Result<Moment> {
         let (start, wall) = (self.clock.now(), self.clock.wall());
+        self.recorder.record(|| Record::Turn(start));
         let mut events = events.drain(..);
         while events.len() > 0 {
             self.core.prefetch_replies(events.as_slice().iter().take(PREFETCH_BATCH).filter_map(Down::reply));
@@ -137,7 +143,9 @@ impl Driver {
     fn run_own_edge(&mut self, now: Moment) -> Moment {
         let due = self.own_edge.poll(now, |request| match request {
             Request::Send(_, EdgeMessage::Up(packet)) if packet.channel.gateway == self.id => {
-                self.edges.on_message(EdgeMessage::Up(packet));
+                let message = EdgeMessage::Up(packet);
+                self.recorder.record(|| Record::Edge(Cow::Borrowed(&message)));
+                self.edges.on_message(message);
             }
             request => self.hub.send(Up::Edge(request)),
         });
@@ -179,9 +187,14 @@ impl Driver {
                 if let News::Message(Message::FeedEvent(FeedEvent::Batch { batch, .. })) = &news {
                     self.figures.feed_lag += wall - Timestamp(batch.stamp.0);
                 }
+                self.recorder.record(|| match &news {
+                    News::Message(message) => Record::Node(node, Cow::Borrowed(message)),
+                    _ => Record::Heard(node),
+                });
                 self.core.on_news(now, node, news);
             }
             Down::Edge(network::News::Message(message)) if message.is_for_gateway() => {
+                self.recorder.record(|| Record::Edge(Cow::Borrowed(&message)));
                 self.edges.on_message(message)
             }
             Down::Edge(network::News::LinkDown(Peer::Edge(process))) => self.edges.on_link_down(process),
@@ -214,6 +227,7 @@ impl Driver {
                 self.core.on_unverified_guest(now, id);
             }
             Ok(Some(pass)) => {
+                self.recorder.record(|| Record::SignedIn(hello.session, Identity::of(&pass.admitted)));
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {
                     self.hub.send(Up::Evict { worker, connection });
                 }
@@ -240,6 +254,9 @@ impl Driver {
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
         self.core.set_signing_secrets(&self.sign_in.signing_ids());
+        self.recorder
+            .record(|| Record::Secrets(self.sign_in.seal_keys().to_vec(), self.sign_in.signing_ids()));
+        self.recorder.flush()?;
         outdated.stale.into_iter().for_each(|id| self.edges.renew_credential(id));
         for id in outdated.revoked {
             let why = "the credential's key has been removed: resume with a new credential";
@@ -288,7 +305,12 @@ impl turn::Driver for Driver {
 
     /// Nodes go first: a call that is on its way costs nobody a wait for frames.
     fn carry_out(&mut self, _: Moment) {
-        self.core.carry_out(&mut self.edges, |to, message| self.hub.send(Up::Send(to, message)));
+        self.core.carry_out(&mut self.edges, |to, message| {
+            if let Message::Request(request) = &message {
+                self.recorder.record(|| Record::Asked(Cow::Borrowed(request)));
+            }
+            self.hub.send(Up::Send(to, message));
+        });
         self.hub.flush();
     }
 }

@@ -8,6 +8,7 @@ mod driver;
 mod http_calls;
 mod links;
 mod metrics;
+mod recorder;
 mod sign_in;
 
 #[doc(hidden)]
@@ -31,14 +32,17 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use driver::Driver;
 use links::Links;
+use recorder::Recorder;
 use sign_in::Authenticator;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use zonedb_edge::{Edge, EdgeLinks};
 use zonedb_format::Peer;
 use zonedb_format::map::GatewayEntry;
+use zonedb_gateway::tape::Record;
 use zonedb_gateway::{Config, Gateway};
 use zonedb_model::{EdgeId, GatewayId};
 use zonedb_net::{Net, NextWrite, Secret};
@@ -88,6 +92,11 @@ pub struct Args {
     /// Take faults from the standard input, and end when it does.
     #[arg(long, hide = true)]
     testing: bool,
+    // It gains nothing by itself, and is off because a tape holds players' data, their credentials and the keys of resume
+    // tokens. Turn it on only in a benchmark's cluster, to work on the gateway's speed. See journal/replay.md.
+    /// Record each thread's inputs in this folder, for `zonedb-replay`.
+    #[arg(long, env = "ZONEDB_TAPE", hide = true, requires = "testing", value_name = "FOLDER")]
+    tape: Option<PathBuf>,
     #[command(flatten)]
     sign_in: sign_in::Args,
     #[command(flatten)]
@@ -148,6 +157,7 @@ pub async fn run(args: Args) -> Result<()> {
         inlet,
         sign_in: sign_in.for_worker(thread),
         next_write: next_write.clone(),
+        tape: args.tape.clone(),
         clock,
     };
     let workers = inlets.into_iter().enumerate().map(worker).collect();
@@ -255,14 +265,18 @@ struct Worker {
     inlet: Inlet,
     sign_in: SignIn,
     next_write: NextWrite,
+    tape: Option<PathBuf>,
     clock: Clock,
 }
 
 impl Worker {
     async fn run(self, hub: Port<Links>) -> Result<()> {
-        let Self { config, redirects, inlet, sign_in, next_write, clock } = self;
+        let Self { config, redirects, inlet, sign_in, next_write, tape, clock } = self;
         let (id, now) = (config.id, clock.now());
         let entry = GatewayEntry { url: config.url.clone(), edge_address: config.edge_address.clone() };
+        let mut recorder = tape.map_or_else(|| Ok(Recorder::default()), |it| Recorder::create(&it, id))?;
+        let Config { seeds, seal_key, .. } = config;
+        recorder.record(|| Record::Start { id, entry: entry.clone(), seeds, seal_key, now });
         let limits = zonedb_edge::Limits::default();
         let edge = zonedb_edge::Config {
             id: EdgeId(id.0),
@@ -273,6 +287,6 @@ impl Worker {
         };
         let own_edge = Clients::new(Edge::new(edge, now), Sockets::new(inlet)?);
         let (core, edges) = (Gateway::new(config, now), EdgeLinks::new(id, entry, limits));
-        Driver::new((id, core), edges, own_edge, hub, next_write, sign_in, clock).run().await
+        Driver::new((id, core), edges, own_edge, (hub, next_write), sign_in, recorder, clock).run().await
     }
 }
