@@ -329,10 +329,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [leads-8](bugs/leads-8-load-drops-claims.md) | A subject signs in as another's character after a load or an upgrade (W22) | fixed for exports |
 | [stress-3](bugs/stress-3-uncounted-memory.md) | JSON clients that stop near a frame's end escape the edge's memory limit | fixed |
 | [door-5](bugs/door-5-players-text-in-commands.md) | `zonedb status` prints a player's text raw, with line breaks and terminal escapes | fixed |
-| [apps-3](bugs/apps-3-issuers-share-a-character.md) | Accounts of two issuers share one character | partly fixed |
+| [apps-3](bugs/apps-3-issuers-share-a-character.md) | Accounts of two issuers share one character | fixed |
 | [lock-1](bugs/lock-1-relay-gets-a-guests-credential.md) | A server that passes a guest's challenge on gets its credential | open |
-| [lock-2](bugs/lock-2-move-loses-a-ticks-lag.md) | Moving a world can drop time from a tick's `elapsed` | open |
-| [siege-4](bugs/siege-4-late-returned-gets-thrown-text.md) | A `.returned()` that is added late gets the thrown text | open |
+| [lock-2](bugs/lock-2-move-loses-a-ticks-lag.md) | Moving a world can drop time from a tick's `elapsed` | fixed |
+| [siege-4](bugs/siege-4-late-returned-gets-thrown-text.md) | A `.returned()` that is added late gets the thrown text | fixed |
 | [x-token-positions](bugs/x-token-positions-client-alters-its-token.md) | A client can alter its token's positions | fixed |
 | [record-1](bugs/record-1-expelled-member-reads-on-over-a-slow-link.md) | An expelled member reads on, and misses its new guild's events, for as long as one link is slow | fixed |
 | [record-2](bugs/record-2-expelled-member-reads-on-after-a-pause.md) | The same happens after a gateway is paused | fixed |

@@ -15,6 +15,6 @@ are fixed limits. That rule also covers errors that are added later. Of any othe
 
 **A wrong guess.** Whatever a game's own `throw` said counted as safe at first, since many games say no that way. But a helper's or a package's check throws for its developer, and `invalid row ${JSON.stringify(row)}` sent a hidden column to a guest.
 Nothing tells the two apart, so both are now withheld, also for games that are already published. Keeping the old rule for those would have left every running world open until its next publish.
-The names in "is not a function" went too, since they quote the game's source. So did the `reason` of a `.returned()`, which games put into rows and events. A message without a `.returned()` keeps the full text, for its dead letter.
+The names in "is not a function" went too, since they quote the game's source. So did the `reason` of a `.returned()`, which games put into rows and events. A message without a `.returned()` at first kept the full text for its dead letter, but [a publish can add one](bugs/siege-4-late-returned-gets-thrown-text.md).
 
 Any client can make a call fail, so a shard logs the details of at most 20 a second. Whether a call fails can still reveal something, such as that a row exists. Only the game can prevent that.

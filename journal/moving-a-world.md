@@ -51,7 +51,7 @@ The export tries later moments for 3 s before it refuses. `--tables` is how scri
 
 ## Not covered
 
-- Zones are not the same in another grid, so every zone counts an `everyZone` from the latest turn of any. One that was behind loses that lag.
+- A new zone that joins several old ones counts an `everyZone` from [the one that held its centre](bugs/lock-2-move-loses-a-ticks-lag.md).
 - The old world is not stopped by its export. What it does afterwards is lost, which is why the manual stops its gateways and pauses it first.
 - `zonedb status` does not say that a game is paused.
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage, Segment};
 use zonedb_format::backup::{TimelineStart, Tip};
 use zonedb_format::command::Command;
-use zonedb_format::versions::ClusterVersion;
+use zonedb_format::map::Issuers;
 use zonedb_model::{HistoryId, ShardId, Stamp, TimelineId, Timestamp};
 
 /// Two agents' clocks may differ by this much, or by the length of a gap if that is more.
@@ -296,18 +296,21 @@ impl<'a> Location<'a> {
     /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
     pub fn restore(&self, target: Target) -> Result<Restored> {
         let mut restored = self.rebuild(target)?;
-        if restored.cluster_version != ClusterVersion::SECOND {
+        if restored.issuers != Issuers::Unexamined {
             return Ok(restored);
         }
         // Only the commands tell a world that release 0.4 upgraded from one that it founded.
         match self.commands() {
             Ok(mut commands) => {
                 commands.retain(|it| it.name != Command::ISSUERS || it.time <= restored.time);
-                restored.awaits_issuers = Command::leave_issuers_open(&commands);
+                restored.issuers = Issuers::examined(&commands);
             }
-            Err(error) => restored.warnings.push(format!(
-                "{error}, so it is not known whether the world began before release 0.4, and needs its issuers' subjects listed"
-            )),
+            Err(error) => {
+                restored.issuers = Issuers::Awaited;
+                restored.warnings.push(format!(
+                "{error}, so the world may have begun before release 0.4. If it has issuers, see `zonedb sole-issuer --help`"
+            ));
+            }
         }
         Ok(restored)
     }

@@ -3,6 +3,7 @@
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::objects::Landmark;
+use zonedb_format::map::Issuers;
 use zonedb_format::map::{Map, World};
 use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_model::Timestamp;
@@ -31,7 +32,7 @@ pub struct Restored {
     /// The version that the cluster had.
     pub cluster_version: ClusterVersion,
     /// That of the world's map.
-    pub awaits_issuers: bool,
+    pub issuers: Issuers,
     /// The version of `game`. No shard has used a later one.
     pub game_version: u64,
     /// The game at that time.
@@ -51,7 +52,7 @@ impl Restored {
             time,
             ticks_from: map.ticks_from,
             cluster_version: map.cluster_version,
-            awaits_issuers: map.awaits_issuers,
+            issuers: map.issuers,
             game_version,
             game,
             shards,
@@ -64,7 +65,7 @@ impl Restored {
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
-        (map.ticks_from, map.awaits_issuers) = (self.ticks_from, self.awaits_issuers);
+        (map.ticks_from, map.issuers) = (self.ticks_from, self.issuers);
         map.cluster_version = self.cluster_version.max(Release::running().oldest);
         // The shared shard, if there is one, begins beside the first zone.
         map.placements.resize(self.shards.len(), map.placements[0].clone());
@@ -231,7 +232,7 @@ impl Backup<'_> {
                         time: point.time,
                         ticks_from: segment.ticks_from,
                         cluster_version: segment.cluster_version,
-                        awaits_issuers: segment.awaits_issuers,
+                        issuers: segment.issuers,
                         game_version,
                         game,
                         shards,

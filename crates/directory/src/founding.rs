@@ -2,7 +2,7 @@
 
 use crate::{curve, placement};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_format::map::{Group, Holds, Map, Member, Placement, World};
+use zonedb_format::map::{Group, Holds, Issuers, Map, Member, Placement, World};
 use zonedb_format::versions::Release;
 use zonedb_model::{NodeId, Point, ReplicaId, ShardId, Timestamp};
 
@@ -39,7 +39,7 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
         version: 1,
         ticks_from: Some(Timestamp(0)),
         cluster_version: Release::running().newest,
-        awaits_issuers: false,
+        issuers: Issuers::Settled,
         world,
         nodes,
         gateways: BTreeMap::new(),

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::command::Command;
-use zonedb_format::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Map, PARTITION_HOLD};
+use zonedb_format::map::{
+    Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Issuers, Map, PARTITION_HOLD,
+};
 use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, REPORT_EVERY, Response};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_model::schema::Game;
@@ -76,8 +78,8 @@ pub struct Planner {
     emptied_at: BTreeMap<NodeId, Moment>,
     /// The next round takes every gateway off the map.
     dismisses_gateways: bool,
-    /// The record of commands shows that the map should await the operator's word on issuers.
-    are_issuers_open: bool,
+    /// What the record of commands says of a map whose issuers are unexamined.
+    examined_issuers: Option<Issuers>,
     /// The time that commands are recorded with.
     wall: Timestamp,
     /// Whether other clocks bear that time out.
@@ -113,7 +115,7 @@ impl Planner {
             may_be_partitioned_until: now,
             emptied_at: BTreeMap::new(),
             dismisses_gateways: false,
-            are_issuers_open: false,
+            examined_issuers: None,
             wall: Timestamp::default(),
             is_wall_confirmed: false,
             effects: Vec::new(),
@@ -173,7 +175,7 @@ impl Planner {
 
     /// Takes the directory's record of commands, as it was when this planner was made.
     pub fn recall(&mut self, commands: &[Command]) {
-        self.are_issuers_open = Command::leave_issuers_open(commands);
+        self.examined_issuers = Some(Issuers::examined(commands));
     }
 
     pub fn on_order(&mut self, from: Peer, ticket: u64, order: DirectoryOrder) {
@@ -213,7 +215,9 @@ impl Planner {
                 rare!("planner: the map of an earlier release is given the time from which rows are ticked");
                 edits.push(Edit::TicksFrom(self.wall));
             }
-            edits.extend((self.are_issuers_open && !map.awaits_issuers).then_some(Edit::AwaitsIssuers(true)));
+            edits.extend(
+                self.examined_issuers.filter(|_| map.issuers == Issuers::Unexamined).map(Edit::Issuers),
+            );
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
@@ -272,8 +276,10 @@ impl Planner {
                 DirectoryOrder::Finalize(version) => self.finalizing.judge(now, map, &self.news, *version),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
                     if name == Command::ISSUERS {
-                        self.are_issuers_open = false;
-                        edits.push(Edit::AwaitsIssuers(false));
+                        self.examined_issuers = None;
+                        edits.push(Edit::Issuers(Issuers::Settled));
+                    } else if name == Command::ISSUERS_AWAITED {
+                        edits.push(Edit::Issuers(Issuers::Awaited));
                     }
                     edits.push(self.record(map, Command::new(*id, name, details)));
                     Verdict::Answer(Response::Pending)

@@ -32,12 +32,8 @@ impl Command {
 
     /// The name of the command by which an operator says whose the keys from before release 0.4 are.
     pub const ISSUERS: &str = "issuers";
-
-    /// Whether these commands show an upgrade to release 0.4, and no word on the issuers since.
-    pub fn leave_issuers_open(commands: &[Self]) -> bool {
-        let mut since = commands.iter().rev().take_while(|it| it.name != Self::ISSUERS);
-        since.any(|it| it.name == "finalize" && it.details == "cluster version 2")
-    }
+    /// The name of the command by which a load says that its rows come from a world that awaited that word.
+    pub const ISSUERS_AWAITED: &str = "issuers-awaited";
 
     /// The cluster from which a world with these commands was restored, if they say. A restore's details begin with it.
     pub fn restored_from(commands: &[Self]) -> Option<HistoryId> {

@@ -14,6 +14,7 @@ use crate::service_calls::ServiceCall;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_edge::{Dismissal, Input};
+use zonedb_format::map::Issuers;
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_format::registry::{Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_format::request::{Answer, Ask, Outcome};
@@ -99,7 +100,7 @@ impl Waiting {
         self.is_claiming = true;
         let claim = match self.kind {
             _ if self.is_guest => RegistryAction::ClaimUnused,
-            ClaimKind::Account if cx.map().awaits_issuers => RegistryAction::ClaimListed,
+            ClaimKind::Account if cx.map().issuers != Issuers::Settled => RegistryAction::ClaimListed,
             _ => RegistryAction::Claim,
         };
         let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));

@@ -16,7 +16,7 @@ pub fn context() -> Context {
         version: 1,
         ticks_from: None,
         cluster_version: Default::default(),
-        awaits_issuers: false,
+        issuers: zonedb_format::map::Issuers::Settled,
         world: World { history: HistoryId(1), grid, replicas: 3, retention: Duration::from_secs(60) },
         nodes: BTreeMap::new(),
         gateways: BTreeMap::new(),

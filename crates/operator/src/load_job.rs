@@ -51,7 +51,8 @@ pub struct CheckedLoad {
     pub online: FastSet<RowId>,
     /// The timers that commit with the rows.
     pub timers: Timers,
-    turns: FastMap<RowId, Vec<(String, Timestamp)>>,
+    /// The last turns that commit with the rows.
+    pub turns: FastMap<RowId, Vec<(String, Timestamp)>>,
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,

@@ -383,7 +383,7 @@ mod tests {
             version: 1,
             ticks_from: None,
             cluster_version: Default::default(),
-            awaits_issuers: false,
+            issuers: zonedb_format::map::Issuers::Settled,
             world: World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO },
             nodes: [(id, Member::new("node", "machine", Holds::Both))].into(),
             gateways: BTreeMap::new(),

@@ -241,7 +241,7 @@ impl<'a> Run<'a> {
 
     /// See [`report`].
     pub fn report(&self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
-        report(*self.host(), self.game, self.entry, name, failure, observer)
+        report(*self.host(), self.entry, name, failure, observer)
     }
 
     /// The same for a run that was abandoned, which may have been at any instruction, with the host still borrowed.
@@ -250,7 +250,7 @@ impl<'a> Run<'a> {
         if self.is_migrating.get() {
             host.on_migration_failed();
         }
-        report(host, self.game, self.entry, name, failure, observer)
+        report(host, self.entry, name, failure, observer)
     }
 
     fn pay(&self, steps: i64) -> JsResult<()> {
@@ -372,10 +372,10 @@ impl<'a> Run<'a> {
 /// Reports a run of the export `name` that failed in any way but `ctx.reject`, and returns its rejection.
 ///
 /// A rejection that goes to a client, or to a message's sender, is logged here. The shard logs all others.
-/// A `.returned()` may show its reason to a player, so it is told no more than a client.
+/// A `.returned()` may show its reason to a player, and a publish may add one while the message goes back. So a sender is
+/// told no more than a client.
 fn report(
     host: &mut dyn Host,
-    game: &Bindings,
     entry: Entry,
     name: &str,
     failure: Failure,
@@ -385,7 +385,7 @@ fn report(
         Entry::Call(_) => (format!("the call `{name}`"), true),
         Entry::Request(_) | Entry::Replied(..) | Entry::Failed(..) => (format!("the request `{name}`"), true),
         Entry::Admit => ("`onAdmit`".into(), true),
-        Entry::Handler(_) => (format!("`{name}`"), host.sender().is_some() && game.has_returned(name)),
+        Entry::Handler(_) => (format!("`{name}`"), host.sender().is_some()),
         _ => (format!("`{name}`"), false),
     };
     let line = format!("{what} failed: {}", failure.details);

@@ -340,11 +340,6 @@ impl Bindings {
         self.table_indexes.get(&raw::identity(value)).map(|index| &self.tables[*index])
     }
 
-    /// Whether the handler of this name has a `.returned()`.
-    pub fn has_returned(&self, name: &str) -> bool {
-        self.handlers.iter().any(|handler| handler.params.title == name && handler.undo.is_some())
-    }
-
     /// `None` for a hook that the game does without.
     fn routine(&self, entry: Entry) -> Result<Option<&Routine>, String> {
         match entry {

@@ -778,7 +778,7 @@ impl Agent {
             logs,
             limits,
             ticks_from: self.map.ticks_from,
-            awaits_issuers: self.map.awaits_issuers,
+            issuers: self.map.issuers,
             cluster_version: self.cluster_version(),
         };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));

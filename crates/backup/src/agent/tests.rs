@@ -50,7 +50,7 @@ impl Rig {
             version: 1,
             ticks_from: None,
             cluster_version: Default::default(),
-            awaits_issuers: false,
+            issuers: zonedb_format::map::Issuers::Settled,
             world,
             nodes: (1..=3).map(|id| (NodeId(id), Member::new("", "", Holds::Both))).collect(),
             gateways: BTreeMap::new(),

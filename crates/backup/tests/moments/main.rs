@@ -27,10 +27,14 @@ fn check(rig: &Rig) -> Restored {
     }
     let (status, latest) = (rig.agent.status(), rig.restore(Target::Latest).unwrap());
     let mut map = rig.agent.map().clone();
-    (map.ticks_from, map.awaits_issuers) = (Some(Timestamp(0)), false);
+    (map.ticks_from, map.issuers) = (Some(Timestamp(0)), zonedb_format::map::Issuers::Settled);
     latest.complete_map(&mut map);
     assert_eq!(map.ticks_from, rig.agent.map().ticks_from);
-    assert!(map.awaits_issuers, "a restore has ended the wait for a word on the issuers");
+    assert_eq!(
+        map.issuers,
+        zonedb_format::map::Issuers::Awaited,
+        "a restore has ended the wait for a word on the issuers"
+    );
     assert!(status.is_current(), "{status:?}");
     assert_eq!((status.newest, moments.last()), (Some(latest.time), Some(&latest.time)));
     latest

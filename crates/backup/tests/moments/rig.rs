@@ -111,7 +111,7 @@ impl Rig {
             version: 1,
             ticks_from: Some(Timestamp(7)),
             cluster_version: Default::default(),
-            awaits_issuers: true,
+            issuers: zonedb_format::map::Issuers::Awaited,
             world,
             nodes: [(NODE, Member::new("", "", Holds::Both))].into(),
             gateways: BTreeMap::new(),

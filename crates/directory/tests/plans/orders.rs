@@ -228,18 +228,27 @@ fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_ma
 
 /// Bug apps-3.
 #[test]
-fn a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issuers_once() {
+fn a_world_of_release_0_4_awaits_a_word_on_its_issuers_once_unless_that_release_has_founded_it() {
     use zonedb_format::command::Command;
-    let mut stage = Stage::new(1, 1, 3);
-    for (id, name, details, awaits) in [
-        (1, "finalize", "cluster version 4", false),
-        (2, "finalize", "cluster version 2", true),
-        (3, Command::ISSUERS, "there was one issuer", false),
+    use zonedb_format::map::{Issuers, Map};
+    let many = |count| vec![("share", ""); count];
+    for (before, commands, after) in [
+        (Issuers::Unexamined, vec![("found", ""), ("finalize", "cluster version 4")], Issuers::Settled),
+        (Issuers::Unexamined, vec![("found", ""), ("finalize", "cluster version 2")], Issuers::Awaited),
+        (Issuers::Unexamined, vec![("restore", "")], Issuers::Awaited),
+        (Issuers::Unexamined, [vec![("found", "")], many(Command::KEPT)].concat(), Issuers::Awaited),
+        (Issuers::Settled, [many(Command::KEPT), vec![("restore", "")]].concat(), Issuers::Settled),
+        (Issuers::Settled, vec![(Command::ISSUERS_AWAITED, "")], Issuers::Awaited),
     ] {
-        stage.order(DirectoryOrder::Record(Command::new(id, name, details)));
-        stage.run(1);
-        stage.fail_over();
-        stage.run(1);
-        assert_eq!(stage.map().awaits_issuers, awaits, "after {name} {details}");
+        let mut stage = Stage::of(Map { issuers: before, ..Map::clone(Stage::new(1, 1, 3).map()) });
+        for (id, (name, details)) in (1..).zip(&commands) {
+            stage.order(DirectoryOrder::Record(Command::new(id, name, details)));
+        }
+        for expected in [after, Issuers::Settled] {
+            stage.fail_over();
+            stage.run(1);
+            assert_eq!(stage.map().issuers, expected, "{before:?} {:?}", commands.last());
+            stage.order(DirectoryOrder::Record(Command::new(0, Command::ISSUERS, "there was one issuer")));
+        }
     }
 }

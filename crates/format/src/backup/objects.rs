@@ -42,6 +42,7 @@
 //! Once a release has written them, it also needs a new [`ClusterVersion`].
 
 use crate::backup::{Gap, LogEnds, TimelineStart, Tip};
+use crate::map::Issuers;
 use crate::map::World;
 use crate::migrations;
 use crate::versions::{BACKUP, ClusterVersion, Release, Unsupported};
@@ -99,8 +100,8 @@ pub struct Segment {
     pub limits: Vec<Limit>,
     /// That of the world's map. Formats 1 and 2 have none.
     pub ticks_from: Option<Timestamp>,
-    /// That of the world's map. It is stored from cluster version 3 on, and is implied by version 1.
-    pub awaits_issuers: bool,
+    /// That of the world's map. It is stored from cluster version 3 on, and is implied by earlier versions.
+    pub issuers: Issuers,
     /// No batch so far is of a later version. It is stored in the frame, where a release that cannot decode the body finds it.
     #[serde(skip_serializing)]
     pub cluster_version: ClusterVersion,
@@ -323,8 +324,7 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
     let mut body = migrations::backup::upgrade(version, name, body).map_err(|_| Defect::Damaged)?;
     if name.starts_with(LOG) {
         if cluster_version < ClusterVersion::THIRD {
-            let awaits_issuers = cluster_version == ClusterVersion::FIRST;
-            codec::append(&awaits_issuers, &mut body);
+            codec::append(&Issuers::of_earlier(cluster_version), &mut body);
         }
         codec::append(&cluster_version, &mut body);
     } else if name == LINEAGE && cluster_version == ClusterVersion::FIRST {

@@ -1,6 +1,6 @@
 //! How a map changes, and how the changes spread. A whole map is sent only to one who has none, or a very old one.
 
-use super::{GatewayEntry, Group, Map, Member, Placement, Share};
+use super::{GatewayEntry, Group, Issuers, Map, Member, Placement, Share};
 use crate::command::Command;
 use crate::versions::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -46,8 +46,7 @@ pub enum Edit {
     ClusterVersion(ClusterVersion),
     /// Reserved for tests of upgrades. It changes nothing.
     Rehearsal(crate::rehearsal::Novelty),
-    /// Sets [`Map::awaits_issuers`].
-    AwaitsIssuers(bool),
+    Issuers(Issuers),
 }
 
 impl Delta {
@@ -110,9 +109,11 @@ impl Map {
             Edit::ClusterVersion(version) => {
                 self.cluster_version = version.converted();
                 // The result must equal what release 0.4 stored after this edit. The planner then goes by the record of commands.
-                self.awaits_issuers &= version != ClusterVersion::SECOND;
+                if version == ClusterVersion::SECOND {
+                    self.issuers = Issuers::Unexamined;
+                }
             }
-            Edit::AwaitsIssuers(awaits) => self.awaits_issuers = awaits,
+            Edit::Issuers(issuers) => self.issuers = issuers,
             Edit::TicksFrom(time) => _ = self.ticks_from.get_or_insert(time),
             Edit::Game(game) => {
                 self.game_version += 1;

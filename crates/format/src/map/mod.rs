@@ -1,10 +1,12 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
+mod issuers;
 mod member;
 mod regions;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
+pub use issuers::Issuers;
 pub use member::{Host, Member, name_machines};
 pub use regions::{Share, tile_of};
 
@@ -28,9 +30,7 @@ pub struct Map {
     pub ticks_from: Option<Timestamp>,
     /// Which records and messages the servers may write.
     pub cluster_version: ClusterVersion,
-    /// A release before 0.4, which recorded no issuers, has run this world, and the operator has yet to say whose its keys are.
-    /// Until then no issuer's user gets a key that is unclaimed.
-    pub awaits_issuers: bool,
+    pub issuers: Issuers,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,

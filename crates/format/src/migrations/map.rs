@@ -76,7 +76,7 @@ fn read_former<'de, A: SeqAccess<'de>>(layout: usize, version: u64, parts: &mut 
         version,
         ticks_from,
         cluster_version: cluster_version.converted(),
-        awaits_issuers: cluster_version == ClusterVersion::FIRST,
+        issuers: crate::map::Issuers::of_earlier(cluster_version),
         world,
         nodes,
         gateways,

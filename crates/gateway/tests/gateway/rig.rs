@@ -151,7 +151,7 @@ impl Rig {
             version: self.map_version,
             ticks_from: None,
             cluster_version: Default::default(),
-            awaits_issuers: false,
+            issuers: zonedb_format::map::Issuers::Settled,
             world: World { history: HISTORY, grid, replicas: 1, retention: self.retention },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),

@@ -62,7 +62,7 @@ fn what_a_game_throws_is_logged_and_reaches_no_run_that_a_player_hears_of() {
             "import {{ request, onAdmit }} from 'zonedb'; const pin = 54321, word = 'sesame';
             const act = (ctx) => {{ {body} }};
             export const f = call(hero, {{}}, act), door = onAdmit(hero, (ctx) => {{ act(ctx) }});
-            export const r = request({{}}, act).replied(act).returned(act), h = handler({{}}, act).returned(() => {{}});"
+            export const r = request({{}}, act).replied(act).returned(act), h = handler({{}}, act);"
         ));
         world.zone.sender = Some(world.zone.row);
         let (reply, failed) = (Entry::Replied("r", &Value::Null), Entry::Failed("r", ""));

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zonedb_backup::{Inspection, MemoryStore, Minters, Restored, Resumption, Settings, Store, show_time};
 use zonedb_format::command::Command;
+use zonedb_format::map::Issuers;
 use zonedb_model::family::Family;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::{Field, Game, Revision, Schema, Table};
@@ -50,11 +51,13 @@ Each line names its cluster and any other minters of its keys, since a key is un
 any migrations that its row has had. A name that has had another meaning in the world counts as one, such as gold#2.
 The lines' `game` is then a checksum of the game's code.
 A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to all keys, and a load
-reads it from beside its file. Only their owner can read the files.
+reads it from beside its file. Only their owner can read the files. `awaits_issuers` is explained by
+`zonedb sole-issuer --help`.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
 All the tables are of one moment. A line has its row's `timers`, `online` if its player was, and under `turns` the period
-in which each tick last ran for it. A file's first line has the same for the world, under `ticks`.
+in which each tick last ran for it. A file's first line has the same for the world, under `ticks`, and under `lags`
+for each zone that is behind the others in an everyZone.
 FOLDER/keys.ndjson lists the keys that the world has generated, and
 FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
 The export is refused if the world has work that no file carries: a message or an exchange under way, a timer that has
@@ -216,7 +219,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
         let migrations = schema.exported_past(table.id);
         shared_migrations.extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
         folder.write(&file_name(table), |out| {
-            write_table(schema, table, rows, (&minters, &claims, holdings), out)
+            write_table(schema, table, rows, (&minters, &claims, holdings, restored.issuers), out)
         })?;
         count += rows.len();
         if schema.is_shared(table.id) {
@@ -356,13 +359,17 @@ fn write_table(
     schema: &Schema,
     table: &Table,
     rows: &[Row],
-    (minters, claims, holdings): (&Minters, &Claims, &Holdings),
+    (minters, claims, holdings, issuers): (&Minters, &Claims, &Holdings, Issuers),
     out: &mut impl Write,
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.exported_past(table.id));
     let migrations = format!(r#","migrations":{}"#, json!(had));
     let mut ticks =
         holdings.ticks.as_ref().map(|it| format!(r#","ticks":{}"#, json_line(json!(it)))).unwrap_or_default();
+    if !holdings.lags.is_empty() {
+        ticks += &format!(r#","lags":{}"#, json_line(json!(holdings.lags)));
+    }
+    let awaits = if issuers == Issuers::Settled { "" } else { r#","awaits_issuers":true"# };
     let incomplete = if holdings.obstacles.is_empty() { "" } else { r#","incomplete":true"# };
     rows.iter().try_for_each(|row| {
         let (timers, named) = holdings.timers_of(schema, row.id);
@@ -382,7 +389,7 @@ fn write_table(
         let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
         writeln!(
             out,
-            r#"{{"table":{name},"row":{row},{source}{migrations}{claim}{timers}{turns}{ticks}{incomplete}}}"#
+            r#"{{"table":{name},"row":{row},{source}{migrations}{claim}{timers}{turns}{ticks}{awaits}{incomplete}}}"#
         )
     })
 }

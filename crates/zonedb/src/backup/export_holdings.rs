@@ -1,5 +1,6 @@
 //! What a world holds beside its rows: the part that an export carries, and why it cannot carry the rest.
 
+use crate::operate::lags::Lag;
 use crate::operate::timers::{self, ExportedTimer, Time};
 use std::collections::BTreeMap;
 use zonedb_backup::Restored;
@@ -20,6 +21,7 @@ pub struct Holdings {
     pub online: FastSet<RowId>,
     /// The last period in which each tick has run, if the game has any tick.
     pub ticks: Option<BTreeMap<String, Time>>,
+    pub lags: Vec<Lag>,
     /// By the names of the ticks.
     turns: Vec<(String, FastMap<RowId, Timestamp>)>,
     /// A sentence for each kind of thing that cannot be carried, with what to do about it.
@@ -39,9 +41,15 @@ impl Holdings {
             }
         }
         for tick in schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart) {
-            let last =
-                Shard::last_period_at_cut(shards, tick).map(|period| (tick.name.clone(), Time(period)));
-            holdings.ticks.get_or_insert_default().extend(last);
+            let (latest, grid) = (Shard::last_period_at_cut(shards, tick), restored.world.grid);
+            holdings.ticks.get_or_insert_default().extend(latest.map(|it| (tick.name.clone(), Time(it))));
+            for (zone, shard) in grid.shards().zip(shards) {
+                let period = Shard::last_period_at_cut(std::slice::from_ref(shard), tick);
+                if period != latest && matches!(tick.schedule, Schedule::EveryZone(_)) {
+                    let (tick, area_mm) = (tick.name.clone(), grid.area(zone));
+                    holdings.lags.push(Lag { tick, area_mm, period: period.map(Time) });
+                }
+            }
             holdings.turns.push((tick.name.clone(), Shard::turns_at_cut(shards, tick)));
         }
         holdings.find_obstacles(restored, rowless);

@@ -3,6 +3,7 @@
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
 use super::claims::{Accounts, CLAIMS_FILE, Claim, Claims, ONLY_CLAIMED};
+use super::lags::{Lag, periods_by_zone};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, ExportedTimer, Time};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -13,6 +14,7 @@ use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use zonedb_format::map::Issuers;
 use zonedb_model::family::Destination;
 use zonedb_model::minting::{Minted, Minter, Source};
 use zonedb_model::schema::{Game, Schema};
@@ -100,7 +102,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         let accounts = args.accounts.or(args.subjects.then_some(Accounts::Keep));
         claims.check(&operator, accounts).await.context(UNCHANGED)?;
         claims.make(&operator).await?;
-        if let Some(issuer) = args.issuer.filter(|_| map.awaits_issuers && accounts == Some(Accounts::Keep)) {
+        if let Some(issuer) =
+            args.issuer.filter(|_| map.issuers != Issuers::Settled && accounts == Some(Accounts::Keep))
+        {
             super::sole_issuer::open_keys(&operator, &format!("the subjects of {issuer} are listed")).await?;
         }
         println!("{} subjects have their keys.", claims.count());
@@ -117,7 +121,7 @@ pub async fn run(mut args: Args) -> Result<()> {
             "that file has no rows. A load reads {KEYS_FILE} from beside a table's file, and dead letters are only to be read"
         );
     }
-    let (mut notes, mut is_export) = (Notes::default(), false);
+    let (mut notes, mut sources) = (Notes::default(), BTreeSet::new());
     let (handlers, pause) = (Handlers::of(&map.game), zonedb_script::pause_of(&map.game));
     let spinner = ProgressBar::new_spinner()
         .with_style(ProgressStyle::with_template("{msg} {human_pos} rows {spinner}")?)
@@ -155,17 +159,16 @@ pub async fn run(mut args: Args) -> Result<()> {
         };
     let rows = rows.map(|(line, mut row)| {
         spinner.inc(1);
-        if let Ok(FileRow { source: Some(source), turns, .. }) = &mut row {
-            // A row that joins a world in play is owed nothing for the time before.
-            turns.retain(|_| pause == Some(Pause::ForLoad));
-            is_export = true;
+        if let Ok(FileRow { source: Some(source), .. }) = &mut row {
+            sources.insert(source.cluster);
             // This world has had its own hooks for the players of its own past.
             source.online &= !source.cluster.is_related_to(map.world.history);
         }
         (line, row)
     });
     let mut load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
-    let Notes { mut claims, ticks, is_incomplete } = notes;
+    let Notes { mut claims, ticks, lags, is_incomplete, awaits_issuers } = notes;
+    let is_export = !sources.is_empty();
     if load.missing > 0 {
         ensure!(
             !is_incomplete || pause != Some(Pause::ForLoad),
@@ -182,6 +185,13 @@ pub async fn run(mut args: Args) -> Result<()> {
             );
             load.online.clear();
         }
+        // A row that joins a world in play is owed nothing for the time before, unless it comes late to that world's move.
+        if pause != Some(Pause::ForLoad)
+            && !load.turns.is_empty()
+            && !operator.has_taken_over(&sources).await.context(UNCHANGED)?
+        {
+            load.turns.clear();
+        }
         let is_beside_export = is_export && file_name.is_some() && pause == Some(Pause::ForLoad);
         let minted =
             if is_beside_export { minted_beside(&args.file).context(UNCHANGED)? } else { Vec::new() };
@@ -190,6 +200,9 @@ pub async fn run(mut args: Args) -> Result<()> {
         }
         claims.check(&operator, args.accounts).await.context(UNCHANGED)?;
         // No row may be there before its claim.
+        if awaits_issuers && args.accounts != Some(Accounts::Drop) {
+            super::sole_issuer::close_keys(&operator).await.context(UNCHANGED)?;
+        }
         claims.make(&operator).await?;
         operator.begin_load(&load).await.context(if claims.count() > 0 {
             ONLY_CLAIMED
@@ -197,7 +210,11 @@ pub async fn run(mut args: Args) -> Result<()> {
             UNCHANGED
         })?;
         if pause == Some(Pause::ForLoad) {
-            operator.take_over(ticks, &minted).await.context("no row was loaded: run this again")?;
+            let ticks = ticks.map(|latest| periods_by_zone(map.world.grid, &latest, &lags));
+            operator
+                .take_over(&sources, ticks, &minted)
+                .await
+                .context("no row was loaded: run this again")?;
         }
         super::commands::record(&operator, "load", &args.file.display().to_string()).await;
         spinner.set_message("Loading");
@@ -256,8 +273,11 @@ pub struct Notes {
     claims: Claims,
     /// The period in which each tick last ran, if any line says so.
     ticks: Option<Vec<(String, Timestamp)>>,
+    lags: Vec<Lag>,
     /// The world had work that the export lacks.
     is_incomplete: bool,
+    /// The world's operator had yet to say whose its unclaimed keys are.
+    awaits_issuers: bool,
 }
 
 /// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names.
@@ -301,9 +321,13 @@ struct Line {
     timers: Vec<ExportedTimer>,
     ticks: Option<BTreeMap<String, Time>>,
     #[serde(default)]
+    lags: Vec<Lag>,
+    #[serde(default)]
     turns: BTreeMap<String, Time>,
     #[serde(default)]
     incomplete: bool,
+    #[serde(default)]
+    awaits_issuers: bool,
 }
 
 /// Gives a line's table and members their present names. A member that the row has under both stays, and is refused.
@@ -340,8 +364,10 @@ fn row(
         claim,
         timers,
         ticks,
+        lags,
         turns,
         incomplete,
+        awaits_issuers,
     } = serde_json::from_str(line).map_err(|why| {
         anyhow!(
             "{}: see `zonedb load --help` for the format",
@@ -377,8 +403,9 @@ fn row(
     let timers_keys = timers::keys_in(handlers, &timers);
     let periods = |all: BTreeMap<String, Time>| all.into_iter().map(|(name, it)| (name, it.0)).collect();
     notes.is_incomplete |= incomplete;
+    notes.awaits_issuers |= awaits_issuers;
     if notes.ticks.is_none() {
-        notes.ticks = ticks.map(periods);
+        (notes.ticks, notes.lags) = (ticks.map(periods), lags);
     }
     row.key.zip(claim).map_or(Ok(()), |(key, claim)| notes.claims.add(key, claim))?;
     if let Some(table) = schema.table(row.table).filter(|_| cluster.is_some()) {

@@ -8,6 +8,7 @@ pub mod dead_letters;
 pub mod drain;
 pub mod finalize;
 pub mod found;
+pub mod lags;
 pub mod load;
 pub mod log;
 pub mod log_json;

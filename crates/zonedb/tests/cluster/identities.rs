@@ -314,6 +314,28 @@ async fn an_old_world_gives_no_issuers_user_a_key_until_its_operator_has_said_wh
     }
 }
 
+/// The bug apps-3.
+#[tokio::test]
+async fn the_wait_for_a_word_on_the_issuers_moves_with_an_old_worlds_rows() {
+    let _turn = crate::harness::take_turn().await;
+    let (old, mut new) = (with_two_issuers().await, with_two_issuers().await);
+    std::fs::write(
+        old.folder().join("rows"),
+        json!({ "table": "plaque", "row": { "id": 1, "by": [] } }).to_string(),
+    )
+    .unwrap();
+    assert!(old.cli(&["load", "rows"]).await.status.success());
+    old.operator.record(zonedb_format::command::Command::ISSUERS_AWAITED, "").await.unwrap();
+    assert!(old.cli(&["export", "out"]).await.status.success());
+    let loaded = new.cli(&["load", old.folder().join("out/plaque.jsonl").to_str().unwrap()]).await;
+    assert!(loaded.status.success(), "{loaded:?}");
+    // A move's gateways start after its loads.
+    restart(&mut new.gateways[0]).await;
+    assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", "1")).await, Err(ErrorCode::Forbidden));
+    assert!(new.cli(&["sole-issuer"]).await.status.success());
+    eventually("a user to get in", async || sign_in(&new.gateways[0], &jwt_of("a", "1")).await.ok()).await;
+}
+
 /// The bug keys-5.
 #[tokio::test]
 async fn a_load_that_is_refused_for_one_claim_makes_none() {

@@ -8,6 +8,7 @@ use crate::adopting::adopt;
 use crate::harness::{Cluster, Shape, eventually, take_turn};
 use crate::old_folders::{Fixture, ROWS_A_ZONE, assert_holds_the_world, kill_first_starts, old_cluster};
 use serde_json::{Value as Json, json};
+use zonedb_format::map::Issuers;
 use zonedb_model::{Key, Value};
 
 const LEGS: u64 = 300;
@@ -74,7 +75,7 @@ async fn a_backup_of_a_world_that_release_0_4_upgraded_awaits_a_word_on_its_issu
     let upgrade = vec![zonedb_format::command::Command::new(1, "finalize", "cluster version 2")];
     std::fs::write(timeline.join(&name), objects::encode(&name, history, &upgrade)).unwrap();
     succeed(&cluster, &["restore", "--from", "backup"]).await;
-    assert!(cluster.operator.map().await.unwrap().awaits_issuers);
+    assert_eq!(cluster.operator.map().await.unwrap().issuers, Issuers::Awaited);
 }
 
 #[tokio::test]
@@ -135,7 +136,13 @@ async fn restore(fixture: Fixture, archive: &str, source: &[&str]) {
 
 async fn assert_whole(fixture: Fixture, cluster: &Cluster) {
     let is_from_0_3 = [RELEASE_0_3.folder, NEVER_FINALIZED.folder].contains(&fixture.folder);
-    assert_eq!(cluster.operator.map().await.unwrap().awaits_issuers, is_from_0_3);
+    let examined = async || {
+        Some(cluster.operator.latest_map().await.ok()?.issuers).filter(|it| *it != Issuers::Unexamined)
+    };
+    assert_eq!(
+        eventually("the record of commands to be examined", examined).await == Issuers::Awaited,
+        is_from_0_3
+    );
     cluster.gateways[0].wait_ready().await;
     let total = |rows: &[Json], column: &str| rows.iter().filter_map(|row| row[column].as_u64()).sum::<u64>();
     let ended = async || {

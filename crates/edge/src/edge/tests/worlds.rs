@@ -26,7 +26,7 @@ pub fn publish_with(rig: &mut Rig, gateway: usize, game_version: u64, shares: Ve
         version: game_version,
         ticks_from: None,
         cluster_version: Default::default(),
-        awaits_issuers: false,
+        issuers: zonedb_format::map::Issuers::Settled,
         world: World { history, grid, replicas: 1, retention: Duration::from_secs(60) },
         nodes: Default::default(),
         gateways: [0, 1].map(|id| (GatewayId(id), entry.clone())).into(),

@@ -8,8 +8,9 @@ use crate::http_calls::{headers, post};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 use tokio::time::sleep;
+use zonedb::operate::timers::Time;
 use zonedb_model::family::Destination;
-use zonedb_model::{Grid, Key};
+use zonedb_model::{Grid, Key, ShardId, Timestamp};
 
 /// The new world has a larger grid, and the game, published for a load.
 async fn two_worlds(game: &str) -> (Cluster, Cluster) {
@@ -281,9 +282,8 @@ async fn a_moved_world_repeats_no_call_key_or_period_and_skips_none() {
 }
 
 /// Each run adds its `elapsed` to the time up to which it has paid, which must then be the start of its period.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_ticks_elapsed_time_covers_the_move() {
-    let game = "import { everyRow } from 'zonedb';
+/// A row's `lost` sums the time between its turns that `elapsed` has left out.
+const PAYING: &str = "import { everyRow } from 'zonedb';
         export const farm = table({ id: t.key(), at: t.position(), until: t.float().default(0), lost: t.float().default(0) });
         export const town = table({ id: t.key(), at: t.position(), until: t.float().default(0), lost: t.float().default(0) });
         const pay = (ctx, table, { id, until, lost }, elapsed) => {
@@ -292,15 +292,18 @@ async fn a_ticks_elapsed_time_covers_the_move() {
         };
         export const grow = everyRow(farm, 500, (ctx, row, elapsed) => pay(ctx, farm, row, elapsed));
         export const tax = everyZone(500, (ctx, elapsed) => ctx.all(town).forEach((row) => pay(ctx, town, row, elapsed)));";
-    let _turn = take_turn().await;
+
+async fn paid_after(world: &Cluster, table: &str) -> Vec<Json> {
+    let time = (now().0 / 1000) as f64;
+    let are_paid = |all: &Vec<Json>| all.len() == 2 && all.iter().all(|it| it["until"].as_f64() > Some(time));
+    eventually("a period", async || Some(rows(world, table).await).filter(are_paid)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticks_elapsed_time_covers_the_move() {
+    let (game, _turn) = (PAYING, take_turn().await);
     let (old, new) = two_worlds(game).await;
     stdout(publish(&old, game, &[]).await);
-    let paid_after = async |world: &Cluster, table: &str| {
-        let time = (now().0 / 1000) as f64;
-        let are_paid =
-            |all: &Vec<Json>| all.len() == 2 && all.iter().all(|it| it["until"].as_f64() > Some(time));
-        eventually("a period", async || Some(rows(world, table).await).filter(are_paid)).await
-    };
     for table in ["farm", "town"] {
         stdout(give(&old, &["load", &format!("{table}.csv")], "id,at.x,at.y\n1,5,5\n2,6,6\n").await);
         paid_after(&old, table).await;
@@ -310,11 +313,48 @@ async fn a_ticks_elapsed_time_covers_the_move() {
     sleep(Duration::from_secs(2)).await;
     take(&new, "load", &old, "farm.jsonl").await;
     take(&new, "load", &old, "town.jsonl").await;
-    let have_arrived = async || (new.rows(zonedb_model::ShardId(0)).await.len() == 4).then_some(());
+    let have_arrived = async || (new.rows(ShardId(0)).await.len() == 4).then_some(());
     eventually("the rows to reach their zone", have_arrived).await;
     stdout(publish(&new, game, &[]).await);
     for table in ["farm", "town"] {
         let paid = paid_after(&new, table).await;
         assert!(paid.iter().all(|row| row["lost"] == 0.0), "{paid:?}");
     }
+}
+
+/// No outage leaves a zone behind for certain, so the old world gets its lag from a load of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_zone_that_is_behind_and_a_row_that_comes_late_lose_no_time_in_a_move() {
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(PAYING).await;
+    stdout(publish(&old, PAYING, &["--for-load"]).await);
+    let (latest, grid) = (now().0 / 500_000 * 500, old.shape.grid);
+    let (earlier, time) = (latest - 5000, |millis: u64| Time(Timestamp(millis * 1000)));
+    let line = |table: &str, id: u64, x: i32, until: u64| {
+        json!({
+            "table": table,
+            "row": { "id": id, "at": { "x": x, "y": 5 }, "until": until },
+            "turns": { "grow": time(until) },
+            "ticks": { "tax": time(latest), "grow": time(latest) },
+            "lags": [{ "tick": "tax", "area_mm": grid.area(ShardId(1)), "period": time(earlier) }],
+        })
+    };
+    let places = [(1, 5, latest), (2, grid.zone_mm / 1000 + 5, earlier)];
+    let all =
+        ["town", "farm"].map(|table| places.map(|(id, x, until)| format!("{}\n", line(table, id, x, until))));
+    stdout(give(&old, &["load", "all.jsonl"], all.concat().concat()).await);
+    stdout(old.cli(&["export", "out"]).await);
+    take(&new, "load", &old, "town.jsonl").await;
+    for zone in 0..2 {
+        let has_arrived = async || {
+            let rows = new.rows(ShardId(zone)).await;
+            (rows.len() == 1 && rows[0].id.key() == Key(u64::from(zone) + 1)).then_some(())
+        };
+        eventually("a town to reach its zone", has_arrived).await;
+    }
+    stdout(publish(&new, PAYING, &[]).await);
+    let towns = paid_after(&new, "town").await;
+    take(&new, "load", &old, "farm.jsonl").await;
+    let paid = [towns, paid_after(&new, "farm").await].concat();
+    assert!(paid.iter().all(|row| row["lost"] == 0.0), "{paid:?}");
 }
