@@ -83,6 +83,7 @@ pub struct EdgeLinks {
     reach: Reach,
     weight: u16,
     edges_wait: Duration,
+    edges_busy: f64,
     /// The nodes' time as the driver last gave it, and when to tell the edges next.
     time: Option<Timestamp>,
     next_time: Moment,
@@ -185,6 +186,7 @@ impl EdgeLinks {
             reach: Reach::default(),
             weight: Share::WHOLE,
             edges_wait: Duration::ZERO,
+            edges_busy: 0.0,
             time: None,
             next_time: Moment(0),
             links: FastMap::default(),
@@ -651,6 +653,10 @@ impl EdgeLinks {
             self.reset_link(edge);
         }
         self.compare_waits();
+        let sum = |weight: fn(&Link) -> f64| {
+            self.links.values().map(|it| it.routes.len() as f64 * weight(it)).sum::<f64>()
+        };
+        self.edges_busy = sum(|link| f64::from(link.busy_percent) / 100.0) / sum(|_| 1.0).max(1.0);
         // Whoever has the edges' secret can open any number of channels.
         let unread = |(edge, link): (&EdgeId, &Link)| (link.channel.receiver.unread_bytes(), *edge);
         while self.links.iter().map(|link| unread(link).0).sum::<usize>() > BUFFERED_BYTES_MAX
@@ -688,6 +694,11 @@ impl EdgeLinks {
     /// How long most edges typically wait for this gateway.
     pub fn edges_wait(&self) -> Duration {
         self.edges_wait
+    }
+
+    /// The share of its time for which a client's edge has lately been at work, on average over the clients.
+    pub fn edges_busy(&self) -> f64 {
+        self.edges_busy
     }
 
     /// A record waits here for its channel and not for its client, so no client counts as idle.

@@ -22,7 +22,7 @@ pub struct Config {
     /// The least time between a client's frames. It bounds the packets that a client gets.
     pub shortest_tick: Duration,
     /// Between those bounds the tick is this much for each connection that gets changes in it, since the frames of a few
-    /// clients cost little.
+    /// clients cost little. It is down to a tenth of that while the thread and its edges have room.
     pub tick_a_connection: Duration,
     // It gave 2 to 6% more frames, and is off because it at least doubles the time that an answer takes. Turn it on
     // where the network runs out of packets first. See journal/overload.md.

@@ -519,6 +519,11 @@ impl Gateway {
         self.cx.scheduler.note_worked(self.cx.now, span);
     }
 
+    /// How long a driver that keeps being woken should leave between two turns. It is next to nothing in a quiet world.
+    pub fn beat(&self) -> Duration {
+        self.cx.scheduler.tick.beat()
+    }
+
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.cx.now = now;
@@ -739,6 +744,7 @@ impl Gateway {
             edges.set_history(self.cx.history());
         }
         self.cx.edges.wait = edges.edges_wait();
+        self.cx.scheduler.tick.edges_busy = edges.edges_busy();
         edges.set_full(self.is_full());
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());

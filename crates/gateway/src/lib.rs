@@ -36,6 +36,7 @@ mod signing_record;
 pub mod tape;
 #[cfg(test)]
 mod testing;
+mod tick;
 pub mod turn;
 
 pub use config::{Config, Limits};

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 
-/// How long the core makes frames before calls and feeds are looked at again. Writing them to a gateway's own
-/// clients takes longer still, and calls wait for that too.
+/// How long the core makes frames before calls and feeds are looked at again, if the beat is no longer. Writing them to
+/// a gateway's own clients takes longer still, and calls wait for that too.
 const CORE_SHARE: Duration = Duration::from_micros(600);
 /// When clients' messages take this long of a turn, frames get as long again, or every stream would fall seconds behind.
 const FLOOD: RangeInclusive<Duration> = Duration::from_millis(3)..=Duration::from_millis(20);
@@ -35,7 +35,7 @@ pub fn finish_turn(driver: &mut impl Driver, start: Moment, reading: Moment) -> 
     driver.carry_out(read);
     let mut now = driver.now();
     let share_ends = match now - reading {
-        took if took < *FLOOD.start() => read + CORE_SHARE,
+        took if took < *FLOOD.start() => read + CORE_SHARE.max(driver.core().beat()),
         took => {
             rare!("gateway: frames got extra time in a flood of messages");
             now + took.min(*FLOOD.end())

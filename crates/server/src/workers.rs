@@ -159,7 +159,12 @@ enum Route<H: Hub> {
 
 impl<H: Hub> Port<H> {
     fn new(route: Route<H>) -> Self {
-        Self { route, wake_ups: WakeUps { earned: Instant::now() } }
+        Self { route, wake_ups: WakeUps { earned: Instant::now(), beat: Duration::ZERO } }
+    }
+
+    /// From now on a worker that keeps waking does so only once in `beat`, and what is due may wait that long.
+    pub fn set_beat(&mut self, beat: Duration) {
+        self.wake_ups.beat = beat;
     }
 
     /// Queues a message until the next `flush`.
@@ -194,7 +199,7 @@ impl<H: Hub> Port<H> {
             tokio::task::yield_now().await;
         } else {
             // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
-            std::thread::sleep(self.wake_ups.pause(now).min(due - now));
+            std::thread::sleep(self.wake_ups.pause(now).min(due - now + self.wake_ups.beat));
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
@@ -229,13 +234,15 @@ impl<H: Hub> Port<H> {
 struct WakeUps {
     /// When all wake-ups so far will have been earned.
     earned: Instant,
+    beat: Duration,
 }
 
 impl WakeUps {
     /// Counts a wake-up, and returns how long the worker must first sleep.
     fn pause(&mut self, now: Instant) -> Duration {
-        let burst_ends = now + WAKE_EVERY * WAKE_BURST;
-        self.earned = self.earned.clamp(now, burst_ends) + WAKE_EVERY;
+        let every = WAKE_EVERY.max(self.beat);
+        let burst_ends = now + every * WAKE_BURST;
+        self.earned = self.earned.clamp(now, burst_ends) + every;
         self.earned.saturating_duration_since(burst_ends)
     }
 }
@@ -332,13 +339,15 @@ fn shift<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
 
 #[test]
 fn only_a_worker_that_keeps_waking_is_made_to_pause() {
-    let start = Instant::now();
-    let (mut wake_ups, mut now) = (WakeUps { earned: start }, start);
-    for _ in 0..WAKE_BURST + 1000 {
-        now += wake_ups.pause(now);
+    for (beat, every) in [(Duration::ZERO, WAKE_EVERY), (WAKE_EVERY * 4, WAKE_EVERY * 4)] {
+        let start = Instant::now();
+        let (mut wake_ups, mut now) = (WakeUps { earned: start, beat }, start);
+        for _ in 0..WAKE_BURST + 1000 {
+            now += wake_ups.pause(now);
+        }
+        assert_eq!(now - start, every * 1000);
+        assert!((0..100).all(|_| wake_ups.pause(now) == every), "pauses that were cut short leave no debt");
+        now += every * (WAKE_BURST + 1);
+        assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now).is_zero()));
     }
-    assert_eq!(now - start, WAKE_EVERY * 1000);
-    assert!((0..100).all(|_| wake_ups.pause(now) == WAKE_EVERY), "pauses that were cut short leave no debt");
-    now += WAKE_EVERY * (WAKE_BURST + 1);
-    assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now).is_zero()));
 }

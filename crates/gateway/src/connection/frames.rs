@@ -308,7 +308,7 @@ impl Connection {
         let overdue = Moment(cx.now.0.saturating_sub(PASSED_AFTER.as_micros() as u64));
         if let Some(closing) = self.stream.closing(&services.feeds, overdue) {
             if cx.now >= self.pace.next_closing {
-                let rest = cx.config.rest_a_closing * closing.zones.len() as u32;
+                let rest = cx.scheduler.tick.rest_after_closing(closing.zones.len(), &cx.config);
                 self.pace.next_closing = cx.now + rest.min(CLOSING_REST_MAX);
                 self.want_closing(cx, &mut services.feeds, &closing);
             } else {

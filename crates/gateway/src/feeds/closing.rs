@@ -8,8 +8,6 @@ use zonedb_model::{Moment, Stamp};
 
 /// A stream that has waited this long for a shard says so (ST1).
 pub const STALLED_AFTER: Duration = Duration::from_millis(1000);
-/// Each request may cost the zone a commit.
-const ASK_EVERY: Duration = Duration::from_millis(25);
 
 /// Each method takes `head`, the stamp that the zone's mirror has reached.
 #[derive(Default)]
@@ -36,16 +34,17 @@ enum Reply {
 
 impl Closer {
     /// Returns when to call `take_turn`, unless that is arranged already or there is nothing to ask for now.
-    pub fn want(&mut self, now: Moment, stamp: Stamp, head: Stamp) -> Option<Moment> {
+    /// Requests are at least `gap` apart.
+    pub fn want(&mut self, now: Moment, stamp: Stamp, head: Stamp, gap: Duration) -> Option<Moment> {
         self.wanted = self.wanted.max(stamp);
         self.timed = self.timed.filter(|(timed, _)| head < *timed).or(Some((stamp, now)));
         let due = match (self.asked, &self.reply) {
             (Some((asked, _)), Reply::Awaited) if head < asked => return None,
             // Asking again does not make a feed any faster.
             (Some((asked, at)), Reply::Done) if head < asked => at + STALLED_AFTER,
-            (asked, _) => asked.map_or(now, |(_, at)| at + ASK_EVERY),
+            (asked, _) => asked.map_or(now, |(_, at)| at + gap),
         };
-        (due <= now + ASK_EVERY && !std::mem::replace(&mut self.is_queued, true)).then_some(due)
+        (due <= now + gap && !std::mem::replace(&mut self.is_queued, true)).then_some(due)
     }
 
     /// The stamp to ask for now, unless the zone has reached it by itself.

@@ -59,6 +59,7 @@ pub struct Feeds {
     last_upkeep: Moment,
     /// The zones that are to be asked to close their time, each after when.
     closings: BTreeSet<(Moment, ShardId)>,
+    between_closings: Duration,
     /// The connections whose snapshots have got what they last waited for.
     pub woken: Vec<ClientId>,
     /// Rises whenever any mirror may have changed.
@@ -98,6 +99,7 @@ impl Feeds {
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
             closings: BTreeSet::new(),
+            between_closings: Duration::ZERO,
             woken: Vec::new(),
             version: 0,
             work: Work::default(),
@@ -136,12 +138,12 @@ impl Feeds {
 
     /// Has `ask_for_closings` ask for this. Returns how many more requests that takes.
     pub fn want_closing(&mut self, now: Moment, closing: &Closing) -> usize {
-        let before = self.closings.len();
+        let (before, gap) = (self.closings.len(), self.between_closings);
         for &zone in &closing.zones {
             let supply = self.supply(zone).expect("the zone is mirrored");
             let head = supply.mirror().expect("the zone is mirrored").head_stamp();
             supply.wanted = now;
-            if let Some(due) = supply.closer.want(now, closing.stamp, head) {
+            if let Some(due) = supply.closer.want(now, closing.stamp, head, gap) {
                 self.closings.insert((due, zone));
             }
         }
@@ -333,6 +335,7 @@ impl Feeds {
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
+        self.between_closings = cx.scheduler.tick.between_closings();
         let mut idle = Vec::new();
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");

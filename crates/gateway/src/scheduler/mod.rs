@@ -16,6 +16,7 @@ mod sweep;
 use crate::Config;
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
+use crate::tick::Tick;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
@@ -192,7 +193,7 @@ pub struct Scheduler {
     /// An identity's account outlives its connections.
     identities: Ledger<Key>,
     zones: Ledger<ShardId>,
-    tick: Duration,
+    pub tick: Tick,
     /// The share of a core above which an identity is heavy.
     heavy_share: f64,
     /// A rate of calls that is too low to be what makes frames late, and when calls last went beyond it.
@@ -213,7 +214,7 @@ impl Scheduler {
     pub fn new(config: &Config) -> Self {
         let (classes, shares, identities, zones, busy, counted) = Default::default();
         let few_calls = Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
-        let (tick, heavy_share, has_refused) = (config.shortest_tick, 1.0, false);
+        let (tick, heavy_share, has_refused) = (Tick::new(config), 1.0, false);
         Self {
             classes,
             shares,
@@ -239,8 +240,7 @@ impl Scheduler {
         let frames = f64::from(std::mem::take(&mut self.frames_with_changes));
         let active = (frames * self.round(now).div_duration_f64(span)).max(self.active_connections * kept);
         self.active_connections = active.clamp(all * IDLE_CONNECTION_WEIGHT, all);
-        let tick = config.tick_a_connection.mul_f64(self.active_connections);
-        self.tick = tick.clamp(config.shortest_tick, config.longest_tick);
+        self.tick.update(span, self.active_connections, config);
         // A tick that is short because others are idle entitles nobody to more.
         let full_tick =
             config.tick_a_connection.mul_f64(all).clamp(config.shortest_tick, config.longest_tick);
@@ -257,7 +257,7 @@ impl Scheduler {
             .iter()
             .flat_map(|class| &class.sweeps)
             .map(|it| it.round(now))
-            .fold(self.tick, Duration::max)
+            .fold(self.tick.length(), Duration::max)
     }
 
     /// Gives a new connection its place in a sweep.
@@ -280,14 +280,14 @@ impl Scheduler {
         let class = &mut self.classes[index];
         let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
         let kind = kinds[class.shares.pick(|line| has_work[index][line])?];
-        let fast_tick = self.tick.min(sweep::FAST_TICK).max(config.shortest_tick);
+        let fast_tick = self.tick.length().min(sweep::FAST_TICK).max(config.shortest_tick);
         let weight = match kind {
             LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
             LineKind::HeavyQueue => HEAVY_WEIGHT,
             _ => 1,
         };
         let task = match kind {
-            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, self.tick, config)),
+            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, self.tick.length(), config)),
             LineKind::FastSweep => Task::Lane(class.sweeps[1].next_lane(now, news, fast_tick, config)),
             LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
             LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
@@ -371,6 +371,7 @@ impl Scheduler {
 
     /// The thread has been at work for this long, by the clock.
     pub fn note_worked(&mut self, now: Moment, time: Duration) {
+        self.tick.note_worked(time);
         self.busy.charge(now, Cost { time: time.min(TURN_COUNTED_MAX), bytes: 0 });
     }
 

@@ -396,8 +396,19 @@ fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
 }
 
 #[test]
-fn the_tick_follows_how_often_players_call_and_not_how_idle_the_gateway_is() {
+fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
     let mut crowd = Crowd::new();
+    for (slowness, delay_ms) in [(0, 0..26), (12, 60..144), (0, 0..26)] {
+        crowd.measure(600, 2, slowness);
+        assert!(delay_ms.contains(&crowd.bystanders_delay.as_millis()), "{:?}", crowd.bystanders_delay);
+        assert_eq!(crowd.refusals, 0);
+    }
+}
+
+/// Here each player weighs as ten, so that no room could shorten the tick.
+#[test]
+fn the_longest_tick_follows_how_often_players_call() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.tick_a_connection *= 10);
     for (step_every_ms, frames_a_second, tick_ms) in
         [(600, 13..=14, 72), (50, 29..=31, 33), (600, 13..=14, 72)]
     {

@@ -159,6 +159,7 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     driver.report_congestion();
     let (now, wall) = driver.clocks();
     let (node, load) = driver.parts();
+    load.pace.peers = node.map().map_or(0, |map| map.nodes.len().saturating_sub(1));
     let round = load.pace.round();
     node.set_round(round);
     let next = node.poll(now, wall);

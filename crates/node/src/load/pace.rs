@@ -4,11 +4,18 @@
 //! can carry. So calls gather for a *round*, and are proposed together. That is the one long wait in a call's life. All
 //! that follows it, the appends, syncs, acknowledgements and answers, is passed on as it comes.
 
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::Moment;
 
 /// A round is this long on a full core.
 const ROUND_MAX: Duration = Duration::from_millis(12);
+/// A node is idle for this long in a round, unless it has few peers and time to spare. See journal/quiet-worlds.md.
+const USUAL_IDLE: Duration = Duration::from_micros(1500);
+/// A round costs a write to each peer, and machines run out of packets before their cores are full.
+const IDLE_A_PEER: Duration = Duration::from_micros(125);
+/// Between these values of busyness, the time to spare comes to an end.
+const CROWDED: Range<f32> = 0.5..0.75;
 /// Busyness is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
 /// A node that hears from hundreds of peers must not wake for each.
@@ -18,6 +25,8 @@ const TURNS_AHEAD: u32 = 6;
 
 pub struct Pace {
     shortest_round: Duration,
+    /// The other nodes of the cluster.
+    pub peers: usize,
     /// The share of the time that the loop has lately spent in turns.
     busyness: f32,
     last_turn_ended: Moment,
@@ -27,13 +36,15 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(shortest_round: Duration) -> Self {
-        Self { shortest_round, busyness: 0.0, last_turn_ended: Moment(0), earned_at: Moment(0) }
+        Self { shortest_round, peers: 0, busyness: 0.0, last_turn_ended: Moment(0), earned_at: Moment(0) }
     }
 
-    /// As long as it takes the node to have been idle for the shortest round. Longer rounds make a call cheaper, so this
+    /// As long as it takes the node to have been idle for a while. Longer rounds make a call cheaper, so this
     /// settles where the node has time to spare, if there is such a place.
     pub fn round(&self) -> Duration {
-        let round = self.shortest_round.div_f32((1.0 - self.busyness).max(0.01));
+        let crowding = (self.busyness - CROWDED.start) / (CROWDED.end - CROWDED.start);
+        let idle = USUAL_IDLE.mul_f32(crowding.max(0.0)).max(IDLE_A_PEER * self.peers as u32);
+        let round = idle.min(USUAL_IDLE).max(self.shortest_round).div_f32((1.0 - self.busyness).max(0.01));
         round.min(ROUND_MAX.max(self.shortest_round * 2))
     }
 
@@ -71,9 +82,15 @@ mod tests {
     #[test]
     fn rounds_grow_with_busyness_and_shrink_again() {
         let mut pace = Pace::new(SHORTEST);
-        assert!((3900..4100).contains(&second(&mut pace, 750, 250).1));
+        assert!((5900..6100).contains(&second(&mut pace, 750, 250).1));
         assert_eq!(second(&mut pace, 5000, 0), (200, ROUND_MAX.as_micros()));
         assert!(second(&mut pace, 10, 5000).1 < 1010);
+    }
+
+    #[test]
+    fn a_round_is_the_shortest_only_among_few_peers() {
+        let round = |peers| Pace { peers, ..Pace::new(SHORTEST / 2) }.round().as_micros();
+        assert_eq!([2, 8, 12, 100].map(round), [500, 1000, 1500, 1500]);
     }
 
     #[test]

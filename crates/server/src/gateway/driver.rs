@@ -5,6 +5,9 @@
 //!
 //! Every client comes through an edge. Those that connect to the gateway's own port have one in this thread, whose
 //! packets for this thread's core go straight there.
+//!
+//! A write costs far more than what it carries. So a turn writes calls to nodes when it begins and all else when it
+//! ends, and a thread that keeps being woken takes its turns on the core's beat.
 
 use super::http_calls;
 use super::links::{Down, Links, Up};
@@ -48,6 +51,8 @@ pub struct Driver {
     next_write: NextWrite,
     /// Until when this thread lets its packets fill.
     packets_due: Option<Moment>,
+    /// Whether this turn has written its calls.
+    has_written: bool,
     sign_in: SignIn,
     http_calls: http_calls::Pending,
     figures: Figures,
@@ -76,6 +81,7 @@ impl Driver {
             hub,
             next_write,
             packets_due: None,
+            has_written: false,
             sign_in,
             clock,
             http_calls,
@@ -92,6 +98,7 @@ impl Driver {
         while !self.exit.is_due(self.clock.now(), self.core.is_finished() && self.own_edge.core.is_finished())
         {
             let due = self.turn(&mut events).map(|due| self.clock.instant(due))?;
+            self.hub.set_beat(self.core.beat());
             self.hub.wait(&mut events, self.own_edge.woken(), timer.as_mut(), due).await;
         }
         Ok(())
@@ -118,6 +125,7 @@ impl Driver {
         if start >= self.next_check {
             self.check(start)?;
         }
+        self.has_written = false;
         let (made, core_due) = turn::finish_turn(self, start, reading);
         self.http_calls.finish(made, &mut self.core);
         self.schedule_packets(made, made - start);
@@ -157,7 +165,8 @@ impl Driver {
     /// With a hundred edge threads, a turn has about one record for each, and a packet costs as much as its record. So while
     /// the hub pauses anyway, the packets fill here. Clients of the thread's own edge do not wait for the hub.
     fn schedule_packets(&mut self, now: Moment, turn: Duration) {
-        let spare = || self.next_write.time_left().saturating_sub(PACKET_LEAD.max(turn));
+        let lead = PACKET_LEAD.max(turn).max(self.core.beat());
+        let spare = || self.next_write.time_left().saturating_sub(lead);
         let due = self.packets_due.unwrap_or_else(|| now + spare());
         self.packets_due = (due > now && !self.own_edge.core.has_clients()).then_some(due);
     }
@@ -166,6 +175,7 @@ impl Driver {
     /// do, and whether the thread's own edge got a packet.
     fn send_packets(&mut self, now: Moment) -> (Moment, bool) {
         if let Some(due) = self.packets_due {
+            self.hub.flush();
             return (if self.edges.has_inputs() { now } else { due }, false);
         }
         let (due, mut has_own_packet) = (self.edges.poll(now), false);
@@ -311,6 +321,8 @@ impl turn::Driver for Driver {
             }
             self.hub.send(Up::Send(to, message));
         });
-        self.hub.flush();
+        if !std::mem::replace(&mut self.has_written, true) {
+            self.hub.flush();
+        }
     }
 }

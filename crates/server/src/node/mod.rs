@@ -66,8 +66,8 @@ pub struct Args {
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     #[arg(long, env = "ZONEDB_REPAIR_AFTER", default_value = "30", value_name = "SECONDS", value_parser = seconds)]
     repair_after: Duration,
-    /// The least time between proposals, which grows as the node gets busy. Raise it where packets are dear.
-    #[arg(long, env = "ZONEDB_SHORTEST_ROUND", default_value = "1.5", value_name = "MS", value_parser = milliseconds)]
+    /// The least time between proposals, which grows as the node gets busy and with the cluster. Raise it where packets are dear.
+    #[arg(long, env = "ZONEDB_SHORTEST_ROUND", default_value = "0.5", value_name = "MS", value_parser = milliseconds)]
     shortest_round: Duration,
     /// How long to rest between two checks of all the files on the disk.
     #[arg(long, env = "ZONEDB_SCRUB_EVERY", default_value = "600", value_name = "SECONDS", value_parser = seconds)]

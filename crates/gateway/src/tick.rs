@@ -1,0 +1,110 @@
+//! How long a thread's tick is, and the waits that go with it.
+//!
+//! A short tick shows changes sooner, and costs more frames, packets and closings for the same play. So the tick is as
+//! short as the thread and its edges have room for. The other waits that save work are parts of the tick, so none of
+//! them is left over in a quiet world. See journal/quiet-worlds.md.
+
+use crate::Config;
+use std::ops::Range;
+use std::time::Duration;
+
+/// While there is room, a connection lengthens the tick by this part of [`Config::tick_a_connection`]. That allows
+/// 40,000 frames a second, so a thread of 3,000 active clients has the longest tick however fast it is.
+const PART_WITH_ROOM: f64 = 0.1;
+/// The room shrinks to nothing between these shares of the time at work. At the higher, edges begin to move clients.
+const CROWDED: Range<f64> = 0.4..0.7;
+/// The thread's share of time at work is an average over about this long.
+const MEMORY: Duration = Duration::from_millis(250);
+const BEATS_A_TICK: u32 = 32;
+const BEAT_MAX: Duration = Duration::from_millis(2);
+const CLOSINGS_A_TICK: u32 = 3;
+/// A stream's rest between closings is cut to a tick if it is no longer than this, as for a view of up to four zones.
+const USUAL_REST: Duration = Duration::from_millis(12);
+
+/// One thread's tick.
+pub struct Tick {
+    length: Duration,
+    /// The time at work since the last `update`.
+    worked: Duration,
+    /// The shares of their time for which the thread, and the edges of its clients, have lately been at work.
+    busy: f64,
+    pub edges_busy: f64,
+}
+
+impl Tick {
+    pub fn new(config: &Config) -> Self {
+        Self { length: config.shortest_tick, worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
+    }
+
+    pub fn note_worked(&mut self, time: Duration) {
+        self.worked += time;
+    }
+
+    /// Sets the tick for so many connections that get changes. `span` has passed since the last call.
+    pub fn update(&mut self, span: Duration, active_connections: f64, config: &Config) {
+        let busy = std::mem::take(&mut self.worked).div_duration_f64(span).min(1.0);
+        self.busy += (busy - self.busy) * span.div_duration_f64(MEMORY).min(1.0);
+        let room = (CROWDED.end - self.busy.max(self.edges_busy)) / (CROWDED.end - CROWDED.start);
+        let part = PART_WITH_ROOM.powf(room.clamp(0.0, 1.0));
+        let length = config.tick_a_connection.mul_f64(active_connections * part);
+        self.length = length.clamp(config.shortest_tick, config.longest_tick);
+    }
+
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+
+    /// The time between the thread's turns while it keeps waking. Each turn costs a write on every link.
+    pub fn beat(&self) -> Duration {
+        BEAT_MAX.min(self.length / BEATS_A_TICK)
+    }
+
+    /// The least time between two requests that a zone close its time. Each may cost the zone a commit.
+    pub fn between_closings(&self) -> Duration {
+        self.length / CLOSINGS_A_TICK
+    }
+
+    /// How long a stream asks for no more closings, once it has wanted so many zones closed.
+    pub fn rest_after_closing(&self, zones: usize, config: &Config) -> Duration {
+        let rest = config.rest_a_closing * zones as u32;
+        if rest <= USUAL_REST { rest.min(self.length) } else { rest }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::GatewayId;
+
+    /// The tick in milliseconds, and the beat in microseconds, after two seconds of this load.
+    fn settle(tick: &mut Tick, connections: f64, busy: f64, edges_busy: f64) -> (u128, u128) {
+        let (config, span) = (config(), Duration::from_millis(50));
+        tick.edges_busy = edges_busy;
+        for _ in 0..40 {
+            tick.note_worked(span.mul_f64(busy));
+            tick.update(span, connections, &config);
+        }
+        (tick.length().as_millis(), tick.beat().as_micros())
+    }
+
+    fn config() -> Config {
+        Config::new(GatewayId::from_random(1), String::new(), 1, [0; 16])
+    }
+
+    #[test]
+    fn the_tick_is_short_only_while_the_thread_its_edges_and_the_network_have_room() {
+        let tick = &mut Tick::new(&config());
+        assert_eq!(settle(tick, 400.0, 0.3, 0.3), (10, 312));
+        assert_eq!(settle(tick, 400.0, 0.55, 0.3).0, 31);
+        assert_eq!(settle(tick, 400.0, 0.9, 0.3), (72, 2000));
+        assert_eq!(settle(tick, 400.0, 0.3, 0.9), (72, 2000));
+        assert_eq!(settle(tick, 3000.0, 0.0, 0.0), (72, 2000));
+        assert_eq!(settle(tick, 20.0, 0.3, 0.3), (2, 62));
+    }
+
+    #[test]
+    fn a_short_tick_lets_only_a_stream_of_few_zones_close_them_more_often() {
+        let (config, tick) = (config(), Tick::new(&config()));
+        assert_eq!([3, 64].map(|zones| tick.rest_after_closing(zones, &config).as_millis()), [2, 256]);
+    }
+}
