@@ -287,6 +287,46 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zonedb_memory_available_bytes', values: 90x40 }
+      - { series: 'zonedb_memory_limit_bytes', values: 1000x40 }
+    alert_rule_test:
+      - alertname: ZonedbMemoryLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A server has under a tenth of its machine's or container's memory left."
+              description: "Add memory or servers before it is killed. `zonedb status` shows what each server has."
+              runbook: docs/operating/monitor.md#memory
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_memory_available_bytes', values: 110x40 }
+      - { series: 'zonedb_memory_limit_bytes', values: 1000x40 }
+    alert_rule_test:
+      - { alertname: ZonedbMemoryLow, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_gateway_history_bytes', values: 1300x40 }
+      - { series: 'zonedb_gateway_history_budget_bytes', values: 1000x40 }
+    alert_rule_test:
+      - alertname: ZonedbHistoryOverBudget
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A gateway needs more history than its budget has room for."
+              description: "Add gateways, or raise --history-memory."
+              runbook: docs/operating/monitor.md#memory
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_gateway_history_bytes', values: 1100x40 }
+      - { series: 'zonedb_gateway_history_budget_bytes', values: 1000x40 }
+    alert_rule_test:
+      - { alertname: ZonedbHistoryOverBudget, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
       - { series: 'zonedb_dead_letters', values: 3x40 }
     alert_rule_test:
       - alertname: ZonedbDeadLetters

@@ -75,6 +75,24 @@ groups:
           description: "Run `zonedb status`, which names the heaviest players and zones."
           runbook: docs/operating/monitor.md#overload
 
+      - alert: ZonedbMemoryLow
+        expr: zonedb_memory_available_bytes / zonedb_memory_limit_bytes < 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A server has under a tenth of its machine's or container's memory left."
+          description: "Add memory or servers before it is killed. `zonedb status` shows what each server has."
+          runbook: docs/operating/monitor.md#memory
+
+      - alert: ZonedbHistoryOverBudget
+        expr: zonedb_gateway_history_bytes > 1.25 * zonedb_gateway_history_budget_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A gateway needs more history than its budget has room for."
+          description: "Add gateways, or raise --history-memory."
+          runbook: docs/operating/monitor.md#memory
+
       - alert: ZonedbReplicasRecovering
         expr: zonedb_recovering_replicas > 0
         for: 10m

@@ -420,7 +420,9 @@ impl Planner {
         };
         let heard =
             self.news.gateways().filter(|report| self.news.gateway_silence(now, report.id) <= SILENT_AFTER);
+        let edges = BTreeMap::from_iter(heard.clone().flat_map(|it| &it.edges).map(|edge| (edge.id, edge)));
         Overview {
+            edges: edges.into_values().cloned().collect(),
             map_version: map.version,
             releases: upgrades::releases(now, map, &self.news),
             loads: map.shards().filter_map(load).filter(|(_, load)| *load > 0).collect(),
@@ -429,6 +431,7 @@ impl Planner {
                     id: it.id,
                     clients: it.clients,
                     mirrors: it.mirrors,
+                    memory: *it.memory,
                     is_stopping: it.url.is_empty(),
                     heaviest: it.heaviest.clone(),
                 })

@@ -6,7 +6,7 @@
 use crate::news::{News, SILENT_AFTER};
 use crate::orders::Verdict;
 use std::collections::BTreeSet;
-use zonedb_format::map::{Edit, Map};
+use zonedb_format::map::{EdgeReport, Edit, Map};
 use zonedb_format::operator::Response;
 use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_model::Moment;
@@ -32,7 +32,7 @@ fn servers(now: Moment, map: &Map, news: &News) -> Vec<Server> {
     }
     for (heard, report) in news.gateway_reports().filter(|(_, report)| !report.url.is_empty()) {
         add(format!("gateway {}", report.url), Some((report.release, *heard)));
-        for (url, release) in &report.edges {
+        for EdgeReport { url, release, .. } in &report.edges {
             add(format!("edge {}", url.escape_debug()), Some((*release, *heard)));
         }
     }

@@ -65,6 +65,8 @@ pub enum Input {
     Silent(EdgeId, bool),
     /// The URL and the release of this edge's process.
     Release(EdgeId, String, zonedb_format::versions::Release),
+    /// The memory of an edge's process.
+    Memory(EdgeId, zonedb_format::memory::Memory),
     /// This edge's channel has ended, and so have all its clients.
     EdgeGone(EdgeId),
 }
@@ -437,6 +439,7 @@ impl EdgeLinks {
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::OthersFull(are_full) => self.inputs.push_back(Input::OthersFull(edge, are_full)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
+            Up::Memory(memory) => self.inputs.push_back(Input::Memory(edge, memory)),
             Up::Release(mut url, release) => {
                 url.truncate(url.floor_char_boundary(EDGE_URL_BYTES_MAX));
                 self.inputs.push_back(Input::Release(edge, url, release))

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use zonedb_format::Peer;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList};
 use zonedb_format::map::{EDGE_HOLD, GatewayEntry, Share};
+use zonedb_format::memory::Memory;
 use zonedb_format::versions::Release;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
@@ -372,6 +373,13 @@ impl Gateways {
             if self.home.is_none() && self.edge.thread_index() == 0 {
                 gateway.channel.sender.send_control(&Up::Release(self.own_url.clone(), Release::running()));
             }
+        }
+    }
+
+    pub fn report_memory(&mut self, memory: Memory) {
+        let told = self.all.iter_mut().filter(|(id, it)| it.is_ready && id.thread_index() == 0);
+        for (_, gateway) in told.filter(|_| self.edge.thread_index() == 0) {
+            gateway.channel.sender.send_control(&Up::Memory(memory));
         }
     }
 

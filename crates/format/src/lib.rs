@@ -28,6 +28,7 @@ pub mod leg;
 pub mod log;
 pub mod map;
 pub mod members;
+pub mod memory;
 mod message;
 pub mod migrations;
 pub mod minting;

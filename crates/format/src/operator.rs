@@ -5,7 +5,8 @@
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
 use crate::doubt::Doubt;
-use crate::map::{Group, Map, Member};
+use crate::map::{EdgeReport, Group, Map, Member};
+use crate::memory::Memory;
 use crate::shared::{Page, PageRequest};
 use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,7 @@ pub struct NodeReport {
     pub migrations: Box<std::collections::BTreeMap<ShardId, (u64, Vec<MigrationProgress>)>>,
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
+    pub memory: Memory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -367,6 +369,7 @@ pub struct Overview {
     pub gateways: Vec<GatewayLoad>,
     /// The name and the release of each server that has lately been heard.
     pub releases: Vec<(String, Release)>,
+    pub edges: Vec<EdgeReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -374,6 +377,8 @@ pub struct GatewayLoad {
     pub id: GatewayId,
     pub clients: u32,
     pub mirrors: u32,
+    /// That of its whole process.
+    pub memory: Memory,
     pub is_stopping: bool,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,

@@ -1,6 +1,6 @@
 //! What a gateway is told when it starts.
 
-use crate::IdentityRates;
+use crate::{HISTORY_BYTES_A_THREAD, HistoryBudget, IdentityRates};
 use std::time::Duration;
 use zonedb_model::GatewayId;
 
@@ -52,6 +52,12 @@ pub struct Config {
     pub client_bytes: usize,
     /// The most history that slow snapshots may keep beyond the retention, in all mirrors together.
     pub pinned_bytes: usize,
+    /// The memory for mirrors' history. Give every thread of a process a clone of the same one.
+    pub history: HistoryBudget,
+    /// Beyond this many mirrors of far zones, idle ones go sooner and new ones queue. A mirror of a few rows counts as an eighth.
+    pub far_mirrors: usize,
+    /// One node is asked for this many feed snapshots at a time, which are counted likewise.
+    pub snapshots_a_node: usize,
     pub limits: Limits,
     pub guest_limits: Limits,
     /// What each identity has used of those limits' rates. Give every thread of a process a clone of the same one.
@@ -85,6 +91,9 @@ impl Config {
             draft_bytes: 128 << 20,
             client_bytes: zonedb_edge::CLIENT_BYTES_MAX - PINNED_BYTES,
             pinned_bytes: PINNED_BYTES,
+            history: HistoryBudget::new(HISTORY_BYTES_A_THREAD),
+            far_mirrors: 32,
+            snapshots_a_node: 8,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),
             rates: IdentityRates::default(),

@@ -4,8 +4,7 @@ use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_format::map::Share;
-use zonedb_format::versions::Release;
+use zonedb_format::map::{EdgeReport, Share};
 use zonedb_model::{EdgeId, FastMap, FastSet, GatewayId, Moment, SessionId};
 
 /// The most queued turns that pass an edge's full window in a row.
@@ -24,8 +23,8 @@ pub struct Edges {
     usable: FastMap<EdgeId, Vec<GatewayId>>,
     /// The gateways over which each edge spreads the clients that no region claims.
     spread: FastMap<EdgeId, Vec<Share>>,
-    /// The URL and the release of each edge process.
-    pub releases: BTreeMap<EdgeId, (String, Release)>,
+    /// What each edge process has said of itself.
+    pub reports: BTreeMap<EdgeId, EdgeReport>,
     rooms: FastMap<EdgeId, Room>,
     /// The edges that have room again, and clients who have waited for it.
     with_overdue: VecDeque<EdgeId>,
@@ -143,7 +142,7 @@ impl Edges {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
         self.with_others_full.remove(&edge);
-        self.releases.remove(&edge);
+        self.reports.remove(&edge);
         self.rooms.remove(&edge);
         self.note_whether_overdue(edge);
     }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::{Dismissal, EdgeLinks, Input, Reach};
 use zonedb_format::map::{Crowd, GatewayReport, Map, MapUpdate, Pace};
+use zonedb_format::memory::Memory;
 use zonedb_format::request::{Ask, Relay, Relayed};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
@@ -61,6 +62,7 @@ pub struct Gateway {
     /// How many parts of the clients have been due in `tend_between_turns`.
     tended_parts: usize,
     stopping_since: Option<Moment>,
+    memory: Memory,
 }
 
 impl Gateway {
@@ -80,6 +82,7 @@ impl Gateway {
             next_report: now,
             tended_parts: 0,
             stopping_since: None,
+            memory: Memory::default(),
         }
     }
 
@@ -263,6 +266,11 @@ impl Gateway {
     /// Takes the ids of the secrets that may have signed guests' credentials. The first is the one that signs now.
     pub fn set_signing_secrets(&mut self, ids: &[u32]) {
         self.signing_record.set_secrets(ids);
+    }
+
+    /// Says what its process has, for operators.
+    pub fn set_memory(&mut self, memory: Memory) {
+        self.memory = memory;
     }
 
     /// The id of the secret that the world was last known to have on record.
@@ -503,7 +511,13 @@ impl Gateway {
             Input::OthersFull(edge, are_full) => self.cx.edges.set_others_full(edge, are_full),
             Input::Silent(edge, is_silent) => self.cx.edges.set_silent(edge, is_silent),
             Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
-            Input::Release(edge, url, release) => _ = self.cx.edges.releases.insert(edge, (url, release)),
+            Input::Release(edge, url, release) => {
+                let report = self.cx.edges.reports.entry(edge).or_default();
+                (report.id, report.url, report.release) = (edge, url, release);
+            }
+            Input::Memory(edge, memory) => {
+                _ = self.cx.edges.reports.entry(edge).and_modify(|it| it.memory = memory)
+            }
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),
         }
     }
@@ -636,7 +650,8 @@ impl Gateway {
             url: if self.stopping_since.is_some() { String::new() } else { self.cx.config.url.clone() },
             edge_address: self.cx.config.edge_address.clone(),
             release: zonedb_format::versions::Release::running(),
-            edges: self.cx.edges.releases.values().filter(|_| lists_edges).cloned().collect(),
+            edges: self.cx.edges.reports.values().filter(|_| lists_edges).cloned().collect(),
+            memory: self.memory.into(),
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             pace: Pace { busy, work, edges_wait: self.cx.edges.wait, node_round_trip }.into(),

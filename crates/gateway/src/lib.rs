@@ -41,6 +41,7 @@ pub mod turn;
 
 pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};
+pub use feeds::{Distance, HISTORY_BYTES_A_THREAD, HistoryBudget};
 pub use gateway::Gateway;
 pub use metrics::Metrics;
 pub use rates::IdentityRates;

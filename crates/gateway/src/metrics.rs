@@ -9,6 +9,11 @@ pub struct Metrics {
     // As they are now.
     pub connections: u64,
     pub mirrors: u64,
+    /// By [`Distance`](crate::Distance).
+    pub mirrors_at: [u64; 4],
+    /// The feed snapshots that wait for their turn to be asked for.
+    pub queued_snapshots: u64,
+    pub history_bytes: u64,
     pub unanswered_calls: u64,
     pub stalled_connections: u64,
     pub tick: Duration,
@@ -36,6 +41,8 @@ pub struct Metrics {
     pub mirrored_txns: u64,
     pub feed_snapshots: u64,
     pub feeds_reopened: u64,
+    /// How often a mirror has given up history within the retention, for the budget.
+    pub history_cuts: u64,
     /// The estimated time of all the work that has been charged to identities.
     pub work_nanos: u64,
     /// The part of that which was done for heavy identities, in spare time.
@@ -48,7 +55,8 @@ impl AddAssign<&Self> for Metrics {
         // The pattern has no `..`, so that a new field cannot be forgotten.
         macro_rules! add {
             ($($field:ident),*) => {
-                let Self { tick, $($field),* } = other;
+                let Self { tick, mirrors_at, $($field),* } = other;
+                self.mirrors_at.iter_mut().zip(mirrors_at).for_each(|(sum, more)| *sum += more);
                 self.tick = self.tick.max(*tick);
                 $(self.$field += $field;)*
             };
@@ -56,7 +64,8 @@ impl AddAssign<&Self> for Metrics {
         add! {
             connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
-            feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams
+            feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams,
+            queued_snapshots, history_bytes, history_cuts
         }
     }
 }

@@ -441,7 +441,14 @@ mod tests {
         let listed = zonedb_format::map::GatewayEntry { url: "ws://back".into(), ..Default::default() };
         Arc::make_mut(&mut status.map).gateways.insert(id, listed);
         assert!(status.trouble().is_some_and(|why| why.contains("which gateways")));
-        let load = GatewayLoad { id, clients: 0, mirrors: 0, is_stopping: false, heaviest: Vec::new() };
+        let load = GatewayLoad {
+            id,
+            clients: 0,
+            mirrors: 0,
+            memory: Default::default(),
+            is_stopping: false,
+            heaviest: Vec::new(),
+        };
         status.overview = Some(Overview { gateways: vec![load], ..Overview::default() });
         assert_eq!(status.trouble(), None);
     }

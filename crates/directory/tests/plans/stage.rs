@@ -241,7 +241,8 @@ impl Stage {
             let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, node_round_trip }.into();
             let report = GatewayReport {
                 release: Default::default(),
-                edges: Vec::new(),
+                edges: Box::default(),
+                memory: Box::default(),
                 id,
                 url,
                 edge_address: String::new(),

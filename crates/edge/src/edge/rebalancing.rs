@@ -94,6 +94,11 @@ impl Edge {
         (self.rebalancer.own_url, self.rebalancer.allowed_urls) = (own, allowed);
     }
 
+    /// Tells the gateways what its process has, for operators. Call it every few seconds.
+    pub fn report_memory(&mut self, memory: zonedb_format::memory::Memory) {
+        self.gateways.report_memory(memory);
+    }
+
     fn load(&self) -> EdgeLoad {
         let (clients, busy_percent) = (self.sessions.len() as u32, (self.busy * 100.0) as u8);
         EdgeLoad { clients, busy_percent, url: self.rebalancer.own_url.clone() }

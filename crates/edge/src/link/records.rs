@@ -72,6 +72,8 @@ pub enum Up {
     OthersFull(bool),
     /// A `Message` with a call whose name is `CallName::Unrunnable`.
     Unrunnable(Route, zonedb_protocol::Call),
+    /// That of the edge's process, from its first thread to the first of each gateway.
+    Memory(zonedb_format::memory::Memory),
 }
 
 impl Up {

@@ -10,6 +10,7 @@ pub use issuers::Issuers;
 pub use member::{Host, Member, name_machines};
 pub use regions::{Share, tile_of};
 
+use crate::memory::Memory;
 use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::schema::Game;
-use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, ShardId, Timestamp};
+use zonedb_model::{EdgeId, GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, ShardId, Timestamp};
 
 /// A map is stored as a marker, which `migrations/map.rs` writes, and then these fields in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,8 +198,20 @@ pub struct GatewayReport {
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<zonedb_model::usage::Consumer>,
     pub release: Release,
-    /// The URL and the release of each edge process that uses it. Only the first thread of a process lists them.
-    pub edges: Vec<(String, Release)>,
+    /// The edge processes that use it. Only the first thread of a process lists them.
+    pub edges: Box<[EdgeReport]>,
+    /// That of its whole process.
+    pub memory: Box<Memory>,
+}
+
+/// What an edge process has told a gateway of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EdgeReport {
+    /// That of its first thread.
+    pub id: EdgeId,
+    pub url: String,
+    pub release: Release,
+    pub memory: Memory,
 }
 
 /// How quickly work has lately got through a gateway's thread.

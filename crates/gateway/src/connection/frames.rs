@@ -530,6 +530,9 @@ impl Connection {
                 (opening, opened) = (opening + weight(&want), opened + 1);
                 heavy_openings.extend(self.standing.is_heavy.then_some((cx.now, want)));
                 feeds.work.add(Step::Search, weight(&want));
+            } else if feeds.is_queued(want.shard) {
+                // So no stream fills the queue, and others get their turns.
+                opening += weight(&want);
             }
             feeds.want(cx, want);
             self.pace.note_asked(want.shard, want.feed_filter);

@@ -2,8 +2,14 @@
 //!
 //! A mirror is made when some stream wants it, and dropped a while after the last has left. `supply` decides what
 //! one shard's mirror holds, `reading` keeps it up, and `closing` makes it reach the times that streams wait for.
+//! `fetches` and `history_budget` bound what all the mirrors together cost the nodes and the process.
 
+#[cfg(test)]
+mod budget_tests;
 mod closing;
+mod distance;
+mod fetches;
+mod history_budget;
 mod intake;
 mod lag;
 mod reading;
@@ -13,11 +19,14 @@ mod tests;
 mod waiters;
 
 pub use closing::STALLED_AFTER;
+pub use distance::Distance;
+pub use history_budget::{HISTORY_BYTES_A_THREAD, HistoryBudget};
 pub use waiters::Awaited;
 
 use crate::client_id::ClientId;
 use crate::context::Context;
 use crate::router::{Finished, Router};
+use fetches::{Budgets, Fetch, Fetches};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +51,10 @@ const LINGER_FAR: Duration = Duration::from_secs(1);
 const MANY_MIRRORS: usize = 64;
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
+/// The same while far mirrors fill their budget.
+const DROPPED_FOR_ROOM_ONE_IN: usize = 4;
+/// A thread is short of time while a round of its sweep takes this many times the longest tick.
+const STRAINED_TICKS: u32 = 3;
 /// Closings, and searches that only teach the router, are asked for under this name. No connection has its slot.
 pub const ASKER: ClientId = ClientId { slot: u32::MAX - 3, serial: 0 };
 
@@ -53,6 +66,9 @@ pub struct Feeds {
     supplied: BTreeSet<ShardId>,
     /// The shards that may have a feed snapshot to develop.
     developing: BTreeSet<ShardId>,
+    fetches: Fetches,
+    /// The version of the map by which the supplies' distances were found.
+    map_version: u64,
     /// The work of the batches that have come since the last chores.
     work_brought: Duration,
     next_renewal: Moment,
@@ -95,6 +111,8 @@ impl Feeds {
             supplies,
             supplied: BTreeSet::new(),
             developing: BTreeSet::new(),
+            fetches: Fetches::default(),
+            map_version: 0,
             work_brought: Duration::ZERO,
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
@@ -115,6 +133,12 @@ impl Feeds {
         self.supplies[usize::from(want.shard.0)]
             .as_ref()
             .is_some_and(|it| it.feed_filter().includes(want.feed_filter))
+    }
+
+    /// Whether the shard's feed snapshot waits for its turn to be asked for.
+    pub fn is_queued(&self, shard: ShardId) -> bool {
+        let supply = self.supplies[usize::from(shard.0)].as_ref();
+        supply.and_then(|it| it.noted_fetch).is_some_and(|fetch| !fetch.is_under_way)
     }
 
     pub fn len(&self) -> usize {
@@ -223,11 +247,42 @@ impl Feeds {
             self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, shard, feed_filter, since)));
             self.supplied.insert(shard);
         }
+        self.tend_fetch(cx, shard);
+    }
+
+    /// Call after anything that may have begun, changed or ended a shard's fetch.
+    #[inline]
+    fn tend_fetch(&mut self, cx: &mut Context, shard: ShardId) {
+        let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
+        if supply.fetch() != supply.noted_fetch {
+            note_fetch(cx, &mut self.fetches, shard, supply);
+            self.begin_fetches(cx);
+        }
+    }
+
+    /// Begins the waiting fetches for which there is room, oldest first.
+    fn begin_fetches(&mut self, cx: &mut Context) {
+        let budgets = Budgets::of(&cx.config);
+        let mut next = 0;
+        while let Some(&shard) = self.fetches.waiting.get(next) {
+            let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
+            let Fetch { node, weight, .. } = supply.noted_fetch.expect("it is waiting");
+            let added =
+                if supply.distance == Distance::Far { weight.saturating_sub(supply.weight) } else { 0 };
+            if self.fetches.admit(cx.now, budgets, (shard, node), added) {
+                supply.begin_fetch(cx);
+                note_fetch(cx, &mut self.fetches, shard, supply);
+            } else {
+                next += 1;
+            }
+        }
     }
 
     /// Asks for more history than a mirror has. Returns false if there is none to be had.
     pub fn want_past(&mut self, cx: &mut Context, shard: ShardId, since: Since) -> bool {
-        self.supply(shard).expect("the shard is mirrored").want_past(cx, since)
+        let is_sought = self.supply(shard).expect("the shard is mirrored").want_past(cx, since);
+        self.tend_fetch(cx, shard);
+        is_sought
     }
 
     /// Keeps the history after `position` for a little longer than the retention says.
@@ -290,6 +345,7 @@ impl Feeds {
                 self.developing.insert(id.shard);
             }
             self.wake(id.shard);
+            self.tend_fetch(cx, id.shard);
         }
     }
 
@@ -304,6 +360,7 @@ impl Feeds {
         {
             spent += self.supply(shard).expect("it has a picture").develop(cx, budget - spent);
             self.wake(shard);
+            self.tend_fetch(cx, shard);
             self.version += 1;
         }
         cx.metrics.work_nanos += spent.as_nanos() as u64;
@@ -336,15 +393,17 @@ impl Feeds {
         let now = cx.now;
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
         self.between_closings = cx.scheduler.tick.between_closings();
+        let history_bytes = self.supplies().map(Supply::history_bytes).sum();
+        let shortage = cx.config.history.weigh(now, &self.world, cx.config.id.thread_index(), history_bytes);
+        let has_new_map = std::mem::replace(&mut self.map_version, cx.map().version) != cx.map().version;
         let mut idle = Vec::new();
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
-            let linger = 2 * round
-                + if cx.is_near(shard) || shard == self.world.grid.shared_shard() {
-                    LINGER
-                } else {
-                    LINGER_FAR
-                };
+            if has_new_map {
+                supply.distance = Distance::of(cx, shard);
+            }
+            let is_near = matches!(supply.distance, Distance::Region | Distance::Border);
+            let linger = 2 * round + if is_near { LINGER } else { LINGER_FAR };
             let is_read = now - supply.wanted <= 2 * round + LINGER_FAR;
             supply.earned = if is_read {
                 LINGER.min(supply.earned + passed)
@@ -355,15 +414,31 @@ impl Feeds {
             idle.extend((is_spent || now - supply.wanted > linger).then_some(shard));
             supply.tend(cx);
             supply.trim(now, &self.world, &mut cx.litter);
+            shortage.into_iter().for_each(|shortage| supply.cut(cx, shortage));
             supply.narrow(cx, linger);
+            note_fetch(cx, &mut self.fetches, shard, supply);
         }
         self.limit_pins(cx.config.pinned_bytes);
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one
         // client could open them faster than they are dropped.
-        for &shard in &idle[..idle.len().div_ceil(DROPPED_ONE_IN)] {
+        let is_full = self.fetches.far_weight >= Budgets::of(&cx.config).far;
+        for &shard in
+            &idle[..idle.len().div_ceil(if is_full { DROPPED_FOR_ROOM_ONE_IN } else { DROPPED_ONE_IN })]
+        {
             self.supplied.remove(&shard);
-            self.supplies[usize::from(shard.0)].take().expect("it was supplied").close(cx);
+            let supply = self.supplies[usize::from(shard.0)].take().expect("it was supplied");
+            self.fetches.replace(shard, supply.noted_fetch, None);
+            supply.close(cx);
         }
+        let far = self.supplies().filter(|supply| supply.distance == Distance::Far);
+        self.fetches.far_weight = far.map(|supply| supply.weight).sum();
+        let is_slow = round > STRAINED_TICKS * cx.config.longest_tick;
+        self.fetches.upkeep(now, is_slow || shortage.is_some_and(|it| it.is_acute));
+        self.begin_fetches(cx);
+        cx.metrics.history_bytes = history_bytes as u64;
+        cx.metrics.queued_snapshots = self.fetches.waiting.len() as u64;
+        cx.metrics.mirrors_at = Default::default();
+        self.supplies().for_each(|supply| cx.metrics.mirrors_at[supply.distance as usize] += 1);
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;
             self.renew(cx);
@@ -393,8 +468,28 @@ impl Feeds {
         }
     }
 
+    fn supplies(&self) -> impl Iterator<Item = &Supply> {
+        self.supplied.iter().filter_map(|shard| self.supplies[usize::from(shard.0)].as_deref())
+    }
+
     /// `None` too for a shard outside the world.
     fn supply(&mut self, shard: ShardId) -> Option<&mut Supply> {
         self.supplies.get_mut(usize::from(shard.0))?.as_deref_mut()
+    }
+}
+
+/// Brings the queue up to date with one supply. A fetch that replaces one under way at the same node needs no new turn.
+fn note_fetch(cx: &mut Context, fetches: &mut Fetches, shard: ShardId, supply: &mut Supply) {
+    let old = supply.noted_fetch;
+    if old
+        .zip(supply.fetch())
+        .is_some_and(|(old, new)| old.is_under_way && !new.is_under_way && old.node == new.node)
+    {
+        supply.begin_fetch(cx);
+    }
+    supply.noted_fetch = supply.fetch();
+    if supply.noted_fetch != old {
+        fetches.replace(shard, old, supply.noted_fetch);
+        supply.weight = supply.noted_fetch.filter(|it| it.is_under_way).map_or(supply.weight, |it| it.weight);
     }
 }

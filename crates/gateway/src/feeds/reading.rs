@@ -3,18 +3,24 @@
 //! A feed is opened at the writer, which hears of commits first, and moves on to the next replica
 //! whenever its node is silent, late, out of touch or unable to serve. The mirror stays through all of that.
 
+use super::fetches::{Fetch, weight_of};
 use super::intake::Intake;
 use super::lag::Lag;
 use crate::context::Context;
+use std::hash::BuildHasher;
 use std::time::Duration;
 use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_format::log::{Batch, Lull};
 use zonedb_format::{FeedFilter, Message};
-use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The pause after a failure grows with the trouble, to this part of its length. So a change of writer is soon found.
+const PAUSED_ONE_IN: u32 = 16;
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
+/// The pause after a refusal doubles with each tour of the replicas, this many times at most.
+const DOUBLINGS_MAX: u32 = 5;
 /// A feed whose node answers pings, and has not spoken of it for this long, is opened again.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 /// A shard counts as stalled for this long after its feed last failed, unless a batch comes.
@@ -51,6 +57,8 @@ pub struct Reading {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
+    /// It needs a feed snapshot, and waits for its turn to ask for one.
+    Queued,
     Open {
         heard: Moment,
     },
@@ -64,16 +72,10 @@ enum State {
 }
 
 impl Reading {
-    /// Asks `node` for a feed snapshot. The feed's `opening` is ignored.
-    pub fn start(
-        cx: &mut Context,
-        id: FeedId,
-        node: NodeId,
-        feed_filter: FeedFilter,
-        since: Option<Since>,
-    ) -> Self {
-        let (mirror, feed_snapshot, development, state) = (None, None, None, State::LeftBehind);
-        let mut reading = Self {
+    /// Makes a [`Fetch`] of a feed snapshot from `node`. The feed's `opening` is ignored.
+    pub fn new(id: FeedId, node: NodeId, feed_filter: FeedFilter, since: Option<Since>) -> Self {
+        let (mirror, feed_snapshot, development, state) = (None, None, None, State::Queued);
+        Self {
             mirror,
             intake: Intake::default(),
             lag: Lag::default(),
@@ -89,9 +91,17 @@ impl Reading {
             trouble: None,
             refusals: 0,
             stays_until: Moment(0),
-        };
-        reading.open(cx);
-        reading
+        }
+    }
+
+    /// The feed snapshot that it waits for, unless it is pausing.
+    pub fn fetch(&self) -> Option<Fetch> {
+        let is_wanted = self.head().is_none() && (self.is_open() || self.state == State::Queued);
+        is_wanted.then(|| Fetch {
+            node: self.node,
+            weight: weight_of(self.feed_filter),
+            is_under_way: self.is_open(),
+        })
     }
 
     pub fn close(&self, cx: &mut Context) {
@@ -278,6 +288,7 @@ impl Reading {
         let (now, writer) = (cx.now, cx.cluster.writer(self.shard()));
         match self.state {
             State::Paused { until } if now >= until => self.reopen(cx),
+            State::Queued if cx.cluster.is_silent(self.node) => self.fail(cx, None),
             State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > FORGOTTEN_AFTER => {
                 self.fail(cx, None)
             }
@@ -299,7 +310,19 @@ impl Reading {
         rare!("gateway: a feed waits for a later game");
         self.note_trouble(cx.now);
         self.close(cx);
-        self.state = State::Paused { until: cx.now + RETRY_AFTER };
+        self.pause_for_trouble(cx);
+    }
+
+    fn pause_for_trouble(&mut self, cx: &Context) {
+        let lasted = self.trouble.map_or(Duration::ZERO, |(first, last)| last - first);
+        self.pause(cx, (lasted / PAUSED_ONE_IN).clamp(RETRY_AFTER, RETRY_AFTER_MAX));
+    }
+
+    /// Pauses for between half of `longest` and all of it, so that feeds which failed together do not come back together.
+    fn pause(&mut self, cx: &Context, longest: Duration) {
+        let draw = FastMap::<(), ()>::default().hasher().hash_one((cx.config.id, self.id, cx.now.0));
+        let jitter = longest / 2 * (draw % 1024) as u32 / 1024;
+        self.state = State::Paused { until: cx.now + (longest - jitter) };
     }
 
     /// Returns whether the trouble had begun before.
@@ -325,7 +348,8 @@ impl Reading {
             return self.reopen_at(cx, next);
         }
         self.close(cx);
-        (self.node, self.state) = (next, State::Paused { until: now + RETRY_AFTER });
+        self.node = next;
+        self.pause_for_trouble(cx);
     }
 
     /// Its feed snapshot was refused. That says nothing against the shard or its writer. Each other replica is asked at
@@ -336,9 +360,7 @@ impl Reading {
         self.node = cx.cluster.replica_other_than(self.shard(), self.node, &self.lacking);
         match self.refusals / u32::from(cx.map().world.replicas) {
             0 => self.reopen(cx),
-            tours => {
-                self.state = State::Paused { until: cx.now + (RETRY_AFTER * tours).min(RETRY_AFTER_MAX) }
-            }
+            tours => self.pause(cx, RETRY_AFTER * (1 << (tours - 1).min(DOUBLINGS_MAX))),
         }
     }
 
@@ -352,13 +374,15 @@ impl Reading {
 
     fn reopen(&mut self, cx: &mut Context) {
         cx.metrics.feeds_reopened += 1;
-        self.open(cx);
+        match self.head() {
+            Some(_) => self.open(cx),
+            None => (self.state, self.feed_snapshot) = (State::Queued, None),
+        }
     }
 
-    fn open(&mut self, cx: &mut Context) {
+    pub fn open(&mut self, cx: &mut Context) {
         cx.feed_openings += 1;
         (self.id.opening, self.state) = (cx.feed_openings, State::Open { heard: cx.now });
-        self.feed_snapshot = None;
         let start = match (self.head(), self.tip) {
             (Some(head), Some((position, stamp))) if head == position => Start::AfterStamped(head, stamp),
             (head, _) => head.map_or(Start::FeedSnapshot(self.since), Start::After),

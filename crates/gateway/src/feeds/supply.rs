@@ -5,6 +5,9 @@
 //! Only the first may have a window: whoever needs a second is not just passing through.
 
 use super::closing::Closer;
+use super::distance::Distance;
+use super::fetches::Fetch;
+use super::history_budget::{Cut, Cuts, Shortage};
 use super::reading::Reading;
 use super::waiters::Waiters;
 use crate::client_id::ClientId;
@@ -51,6 +54,12 @@ pub struct Supply {
     least_pin: Position,
     /// The size of the history that only the pin keeps.
     pub pinned_bytes: usize,
+    /// When a stream last waited for more of the past.
+    past_wanted: Option<Moment>,
+    pub distance: Distance,
+    /// Its fetch as the queue knows it, and the weight of the last that was let through.
+    pub noted_fetch: Option<Fetch>,
+    pub weight: usize,
 }
 
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
@@ -59,8 +68,9 @@ struct Past {
     /// The node of each feed snapshot that has lacked it, since the last one that had what was asked for.
     lacking: Vec<NodeId>,
     ask_next: Option<NodeId>,
-    /// No replica has more than the mirror does.
+    /// No replica has more than the mirror does, but for its `cuts`.
     is_all: bool,
+    cuts: Cuts,
     /// From any position before this, more than a lull is missing.
     changed_until: Position,
 }
@@ -83,6 +93,10 @@ impl Supply {
             waiters: Waiters::default(),
             least_pin: Position(0),
             pinned_bytes: 0,
+            past_wanted: None,
+            distance: Distance::of(cx, shard),
+            noted_fetch: None,
+            weight: 0,
         };
         let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
         supply.ask(cx, feed_filter.with_margin(margin), since);
@@ -96,6 +110,21 @@ impl Supply {
 
     pub fn readings(&mut self) -> impl Iterator<Item = &mut Reading> {
         self.serving.iter_mut().chain(self.coming.as_deref_mut())
+    }
+
+    #[inline]
+    pub fn fetch(&self) -> Option<Fetch> {
+        self.coming.as_ref()?.fetch()
+    }
+
+    /// Asks the node for the feed snapshot whose turn has come.
+    pub fn begin_fetch(&mut self, cx: &mut Context) {
+        self.coming.as_mut().expect("it has a fetch").open(cx);
+    }
+
+    pub fn history_bytes(&self) -> usize {
+        let mirrors = self.serving.iter().chain(self.coming.as_deref()).filter_map(Reading::future_mirror);
+        mirrors.map(|mirror| mirror.history.bytes()).sum()
     }
 
     pub fn is_stalled(&self, now: Moment, span: Duration) -> bool {
@@ -150,10 +179,11 @@ impl Supply {
         self.wanted = cx.now;
         // A feed filter makes any transaction look like a closing, so only a node can tell whether there has been a lull.
         let may_be_lull = matches!(since, Since::Position(position) if position >= self.past.changed_until);
-        if self.coming.is_none() && (!self.past.is_all || may_be_lull) {
+        if self.coming.is_none() && (!self.past.is_all || may_be_lull || self.past.cuts.cover(since)) {
             rare!("gateway: a warm mirror fetches more of the past");
             self.ask(cx, self.feed_filter().opened(), Some(since));
         }
+        self.past_wanted = self.coming.as_ref().map(|_| cx.now).or(self.past_wanted);
         self.coming.is_some()
     }
 
@@ -299,6 +329,10 @@ impl Supply {
         let (pinned, kept) = (self.pinned(now), world.retention + RETENTION_SLACK);
         let assured = world.assured_retention() + RETENTION_SLACK;
         self.pinned_bytes = 0;
+        while let Some(cut) = self.past.cuts.pop_expired(now, kept) {
+            self.past.is_all |= self.coming.is_none();
+            self.past.changed_until = self.past.changed_until.max(cut.last_change);
+        }
         let Some(Reading { mirror: Some(mirror), intake, .. }) = &mut self.serving else { return };
         mirror.set_time(now);
         let history = &mirror.history;
@@ -324,6 +358,31 @@ impl Supply {
         mirror.trim(upto, litter);
         self.past.changed_until = self.past.changed_until.max(mirror.history.last_trimmed_change);
         intake.forget(upto);
+    }
+
+    /// Gives up the history beyond the horizon, unless a snapshot or a stream that is far behind is using it.
+    pub fn cut(&mut self, cx: &mut Context, Shortage { horizon, spared_for, .. }: Shortage) {
+        let (now, pinned) = (cx.now, self.pinned(cx.now));
+        let Some(Reading { mirror: Some(mirror), intake, .. }) = &mut self.serving else { return };
+        let (history, oldest) = (&mirror.history, mirror.history.oldest());
+        if self.coming.is_some()
+            || self.past_wanted.is_some_and(|wanted| now - wanted < spared_for)
+            || history.mirrored_after(oldest).is_none_or(|first| now - first < horizon + RENEW_EVERY)
+        {
+            return;
+        }
+        let mirrored = Moment(now.0 - horizon.as_micros() as u64);
+        let upto = history.position_before(mirrored).min(pinned.unwrap_or(history.head()));
+        if upto > oldest {
+            rare!("gateway: history within the retention is given up");
+            cx.metrics.history_cuts += 1;
+            let after = (oldest, history.stamp_at(oldest));
+            mirror.trim(upto, &mut cx.litter);
+            intake.forget(upto);
+            self.past.cuts.add(Cut { after, mirrored, last_change: mirror.history.last_trimmed_change });
+            // The replicas that lacked some earlier past may have this.
+            self.past.lacking.clear();
+        }
     }
 
     fn pinned(&self, now: Moment) -> Option<Position> {
@@ -358,7 +417,7 @@ impl Supply {
             old.discard(cx);
         }
         self.is_accepted = false;
-        let mut coming = Reading::start(cx, id, node, feed_filter, since);
+        let mut coming = Reading::new(id, node, feed_filter, since);
         coming.lacking.clone_from(&self.past.lacking);
         (self.coming, self.goal) = (Some(Box::new(coming)), None);
     }

@@ -184,8 +184,13 @@ fn a_refused_feed_snapshot_is_asked_of_each_replica_and_then_ever_more_slowly() 
             rig.1.on_event(&mut rig.0, node, FeedEvent::Ended { feed, why: Ending::Busy });
         }
     }
-    assert_eq!(asked[..7], [(0, 1), (0, 2), (0, 3), (50, 1), (100, 2), (150, 3), (250, 1)]);
-    assert!((20..30).contains(&asked.len()), "{asked:?}");
+    assert_eq!(asked[..3], [(0, 1), (0, 2), (0, 3)]);
+    assert!(asked.iter().map(|(_, node)| *node).eq([1, 2, 3].into_iter().cycle().take(asked.len())));
+    let pauses = Vec::from_iter(asked[2..].windows(2).map(|pair| pair[1].0 - pair[0].0));
+    for (tour, pauses) in pauses.chunks_exact(3).enumerate() {
+        assert!(pauses.iter().all(|pause| (25 << tour..=(50 << tour) + 2).contains(pause)), "{asked:?}");
+    }
+    assert!((15..21).contains(&asked.len()) && pauses[9].abs_diff(pauses[10]) > 2, "{asked:?}");
     assert_eq!(rig.0.cluster.writer(ZONE), NODE, "calls still go to the writer");
 }
 

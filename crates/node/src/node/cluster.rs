@@ -336,6 +336,7 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.reported_condition(node.now),
             is_damaged: self.is_damaged,
+            memory: self.memory,
             is_slow: self.slowness.is_slow,
             missing_gateways: self.cluster.gateway_roster.missing(node.now),
             cut_links: node.cut_links(),

@@ -29,6 +29,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::feed::Outline;
 use zonedb_format::map::{Atlas, Map};
+use zonedb_format::memory::Memory;
 use zonedb_format::operator::{Disk, Order, Response, Role, Stall};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Health, Item};
@@ -87,6 +88,7 @@ pub struct Node {
     stopping_since: Option<Moment>,
     stopped: bool,
     is_damaged: bool,
+    memory: Memory,
 }
 
 impl Node {
@@ -122,6 +124,7 @@ impl Node {
             stopping_since: None,
             stopped: false,
             is_damaged: false,
+            memory: Memory::default(),
         };
         if node.map().is_some() {
             node.claimant().seek_id(true);
@@ -257,6 +260,11 @@ impl Node {
     /// Says whether the disk has damaged or missing files that have not been written again yet. Operators are told.
     pub fn set_damaged(&mut self, is_damaged: bool) {
         self.is_damaged = is_damaged;
+    }
+
+    /// Says what its process has, for operators.
+    pub fn set_memory(&mut self, memory: Memory) {
+        self.memory = memory;
     }
 
     /// What `set_damaged` last said.

@@ -77,7 +77,8 @@ fn a_gateway_that_has_never_asked_a_node_for_anything_is_told_of_its_new_writers
     let Peer::Gateway(id) = GATEWAY else { unreachable!() };
     let report = GatewayReport {
         release: Default::default(),
-        edges: Vec::new(),
+        edges: Box::default(),
+        memory: Box::default(),
         heaviest: Vec::new(),
         edge_address: String::new(),
         id,

@@ -30,7 +30,8 @@ fn presence(player: u64, online: bool) -> Request {
 fn gateway_report() -> Message {
     Message::GatewayReport(GatewayReport {
         release: Default::default(),
-        edges: Vec::new(),
+        edges: Box::default(),
+        memory: Box::default(),
         edge_address: String::new(),
         id: GatewayId(1),
         url: "ws://gateway".into(),

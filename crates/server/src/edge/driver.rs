@@ -106,6 +106,7 @@ pub struct Driver {
     clock: Clock,
     figures: Figures,
     next_report: Moment,
+    next_memory_report: Moment,
     exit: Exit,
 }
 
@@ -117,6 +118,7 @@ impl Driver {
             clock,
             figures: Figures::default(),
             next_report: Moment(0),
+            next_memory_report: Moment(0),
             exit: Exit::default(),
         }
     }
@@ -165,6 +167,10 @@ impl Driver {
 
     fn report(&mut self, now: Moment) {
         self.next_report = now + REPORT_EVERY;
+        if now >= self.next_memory_report {
+            self.next_memory_report = now + crate::memory::MEASURE_EVERY;
+            self.clients.core.report_memory(crate::memory::latest());
+        }
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
             false if self.clients.core.is_stranded() => Some("cut off from most of the cluster"),

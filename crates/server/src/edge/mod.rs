@@ -75,6 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
     let keys = move || args.secret.keys(&file.current(), &[String::new()]);
     let (id, clock, monitor) =
         (EdgeId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
+    crate::memory::watch(monitor.clone())?;
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}, for --metrics"))?;

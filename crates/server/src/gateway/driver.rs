@@ -283,6 +283,7 @@ impl Driver {
         self.figures.edge_stages = self.own_edge.stages();
         self.figures.sockets.held_bytes += self.edges.buffered_bytes();
         self.figures.core = self.core.metrics();
+        self.core.set_memory(crate::memory::latest());
         self.hub.send(Up::Figures(Box::new(self.figures.clone())));
         Ok(())
     }

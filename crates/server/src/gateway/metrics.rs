@@ -5,6 +5,7 @@ use crate::edge::stages::Stages;
 use crate::monitor::Monitor;
 use crate::sockets::{Counts, Listener};
 use std::time::Duration;
+use zonedb_gateway::Distance;
 use zonedb_model::{Moment, Spans};
 use zonedb_net::Traffic;
 
@@ -67,6 +68,8 @@ impl Metrics {
         sockets.publish(&self.monitor, "gateway", &listener);
         all.edge_stages.publish(&self.monitor);
         edge_links.publish(&self.monitor);
+        let mirrors = Distance::ALL.into_iter().map(|it| ([it.name().to_owned()], core.mirrors_at[it as usize] as f64));
+        self.monitor.labelled_gauges("gateway_mirrors_by_distance", "Mirrors, by where their zones lie from their threads' regions", ["distance"], mirrors);
         let edges = edge_links.net.traffic();
         for (name, help, spans) in [
             ("gateway_answer_seconds", "From taking a call to answering it", &core.answer_time),
@@ -85,6 +88,8 @@ impl Metrics {
             ("gateway_connections", "Clients that have signed in", core.connections as f64),
             ("gateway_stalled_connections", "Clients whose stream waits for a shard", core.stalled_connections as f64),
             ("gateway_mirrors", "Shards that are mirrored here, added up over the threads", core.mirrors as f64),
+            ("gateway_queued_pictures", "Pictures that wait for their turn to be asked for", core.queued_snapshots as f64),
+            ("gateway_history_bytes", "The estimated size of the mirrors' history", core.history_bytes as f64),
             ("edge_links", "Connections to edges, and to other gateways for this one's own clients", edges.links as f64),
             ("gateway_threads", "Threads that serve clients", self.threads.len() as f64),
             ("gateway_shared_feeds", "Feeds that several threads take from nodes together", shared_feeds as f64),
@@ -109,6 +114,7 @@ impl Metrics {
             ("gateway_mirrored_transactions_total", "Transactions taken from feeds", core.mirrored_txns),
             ("gateway_pictures_total", "Whole shards taken from feeds", core.feed_snapshots),
             ("gateway_feeds_reopened_total", "Feeds that had to be opened again", core.feeds_reopened),
+            ("gateway_history_cuts_total", "Times that a mirror gave up history within the retention, for lack of memory", core.history_cuts),
             ("gateway_work_microseconds_total", "The estimated time of the work charged to identities, and of building mirrors", core.work_nanos / 1000),
             ("gateway_heavy_work_microseconds_total", "The part done for heavy identities, in spare time", core.heavy_work_nanos / 1000),
             ("gateway_refused_sign_ins_total", "Credentials refused", all.refused_sign_ins),

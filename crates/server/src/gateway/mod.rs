@@ -42,8 +42,9 @@ use tokio::net::TcpListener;
 use zonedb_edge::{Edge, EdgeLinks};
 use zonedb_format::Peer;
 use zonedb_format::map::GatewayEntry;
+use zonedb_format::memory::Memory;
 use zonedb_gateway::tape::Record;
-use zonedb_gateway::{Config, Gateway};
+use zonedb_gateway::{Config, Gateway, HISTORY_BYTES_A_THREAD, HistoryBudget};
 use zonedb_model::{EdgeId, GatewayId};
 use zonedb_net::{Net, NextWrite, Secret};
 
@@ -86,6 +87,10 @@ pub struct Args {
     /// The same for a guest, who never gets more than others [default: 64].
     #[arg(long, env = "ZONEDB_GUEST_ZONES", value_name = "N")]
     guest_zones: Option<usize>,
+    /// The memory for the history of all its mirrors. Beyond it they give up their oldest, and clients that are that far
+    /// behind wait while it is fetched from nodes [default: 1024 a thread, or a quarter of all memory if that is less].
+    #[arg(long, env = "ZONEDB_HISTORY_MEMORY", value_name = "MIB")]
+    history_memory: Option<u32>,
     // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
     // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
     // gain was measured. See journal/test-switches.md.
@@ -116,6 +121,7 @@ pub async fn run(args: Args) -> Result<()> {
 
     let (id, clock, monitor) =
         (GatewayId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
+    crate::memory::watch(monitor.clone())?;
     let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
     let file = access.secrets_file.current();
     // TLS tickets keep their keys until the process ends.
@@ -148,6 +154,8 @@ pub async fn run(args: Args) -> Result<()> {
     config.guest_limits.zones =
         args.guest_zones.unwrap_or(config.guest_limits.zones).min(config.limits.zones);
     [config.limits.connections, config.guest_limits.connections] = connections;
+    config.history = HistoryBudget::new(history_bytes(args.history_memory, threads, crate::memory::latest()));
+    monitor.gauge("gateway_history_budget_bytes", "See --history-memory", config.history.bytes as f64);
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
     let next_write = NextWrite::default();
@@ -192,6 +200,12 @@ pub async fn run(args: Args) -> Result<()> {
              from old copies of their folders. Restore the world from its backup, or with `zonedb restore --from-folders`"
         ),
     }
+}
+
+/// History may grow to twice its budget while clients are reading it, so the default leaves half of the memory for the rest.
+fn history_bytes(chosen_mib: Option<u32>, threads: usize, memory: Memory) -> usize {
+    let most = if memory.is_known() { memory.limit as usize / 4 } else { usize::MAX };
+    chosen_mib.map_or(most.min(threads * HISTORY_BYTES_A_THREAD), |mib| (mib as usize) << 20)
 }
 
 fn check_for_public(args: &Args, address: &str) -> Result<()> {

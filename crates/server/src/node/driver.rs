@@ -487,6 +487,7 @@ impl Driver {
             Some(_) if !self.node.is_ready() => Err("catching up"),
             Some(_) => Ok(()),
         });
+        self.node.set_memory(crate::memory::latest());
         metrics::publish(&self.monitor, &core, self.net.lock().traffic(), disk_works);
         // A disk that fails is reported elsewhere, and this is tried again.
         let _ = self.record_secret();

@@ -127,6 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
     let listener = listen(socket, "--listen")?;
 
     let monitor = Monitor::default();
+    crate::memory::watch(monitor.clone())?;
     args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
     if let Some(http) = args.http {
         let listener = listen(bind(http, "--http")?, "--http")?;

@@ -1,11 +1,13 @@
 //! The summary of a cluster that `zonedb status` and the console show.
 
 pub mod backup;
+mod memory;
 mod migrations;
 mod versions;
 
 use backup::BackupSummary;
 use comfy_table::{Table, presets};
+use memory::Memories;
 use migrations::MigrationSummary;
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -52,6 +54,7 @@ pub struct Summary {
     shared: Option<SharedShard>,
     nodes: Vec<Node>,
     gateways: Vec<Gateway>,
+    memory: Memories,
     zones: Vec<Zone>,
     /// The identities and zones that each server reports as its heaviest, all together and the heaviest first.
     heaviest: Vec<Heavy>,
@@ -176,6 +179,7 @@ impl Summary {
             }),
             nodes,
             gateways: map.gateways.keys().map(|id| gateway(status, *id)).collect(),
+            memory: Memories::of(status),
             zones,
             heaviest: heaviest(status),
         }
@@ -212,6 +216,8 @@ impl Summary {
             parts.push(table("gateway url zones clients mirrors", self.gateways.iter().map(gateway)));
         }
         parts.extend(self.lack_of_gateways.iter().map(|why| format!("GATEWAYS MISSING: {why}.")));
+        parts.extend(self.memory.text());
+        parts.extend(self.memory.shortages());
         let mut hottest: Vec<_> = self.zones.iter().collect();
         hottest.sort_by_key(|zone| Reverse((zone.load, zone.lag)));
         let zone = |it: &Zone| {

@@ -29,6 +29,8 @@ const STEP_BACK: usize = 4 * BLOCK;
 /// fit in the zone.
 const STRIPED_CHANGES_MIN: usize = 24;
 const STRIPED_AREAS_A_ZONE: usize = 6;
+/// What an event typically takes for the allocation of its value, and in the indexes of old values.
+const EVENT_EXTRA_BYTES: usize = 48;
 
 #[derive(Clone)]
 pub struct Version {
@@ -358,6 +360,9 @@ pub struct History {
     stripes: Stripes,
     /// By table.
     last_changes: SmallVec<[Position; 8]>,
+    /// The size of the values of all its events, trimmed ones included, and what that was when each of `blocks` began.
+    value_bytes: usize,
+    value_bytes_before: Reel<usize>,
 }
 
 impl History {
@@ -378,7 +383,18 @@ impl History {
             lifetimes: Lifetimes::new(zone),
             stripes: Stripes::for_blocks(zone),
             last_changes: SmallVec::new(),
+            value_bytes: 0,
+            value_bytes_before: Reel::new(),
         }
+    }
+
+    /// About how much memory it takes. Each event counts one whole row, however little of that has changed.
+    pub fn bytes(&self) -> usize {
+        let values = if self.blocks.len() > 0 { self.value_bytes - self.value_bytes_before[0] } else { 0 };
+        values
+            + self.boundaries.len() * size_of::<Boundary>()
+            + self.events.len() * (size_of::<Event>() + EVENT_EXTRA_BYTES)
+            + self.blocks.len() * size_of::<Block>()
     }
 
     /// The earliest position that can be read. The changes after it are here.
@@ -409,7 +425,9 @@ impl History {
         );
         if index == 0 {
             self.blocks.push_back(Block::new());
+            self.value_bytes_before.push_back(self.value_bytes);
         }
+        self.value_bytes += event.new.as_ref().or(event.old()).map_or(0, |cells| cells.view().bytes().len());
         self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
         let block = (self.trimmed_events + self.events.len()) / BLOCK;
         self.losses.add(block, event.old.as_ref().map(|old| old.since));
@@ -444,7 +462,9 @@ impl History {
             self.last_trimmed_change = self.events[last].at.position;
         }
         litter.extend(self.events.take_front(events));
-        self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
+        let blocks = (self.trimmed_events % BLOCK + events) / BLOCK;
+        self.blocks.drop_front(blocks);
+        self.value_bytes_before.drop_front(blocks);
         self.epochs.drain(..(self.trimmed_events % CHANGES_AN_EPOCH + events) / CHANGES_AN_EPOCH);
         self.trimmed_events += events;
         self.losses.trim(self.trimmed_events / BLOCK);

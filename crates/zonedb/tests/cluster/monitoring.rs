@@ -56,6 +56,30 @@ async fn servers_export_every_metric_that_the_alerts_and_the_dashboard_name() {
     eventually("every metric to be exported", scrape).await;
 }
 
+#[tokio::test]
+async fn the_status_and_the_metrics_show_the_memory_of_every_kind_of_server() {
+    let cluster = Cluster::start(Shape { edges: 1, ..Shape::default() }).await;
+    for (kind, servers) in
+        [("node", &cluster.nodes), ("gateway", &cluster.gateways), ("edge", &cluster.edges)]
+    {
+        let listed = eventually(&format!("the memory of each {kind}"), async || {
+            let status = cluster.cli(&["status", "--json"]).await.stdout;
+            let mut all =
+                serde_json::from_slice::<serde_json::Value>(&status).ok()?["memory"].as_array()?.clone();
+            all.retain(|it| it["kind"] == kind);
+            (all.len() == servers.len()).then_some(all)
+        })
+        .await;
+        let limit = servers[0].metric("memory_limit_bytes").await.unwrap();
+        assert!(listed.iter().all(|it| it["limit"].as_f64() == Some(limit)), "{listed:?}");
+        let exported = servers[0].metric("memory_bytes").await.unwrap();
+        let mut sizes = listed.iter().map(|it| it["resident"].as_f64().unwrap()).chain([exported]);
+        assert!(sizes.all(|bytes| (1e6..1e9).contains(&bytes)), "{exported} and {listed:?}");
+        let text = String::from_utf8(cluster.cli(&["status"]).await.stdout).unwrap();
+        assert!(text.split_once("LARGEST-MIB").unwrap().1.contains(&format!("\n {kind} ")), "{text}");
+    }
+}
+
 async fn shows(cluster: &Cluster, node: usize, metric: &str, value: f64) {
     let has_it = async || cluster.nodes[node].metric(metric).await.filter(|it| *it == value);
     eventually(&format!("{metric} to be {value}"), has_it).await;

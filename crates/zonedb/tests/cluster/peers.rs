@@ -117,7 +117,8 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         Message::MapWanted { have: round % 4 },
         Message::GatewayReport(GatewayReport {
             release: Default::default(),
-            edges: Vec::new(),
+            edges: Box::default(),
+            memory: Box::default(),
             edge_address: String::new(),
             pace: Default::default(),
             heaviest: Vec::new(),

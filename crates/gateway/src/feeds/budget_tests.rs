@@ -1,0 +1,169 @@
+//! The budgets of a thread's feeds, against nodes that the test plays.
+
+use super::*;
+use crate::effects::Effect;
+use zonedb_format::Peer;
+use zonedb_format::feed::{Outline, Part};
+use zonedb_format::map::{MapUpdate, Share};
+use zonedb_model::{GatewayId, Key, TableId};
+
+const CALM: Duration = Duration::from_millis(72);
+const SLOW: Duration = Duration::from_millis(400);
+
+/// A row of 1,000 zones, whose writers are nodes 1, 2 and 3 in turn. The thread serves the first 100, and is the standby
+/// of the next 100.
+struct Rig {
+    cx: Context,
+    feeds: Feeds,
+    /// The requests for feed snapshots that no node has answered.
+    asked: Vec<(NodeId, FeedId)>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut cx = crate::testing::context();
+        let (mut map, me) = (cx.map().clone(), cx.config.id);
+        (map.version, map.world.grid.columns) = (2, 1000);
+        map.placements = vec![map.placements[0].clone(); 1000];
+        for zone in 0..1000 {
+            map.placements[usize::from(zone)].writer = NodeId((1 + zone % 3).into());
+            let owner = Share { gateway: if zone < 100 { me } else { GatewayId(256) }, weight: 1 };
+            let standby = (100..200).contains(&zone).then_some(Share::standby(me));
+            map.regions.insert(ShardId(zone), [owner].into_iter().chain(standby).collect());
+        }
+        cx = Context::new(cx.config, cx.now);
+        assert!(cx.cluster.on_map(MapUpdate::Whole(map.into())));
+        Self { feeds: Feeds::new(cx.map().world.clone()), cx, asked: Vec::new() }
+    }
+
+    fn want(&mut self, zones: impl IntoIterator<Item = u16>, feed_filter: FeedFilter) {
+        for shard in zones.into_iter().map(ShardId) {
+            self.feeds.want(&mut self.cx, Want { shard, since: None, feed_filter });
+        }
+        self.take_requests();
+    }
+
+    fn take_requests(&mut self) {
+        for effect in Vec::from_iter(self.cx.effects.0.drain(..)) {
+            match effect {
+                Effect::Send(Peer::Node(node), Message::FeedRequest(FeedRequest::Open { feed, .. })) => {
+                    self.asked.push((node, feed))
+                }
+                Effect::Send(Peer::Node(node), Message::FeedRequest(FeedRequest::Renew(feeds))) => {
+                    let sent = FeedEvent::Sent(feeds.into_iter().map(|feed| (feed, None)).collect());
+                    self.feeds.on_event(&mut self.cx, node, sent)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The nodes answer until they are asked no more, but for the one that is `stuck`.
+    fn answer(&mut self, stuck: Option<NodeId>) {
+        while let Some(next) = self.asked.iter().position(|(node, _)| Some(*node) != stuck) {
+            let ((node, feed), part) = (self.asked.remove(next), Part::End(Outline::default()));
+            self.feeds.on_event(
+                &mut self.cx,
+                node,
+                FeedEvent::Part { feed, index: 0, part, game_version: 0 },
+            );
+            self.take_requests();
+        }
+    }
+
+    fn upkeep(&mut self, round: Duration) {
+        self.cx.now = self.cx.now + Duration::from_millis(50);
+        self.feeds.upkeep(&mut self.cx, round);
+        self.take_requests();
+    }
+
+    fn mirrored(&self, zones: impl IntoIterator<Item = u16>) -> usize {
+        zones.into_iter().filter(|zone| self.feeds.mirror(ShardId(*zone)).is_some()).count()
+    }
+
+    /// Wants these zones all the time, and returns how many it has after each upkeep.
+    fn watch(&mut self, zones: std::ops::Range<u16>, round: Duration, upkeeps: usize) -> Vec<usize> {
+        let step = |_| {
+            self.upkeep(round);
+            self.want(zones.clone(), FeedFilter::ALL);
+            self.answer(None);
+            self.mirrored(zones.clone())
+        };
+        (0..upkeeps).map(step).collect()
+    }
+}
+
+#[test]
+fn a_node_is_asked_for_few_snapshots_at_a_time_and_holds_up_no_other() {
+    let mut rig = Rig::new();
+    rig.want(0..90, FeedFilter::ALL);
+    assert_eq!(rig.asked.len(), 3 * 8);
+    rig.answer(Some(NodeId(1)));
+    assert_eq!((rig.asked.len(), rig.mirrored(0..90)), (8, 60));
+    rig.answer(None);
+    assert_eq!(rig.mirrored(0..90), 90);
+}
+
+#[test]
+fn mirrors_of_single_rows_count_for_less() {
+    let mut rig = Rig::new();
+    rig.upkeep(SLOW);
+    rig.want(300..1000, FeedFilter::of_row(RowId::new(TableId(0), Key(7))));
+    rig.answer(None);
+    assert_eq!(rig.mirrored(300..1000), 8 * (32 + 8));
+}
+
+/// The largest subscription never gives a mirror back, and needs all of them for its first frame.
+#[test]
+fn a_slow_thread_makes_far_mirrors_beyond_its_budget_slowly_but_surely() {
+    let counts = Rig::new().watch(300..556, SLOW, 28 * 20);
+    assert_eq!([counts[0], counts[19], counts[20], counts[27 * 20]], [40, 40, 48, 256]);
+}
+
+#[test]
+fn a_thread_with_time_to_spare_makes_them_as_fast_as_they_come() {
+    let mut rig = Rig::new();
+    rig.want(300..332, FeedFilter::ALL);
+    rig.answer(None);
+    rig.want(332..556, FeedFilter::ALL);
+    assert_eq!(rig.asked.len(), 8);
+    rig.answer(None);
+    assert_eq!(rig.mirrored(300..556), 256);
+}
+
+#[test]
+fn far_mirrors_that_do_not_come_soon_give_way_to_others() {
+    let mut rig = Rig::new();
+    rig.watch(300..332, CALM, 1);
+    rig.want((333..357).step_by(3).chain([400]), FeedFilter::ALL);
+    let counts = Vec::from_iter((0..4).map(|_| {
+        rig.upkeep(CALM);
+        rig.answer(Some(NodeId(1)));
+        rig.mirrored([400])
+    }));
+    assert_eq!(counts, [0, 0, 0, 1]);
+}
+
+#[test]
+fn the_zones_that_the_directory_has_given_a_thread_do_not_wait_behind_far_ones() {
+    let mut rig = Rig::new();
+    rig.watch(300..400, SLOW, 1);
+    rig.watch(0..202, SLOW, 2);
+    assert_eq!((rig.mirrored(0..201), rig.mirrored([201])), (201, 0));
+    assert_eq!(rig.cx.metrics.mirrors_at, [100, 1, 100, 101]);
+}
+
+#[test]
+fn a_thread_without_regions_has_no_far_zones() {
+    let mut rig = Rig::new();
+    rig.cx.config.steers = false;
+    assert_eq!(rig.watch(300..556, SLOW, 1), [256]);
+}
+
+#[test]
+fn idle_far_mirrors_make_room_for_those_that_wait() {
+    let mut rig = Rig::new();
+    rig.watch(300..340, SLOW, 1);
+    // The first forty are idle after 1.8 s. Overdrafts alone would have made sixteen by then.
+    assert!(rig.watch(400..440, SLOW, 45)[44] >= 28);
+}
