@@ -14,6 +14,7 @@ use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
+use crate::scheduler::Blocker;
 use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::signing_record::{Guest, SigningRecord};
 use crate::{Config, Metrics};
@@ -465,12 +466,12 @@ impl Gateway {
 
     /// The socket did not take all that it was told. It gets no frames until `on_drained`, but still gets answers.
     pub fn on_blocked(&mut self, id: ConnectionId) {
-        self.block(id, false);
+        self.block(id, Blocker::Socket);
     }
 
-    fn block(&mut self, id: ConnectionId, awaits_link: bool) {
+    fn block(&mut self, id: ConnectionId, by: Blocker) {
         if let Some(connection) = self.clients.named(id) {
-            connection.on_blocked(awaits_link);
+            connection.on_blocked(by);
         }
     }
 
@@ -497,7 +498,7 @@ impl Gateway {
             }
             Input::Inquire(id, call) => self.on_inquiry(now, id, call),
             Input::Blocked(id) => self.on_blocked(id),
-            Input::AwaitsLink(id) => self.block(id, true),
+            Input::AwaitsLink(id) => self.block(id, Blocker::Link),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {
                 self.key_claims.forget(id);

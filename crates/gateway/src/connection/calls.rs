@@ -201,12 +201,15 @@ impl Connection {
                 };
                 // A search that was refused is taken up again in the sweep, not in a tight loop.
                 self.searches_under_way -= 1;
-                self.wants_turn |=
-                    found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
+                if found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2) {
+                    self.state.want_turn();
+                }
                 self.stream.starting.end_search(row, found);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
-                self.wants_turn |= self.stream.end_doubt(shard, position);
+                if self.stream.end_doubt(shard, position) {
+                    self.state.want_turn();
+                }
             }
             (Ask::Head(shard), _) => self.stream.forget_doubt(shard),
             (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) if news.is_beside_verdict() => {

@@ -3,6 +3,7 @@
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
 use crate::feeds::{ASKER, Awaited, Feeds, STALLED_AFTER};
+use crate::scheduler::{Blocker, State};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,8 +59,6 @@ pub struct Pace {
     pub snapshots_paid_at: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     is_ahead_of_client: bool,
-    /// Its last frame had no room for all that there was, or it was blocked at its last turn.
-    is_owed_turn: bool,
     /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
     pub answers_wait: bool,
     /// From a snapshot or an obstacle until the client has caught up with what happened meanwhile.
@@ -91,7 +90,6 @@ impl Pace {
             rests_until: now,
             snapshots_paid_at: now,
             is_ahead_of_client: false,
-            is_owed_turn: false,
             answers_wait: false,
             pins_history: false,
             waiting: None,
@@ -126,8 +124,10 @@ impl Connection {
 
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
     pub fn on_drained(&mut self) {
-        (self.is_blocked, self.awaits_link) = (false, false);
-        self.wants_turn |= std::mem::take(&mut self.pace.is_owed_turn) || self.stream.draft_bytes().is_some();
+        self.state.unblock();
+        if self.stream.draft_bytes().is_some() {
+            self.state.want_turn();
+        }
     }
 
     /// Gives up the frame that is being written, to free its memory. A later turn begins it again.
@@ -148,7 +148,7 @@ impl Connection {
         }
         let frames = cx.metrics.frames;
         self.take_short_turn(cx, services)?;
-        self.pace.answers_wait = calls_often && (cx.metrics.frames > frames || self.is_postponed);
+        self.pace.answers_wait = calls_often && (cx.metrics.frames > frames || self.standing.is_postponed);
         Ok(())
     }
 
@@ -164,23 +164,26 @@ impl Connection {
 
     /// Gives the connection the turn that it missed while its edge's window was full. On `Err` it is to be closed.
     pub fn on_room_at_edge(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        self.is_postponed = false;
+        self.standing.is_postponed = false;
         self.take_short_turn(cx, services)
     }
 
     /// Makes a live frame, unless the connection belongs in a queue. A frame that takes longer is finished from there.
     fn take_short_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.keep_house(cx, services)?;
-        if (self.standing.is_heavy || self.stream.is_starting()) && !self.is_blocked {
-            self.wants_turn |= !self.stream.is_current(&services.feeds);
+        if (self.standing.is_heavy || self.stream.is_starting()) && !self.stream.is_current(&services.feeds) {
+            self.state.want_turn();
         }
-        if self.wants_turn && !self.awaits_draft_room && self.stream.draft_bytes() < Some(LONG_FRAME_BYTES) {
-            self.wants_turn = !cx.scheduler.is_starved_in_queue(cx.now, &self.standing, &cx.config);
+        if self.state == State::Queued
+            && self.stream.draft_bytes() < Some(LONG_FRAME_BYTES)
+            && cx.scheduler.is_starved_in_queue(cx.now, &self.standing, &cx.config)
+        {
+            self.state = State::Live;
         }
-        if !self.wants_turn {
+        if !self.state.wants_turn() {
             self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config), false)?;
         }
-        if !self.is_postponed || cx.now - self.pace.beat > POSTPONED_ANSWERS_WAIT {
+        if !self.standing.is_postponed || cx.now - self.pace.beat > POSTPONED_ANSWERS_WAIT {
             self.tell_answers(cx);
         }
         self.note_whether_served(cx, &services.feeds);
@@ -189,12 +192,12 @@ impl Connection {
 
     /// The connection has come to the front of its queue. On `Err` it is to be closed.
     pub fn on_queued_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        if !std::mem::take(&mut self.wants_turn) || !self.is_welcomed() {
+        if !self.state.take_turn() || !self.is_welcomed() {
             return Ok(());
         }
         self.keep_house(cx, services)?;
         if services.feeds.work.spent() > cx.config.slice {
-            self.wants_turn = true;
+            self.state.want_turn();
             return Ok(());
         }
         self.serve(cx, services, cx.config.slice, !self.standing.is_heavy)?;
@@ -204,7 +207,7 @@ impl Connection {
 
     /// Whether it waits for the gateway's thread or for its edge's link.
     pub(super) fn is_owed_time(&self) -> bool {
-        self.wants_turn || self.is_postponed || self.awaits_link
+        self.state.wants_turn() || self.standing.is_postponed || self.state.blocker() == Some(Blocker::Link)
     }
 
     /// A client is not late while it waits for its own socket, a shard or only a snapshot: refusing its calls would not help.
@@ -232,15 +235,16 @@ impl Connection {
         slice: Duration,
         may_pass: bool,
     ) -> Result<(), Farewell> {
-        if self.is_blocked {
-            self.pace.is_owed_turn = true;
+        if self.state.is_blocked() {
+            self.state.want_turn();
             return Ok(());
         }
         let may_be_long =
             self.stream.starting.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
         if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long, may_pass) {
             rare!("gateway: a turn waits for room on an edge's link");
-            waiting.extend((!std::mem::replace(&mut self.is_postponed, true)).then_some(self.client));
+            waiting
+                .extend((!std::mem::replace(&mut self.standing.is_postponed, true)).then_some(self.client));
             return Ok(());
         }
         let is_beat_due = |pace: &Pace, now: Moment| now - pace.beat >= HEARTBEAT_EVERY - HEARTBEAT_MARGIN;
@@ -254,7 +258,7 @@ impl Connection {
                 if services.feeds.work.spent() >= slice / 2 || cx.metrics.frame_bytes >= full_at {
                     break;
                 }
-                self.wants_turn = false;
+                self.state.take_turn();
             }
         }
         if is_beat_due(&self.pace, cx.now) {
@@ -285,7 +289,7 @@ impl Connection {
             Outcome::Frame(mut progress) => (std::mem::take(&mut progress.waits), Some(progress)),
             Outcome::Wait(waits) => (waits, None),
             Outcome::Unfinished => {
-                self.wants_turn = true;
+                self.state.want_turn();
                 // Until the frame has all that it needs, an earlier wait may not be over.
                 if !self.stream.has_all_it_needs() {
                     return Ok(false);
@@ -389,8 +393,9 @@ impl Connection {
         self.pace.pins_history &= age > services.feeds.world().assured_retention() / 2;
         self.pace.obstructed_since = None;
         self.pace.is_ahead_of_client = frame.is_none();
-        self.pace.is_owed_turn = is_cut_short;
-        self.wants_turn |= is_cut_short;
+        if is_cut_short {
+            self.state.want_turn();
+        }
         if anchors_travelled {
             self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
         }
@@ -479,7 +484,7 @@ impl Connection {
                 self.fail(cx, id, Error::new(ErrorCode::Limit, why));
             }
         }
-        self.wants_turn = true;
+        self.state.want_turn();
         None
     }
 
@@ -584,7 +589,7 @@ impl Connection {
         self.stream.pass_over_sources(|shard| {
             feeds.is_stalled(now, shard, STALLED_AFTER) || feeds.is_overdue(shard)
         });
-        if self.is_blocked {
+        if self.state.is_blocked() {
             return Ok(());
         }
 

@@ -15,6 +15,7 @@
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::feeds::Feeds;
+use crate::scheduler::Blocker;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 use zonedb_protocol::Reset;
@@ -54,9 +55,9 @@ impl Lateness {
 
 impl Connection {
     /// Its frames must stop, for its edge's link or else for its own socket. That may be over before the next check.
-    pub fn on_blocked(&mut self, awaits_link: bool) {
-        (self.is_blocked, self.awaits_link) = (true, awaits_link);
-        if !awaits_link && self.lateness.phase == Phase::Live {
+    pub fn on_blocked(&mut self, by: Blocker) {
+        self.state.block(by);
+        if by == Blocker::Socket && self.lateness.phase == Phase::Live {
             self.lateness.phase = Phase::CatchingUp;
         }
     }
@@ -82,7 +83,7 @@ impl Connection {
             cx.metrics.late_streams += 1;
             self.stream.reset(Reset::Expired);
             (self.lateness.excused, self.lateness.phase) = (Duration::MAX, Phase::Reset);
-            self.wants_turn = true;
+            self.state.want_turn();
         } else if !cx.has_regions()
             && !self.standing.is_heavy
             && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest)
@@ -108,7 +109,7 @@ impl Connection {
             self.lateness.excused = Duration::MAX;
             return false;
         };
-        if self.is_blocked && !self.awaits_link || self.is_stalled() {
+        if self.state.blocker() == Some(Blocker::Socket) || self.is_stalled() {
             self.lateness = Lateness::catching_up(cx.now);
             return false;
         }

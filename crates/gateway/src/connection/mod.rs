@@ -17,7 +17,7 @@ pub use greeting::EarlyBytes;
 use crate::client_id::ClientId;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
-use crate::scheduler::Standing;
+use crate::scheduler::{Standing, State};
 use smallvec::SmallVec;
 use std::mem::offset_of;
 use std::ops::Range;
@@ -61,16 +61,7 @@ pub struct Connection {
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
     unfit: Option<Box<unfit::Unfit>>,
-    /// Its last frames have yet to reach its socket, so it gets no more.
-    pub is_blocked: bool,
-    /// What holds those up is its edge or the link to it, and not the socket.
-    pub awaits_link: bool,
-    /// It has work that should not wait for the sweep.
-    pub wants_turn: bool,
-    /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
-    pub is_postponed: bool,
-    /// Its next frame is a long one, for which other drafts have left no memory.
-    pub awaits_draft_room: bool,
+    pub state: State,
     is_guest: bool,
     /// Its `Hello` named another history.
     foreign_ids: Option<ForeignIds>,
@@ -123,14 +114,10 @@ impl Connection {
             id: ids.0,
             client: ids.1,
             edge: admitted.edge,
-            is_postponed: false,
-            awaits_draft_room: false,
             caller: admitted.caller,
             session: hello.session,
             number: hello.connection,
-            is_blocked: false,
-            awaits_link: false,
-            wants_turn: false,
+            state: State::Live,
             is_guest: admitted.is_guest,
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted),
@@ -188,7 +175,7 @@ impl Connection {
             ClientMessage::Unsubscribe(id) => {
                 services.feeds.work.add(Step::Lookup, self.stream.anchor_count());
                 self.stream.unsubscribe(id);
-                self.wants_turn = true;
+                self.state.want_turn();
             }
             ClientMessage::Ping => {}
         }

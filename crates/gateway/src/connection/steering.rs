@@ -180,7 +180,7 @@ impl Connection {
         // In mid-move the next gateway would have to mirror the zone that is being left.
         if !self.is_leaving(cx.now)
             || self.has_unanswered_calls()
-            || self.wants_turn
+            || self.state.wants_turn()
             || !self.stream.is_settled()
         {
             return Ok(());
@@ -199,7 +199,7 @@ impl Connection {
         if !is_overdue && self.steering.held.is_none() {
             return Ok(());
         }
-        let is_free = !self.is_blocked
+        let is_free = !self.state.is_blocked()
             && !services.router.is_declining(self.client)
             && !self.has_costly_backlog(cx, &services.feeds)
             && !self.depends_on_these_mirrors(&services.feeds, cx.now);

@@ -42,7 +42,7 @@ impl Connection {
                 self.stream.subscribe(subscription, plan);
                 self.stream.starting.made_at.insert(id, cx.now);
                 self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
-                self.wants_turn = true;
+                self.state.want_turn();
             }
             Err(error) => self.fail(cx, id, error),
         }
@@ -82,7 +82,7 @@ impl Connection {
     /// Has the next frame list subscriptions as ended that this gateway never had.
     pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
         self.stream.report_ended(ids);
-        self.wants_turn = true;
+        self.state.want_turn();
     }
 
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
@@ -187,7 +187,7 @@ impl Connection {
         services.feeds.work.add(Step::Message, count);
         services.feeds.work.add(Step::Lookup, self.stream.anchor_count());
         self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
-        self.wants_turn = true;
+        self.state.want_turn();
         Ok(())
     }
 
@@ -221,7 +221,7 @@ impl Connection {
                 }
                 self.stream.remove(subscription.id);
             }
-            self.wants_turn = true;
+            self.state.want_turn();
         }
         self.require_new_migrations(cx);
     }
@@ -238,7 +238,7 @@ impl Connection {
             let id = subscription.id;
             self.stream.redefine(subscription, plan);
             self.stream.starting.made_at.insert(id, made_at);
-            self.wants_turn = true;
+            self.state.want_turn();
         }
     }
 

@@ -4,7 +4,7 @@ use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
 use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES};
 use crate::context::{Context, Services};
-use crate::scheduler::{Lane, Line, Task, place_in_sweep};
+use crate::scheduler::{Lane, Line, State, Task, place_in_sweep};
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 use zonedb_views::work::Step;
@@ -27,7 +27,9 @@ impl Gateway {
         }
         for client in std::mem::take(&mut self.services.as_mut().expect("it has a map").feeds.woken) {
             self.with(client, |connection, _, _| {
-                connection.wants_turn |= connection.stream().is_starting();
+                if connection.stream().is_starting() {
+                    connection.state.want_turn();
+                }
                 Ok(())
             });
         }
@@ -121,14 +123,15 @@ impl Gateway {
     fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
         let (connection, is_full) =
             (self.clients.get(client)?, self.draft_bytes > self.cx.config.draft_bytes);
-        connection.awaits_draft_room &= is_full;
-        if !is_full || connection.stream().draft_bytes().is_none() && !connection.awaits_draft_room {
+        if !is_full
+            || connection.stream().draft_bytes().is_none() && connection.state != State::AwaitsDraftRoom
+        {
             return None;
         }
         rare!("gateway: the largest draft is finished first");
         let largest = *self.drafts.iter().max_by_key(|(_, bytes)| **bytes)?.0;
         let connection = self.clients.get(largest).expect("a closed connection has no draft");
-        if connection.is_blocked || connection.is_postponed || !connection.wants_turn {
+        if connection.standing.is_postponed || !connection.state.wants_turn() {
             // It waits for something, so only giving it up frees its memory.
             connection.discard_draft();
             self.note_draft(largest, None);
@@ -168,9 +171,11 @@ impl Gateway {
         let has_long_rival = || self.drafts.values().any(|bytes| *bytes >= LONG_FRAME_BYTES);
         if has_become_long && self.draft_bytes > cx.config.draft_bytes && has_long_rival() {
             connection.discard_draft();
-            connection.awaits_draft_room = true;
+            if connection.state.wants_turn() {
+                connection.state = State::AwaitsDraftRoom;
+            }
         }
-        if connection.wants_turn {
+        if connection.state.wants_turn() {
             cx.scheduler.enqueue(cx.now, client, &mut connection.standing);
         }
         let (id, draft) = (connection.id, connection.stream().draft_bytes());

@@ -11,12 +11,14 @@
 //! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
+mod state;
 mod sweep;
 
 use crate::Config;
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use crate::tick::Tick;
+pub use state::{Blocker, State};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
@@ -68,6 +70,8 @@ pub struct Standing {
     pub is_heavy: bool,
     /// It has a place in one of the queues.
     pub is_queued: bool,
+    /// Its turn came while its edge's window was full, and it has a place among those who wait for room there.
+    pub is_postponed: bool,
     /// When the gateway last owed it no work.
     served_at: Moment,
     /// The calls that its last frame has earned it.
