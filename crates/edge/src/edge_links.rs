@@ -20,6 +20,7 @@ use zonedb_health::Norm;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Key, Moment, Timestamp, pop_and_rewind, rare};
+use zonedb_protocol::binary::WrittenFrame;
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -548,6 +549,19 @@ impl EdgeLinks {
             ServerMessage::Goodbye(_) => return self.end(id, |route| Down::Message(route, message)),
             message => link.channel.sender.send_in_turn(route, &Down::Message(route, message)),
         }
+        link.note_congestion(&mut self.inputs);
+    }
+
+    /// Sends a client a frame that is in a buffer.
+    #[inline]
+    pub fn tell_encoded(&mut self, id: ConnectionId, frame: WrittenFrame, buffer: &[u8]) {
+        let Some(client) = self.clients.get(id) else { return };
+        let link = self.links.get_mut(&client.edge).expect("a client has a link");
+        let Some(bytes) = link.channel.sender.send_encoded_frame(client.route, frame, buffer) else {
+            return self.tell(id, ServerMessage::Frame(frame.decode(buffer)));
+        };
+        client.sent_bytes += bytes as u64;
+        client.note_blocking(id, &link.channel, &mut self.inputs);
         link.note_congestion(&mut self.inputs);
     }
 

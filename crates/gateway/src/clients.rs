@@ -1,15 +1,20 @@
 //! All connections, by each of their names.
+//!
+//! Whoever takes a connection to change it gets it unparked. A shared reference may be to a parked one, and so shows
+//! nothing that parking leaves out of date.
 
 use crate::client_id::ClientId;
-use crate::connection::Connection;
+use crate::connection::{Connection, Parked, Seat};
 use crate::effects::ConnectionId;
 use std::collections::BTreeSet;
 use zonedb_edge::ConnectionIndex;
-use zonedb_model::{FastMap, Key, PrefetchQueue, SessionId, TagFirst};
+use zonedb_model::{FastMap, Key, SessionId, TagFirst, prefetch};
 
 #[derive(Default)]
 pub struct Clients {
     slots: Vec<TagFirst<Connection>>,
+    /// By the same slots.
+    parked: Vec<Option<Parked>>,
     /// The lowest is used first, which keeps the slots dense.
     free: BTreeSet<usize>,
     by_id: ConnectionIndex,
@@ -25,6 +30,7 @@ impl Clients {
     pub fn insert(&mut self, make: impl FnOnce(ClientId) -> Connection) -> &mut Connection {
         let slot = self.free.pop_first().unwrap_or(self.slots.len());
         self.slots.resize_with(self.slots.len().max(slot + 1), || TagFirst::None);
+        self.parked.resize_with(self.slots.len(), || None);
         self.serial = self.serial.wrapping_add(1);
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
         self.by_id.insert(connection.id, slot as u32);
@@ -34,6 +40,7 @@ impl Clients {
     }
 
     pub fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
+        self.named(id)?;
         let slot = self.by_id.remove(id)? as usize;
         self.free.insert(slot);
         let connection = self.slots[slot].take()?;
@@ -43,17 +50,62 @@ impl Clients {
         while self.slots.pop_if(|slot| slot.get().is_none()).is_some() {
             self.free.remove(&self.slots.len());
         }
+        self.parked.truncate(self.slots.len());
         Some(connection)
     }
 
     #[inline]
     pub fn named(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.slots[self.by_id.get(id)? as usize].get_mut()
+        self.get(self.peek_named(id)?.client)
     }
 
     #[inline]
     pub fn get(&mut self, client: ClientId) -> Option<&mut Connection> {
-        self.slots.get_mut(client.slot as usize)?.get_mut().filter(|connection| connection.client == client)
+        let connection =
+            self.slots.get_mut(client.slot as usize)?.get_mut().filter(|it| it.client == client)?;
+        if let Some(parked) = self.parked[client.slot as usize].take() {
+            connection.unpark(parked);
+        }
+        Some(connection)
+    }
+
+    #[inline]
+    pub fn peek_named(&self, id: ConnectionId) -> Option<&Connection> {
+        self.slots[self.by_id.get(id)? as usize].get()
+    }
+
+    #[inline]
+    pub fn peek(&self, client: ClientId) -> Option<&Connection> {
+        self.slots.get(client.slot as usize)?.get().filter(|connection| connection.client == client)
+    }
+
+    /// Keeps the record that a connection has just made of itself.
+    #[inline]
+    pub fn park(&mut self, parked: Parked) {
+        let slot = parked.client.slot as usize;
+        self.parked[slot] = Some(parked);
+    }
+
+    #[inline(always)]
+    pub fn parked(&mut self, client: ClientId) -> Option<&mut Parked> {
+        self.parked.get_mut(client.slot as usize)?.as_mut().filter(|parked| parked.client == client)
+    }
+
+    /// `None` unless the connection is parked.
+    #[inline(always)]
+    pub fn seat(&mut self, client: ClientId) -> Option<Seat<'_>> {
+        let parked = self.parked.get_mut(client.slot as usize)?.as_mut().filter(|it| it.client == client)?;
+        Some(Seat::new(self.slots[client.slot as usize].get_mut()?, parked))
+    }
+
+    /// The memory that each connection holds.
+    pub fn holdings(&self) -> Vec<(ConnectionId, zonedb_edge::Holding)> {
+        let holding = |(slot, parked): (&TagFirst<Connection>, &Option<Parked>)| {
+            let (connection, lent) = (slot.get()?, parked.as_ref().map_or(0, |it| it.member.held_bytes()));
+            let holding = connection.holding();
+            Some((connection.id, zonedb_edge::Holding { bytes: holding.bytes + lent, ..holding }))
+        };
+        self.slots.iter().zip(&self.parked).filter_map(holding).collect()
     }
 
     /// Announces a call.
@@ -68,10 +120,11 @@ impl Clients {
         if let Some(slot) = self.slots.get(slot as usize) {
             Connection::call_bytes().for_each(|bytes| slot.preload(bytes));
         }
+        self.parked.get(slot as usize).and_then(Option::as_ref).inspect(|it| it.prefetch_for_call());
     }
 
-    pub fn of_session(&mut self, caller: Key, session: SessionId) -> Option<&mut Connection> {
-        self.get(*self.by_session.get(&(caller, session))?)
+    pub fn of_session(&self, caller: Key, session: SessionId) -> Option<&Connection> {
+        self.peek(*self.by_session.get(&(caller, session))?)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> {
@@ -89,21 +142,27 @@ impl Clients {
             .collect()
     }
 
-    /// `coming` says whose turn is so many ahead. A connection has gone cold since its last turn, and what a turn reads
-    /// is three pointers deep. So each of the next three has one more level fetched meanwhile.
-    #[inline]
-    pub fn prefetch_turns(&self, coming: impl Fn(usize) -> Option<ClientId>, queue: &mut PrefetchQueue) {
-        let slot = |ahead| self.slots.get(coming(ahead)?.slot as usize);
-        queue.restart();
-        slot(3).inspect(|slot| slot.queue_prefetch(Connection::TURN_BYTES, queue));
-        if let Some(connection) = slot(2).and_then(TagFirst::get) {
-            connection.prefetch_waiting_answers();
-            connection.stream().prefetch_queries(queue);
-        }
-        if let Some(connection) = slot(1).and_then(TagFirst::get) {
-            connection.stream().prefetch_selections(queue);
-            connection.handles.prefetch(queue);
-        }
-        queue.fetch_burst();
+    /// Announces a turn in a group.
+    #[inline(always)]
+    pub fn prefetch_turn(&self, client: ClientId) {
+        self.parked.get(client.slot as usize).inspect(|parked| prefetch(*parked));
+    }
+
+    /// Announces a `Seat::tell_answers`.
+    #[inline(always)]
+    pub fn prefetch_answers(&self, client: ClientId) {
+        self.slots.get(client.slot as usize).inspect(|slot| slot.prefetch(Connection::ANSWER_BYTES));
+    }
+
+    /// Announces a visit.
+    #[inline(always)]
+    pub fn prefetch_visit(&self, client: ClientId) {
+        self.slots[client.slot as usize].prefetch(0..size_of::<Connection>());
+    }
+
+    /// The same, one pointer deeper.
+    #[inline(always)]
+    pub fn prefetch_queries(&self, client: ClientId) {
+        self.peek(client).inspect(|connection| connection.prefetch_queries());
     }
 }

@@ -34,6 +34,8 @@ pub struct Config {
     pub presences_owed: usize,
     /// A mirror keeps history beyond the assured retention only until its feed has brought this much more.
     pub long_history_bytes: usize,
+    /// Whether neighbours' frames are made together. Only tests turn it off, to compare those with the frames of single streams.
+    pub parks: bool,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
     /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
@@ -82,6 +84,7 @@ impl Config {
             steers: true,
             presences_owed: 200_000,
             long_history_bytes: zonedb_format::feed::LONG_HISTORY_BYTES,
+            parks: true,
             lane_connections: 32,
             least_calls_a_second: 1000,
             late_after: zonedb_protocol::STREAM_LATE_AFTER,

@@ -10,15 +10,17 @@ use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Standing};
 use std::sync::Arc;
 use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_format::request::NodeClock;
 use zonedb_model::schema::Schema;
+use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
 use zonedb_protocol::SectionBuffers;
 use zonedb_views::Want;
 use zonedb_views::mirror::Litter;
+use zonedb_views::stream::group::Groups;
 use zonedb_views::stream::{TokenKeys, Workbench};
 
 /// What every part needs.
@@ -45,6 +47,10 @@ pub struct Context {
     pub feed_openings: u64,
     pub litter: Litter,
     pub section_buffers: SectionBuffers,
+    /// The frames of the effects `TellEncoded`.
+    pub frames: Vec<u8>,
+    /// When something last changed that decides which gateway a client belongs to.
+    pub routes_changed_at: Moment,
 }
 
 impl Context {
@@ -69,7 +75,16 @@ impl Context {
             feed_openings: 0,
             litter: Litter::new(),
             section_buffers: SectionBuffers::default(),
+            frames: Vec::new(),
+            routes_changed_at: now,
         }
+    }
+
+    /// Charges a connection for work.
+    #[inline]
+    pub fn charge(&mut self, standing: &mut Standing, cost: Cost) {
+        self.metrics.work_nanos += cost.time.as_nanos() as u64;
+        self.scheduler.charge(self.now, standing, cost);
     }
 
     /// Whether the cluster has lately confirmed that every node waits for this gateway. While it has not, each player of
@@ -117,6 +132,7 @@ pub struct Services {
     pub feeds: Feeds,
     pub router: Router,
     pub workbench: Workbench,
+    pub groups: Groups,
     pub hand_overs: Allowance,
     /// The mirrors that heavy identities have lately asked for, and when.
     pub heavy_openings: Vec<(Moment, Want)>,

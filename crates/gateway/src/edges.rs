@@ -71,6 +71,10 @@ impl Edges {
         self.rooms.get(&edge).is_some_and(|room| room.is_silent)
     }
 
+    pub fn is_any_congested(&self) -> bool {
+        self.rooms.values().any(|room| room.is_congested)
+    }
+
     pub fn note_full(&mut self, now: Moment) {
         self.full_until = now + FULLNESS_LASTS;
     }

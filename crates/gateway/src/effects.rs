@@ -8,6 +8,7 @@ use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, GatewayId, Key, NodeId};
 pub use zonedb_protocol::ConnectionId;
 use zonedb_protocol::ServerMessage;
+use zonedb_protocol::binary::WrittenFrame;
 
 /// Who the driver found a client to be.
 #[derive(Clone, Debug)]
@@ -39,6 +40,8 @@ pub enum Effect {
     Send(Peer, Message),
     /// A `Goodbye` is the last message, and the core has then forgotten the connection.
     Tell(ConnectionId, ServerMessage),
+    /// A frame in the gateway's own buffer. [`Gateway::effects`](crate::Gateway::effects) gives a `Tell` in its place.
+    TellEncoded(ConnectionId, WrittenFrame),
     /// This client's token does not fit its queries, but its positions are true. Its edge must keep them as floors.
     VouchForToken(ConnectionId),
     /// This client has been let in. Its edge must show that to its next gateway.

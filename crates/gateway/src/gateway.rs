@@ -1,5 +1,6 @@
 //! The gateway's inputs, and the order in which it does its work.
 
+mod groups;
 mod prefetching;
 mod serving;
 
@@ -49,6 +50,9 @@ pub struct Gateway {
     cx: Context,
     services: Option<Services>,
     clients: Clients,
+    /// The clients whose turns are being given, and what is left to do for the present group of them.
+    lane: Vec<ClientId>,
+    agenda: groups::Agenda,
     /// The size of each frame that is being written, and their sum.
     drafts: FastMap<ClientId, usize>,
     draft_bytes: usize,
@@ -72,6 +76,8 @@ impl Gateway {
             cx: Context::new(config, now),
             services: None,
             clients: Clients::default(),
+            lane: Vec::new(),
+            agenda: groups::Agenda::default(),
             drafts: FastMap::default(),
             draft_bytes: 0,
             presences: Presences::new(now),
@@ -195,6 +201,7 @@ impl Gateway {
         if !self.cx.cluster.on_map(update) {
             return;
         }
+        self.cx.routes_changed_at = self.cx.now;
         let map = self.cx.map();
         let (game, is_listed, hooks) = gist(map);
         // While the gateway was off the map, its players' leases may have run out.
@@ -210,6 +217,7 @@ impl Gateway {
             feeds: Feeds::new(map.world.clone()),
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
+            groups: Default::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, HAND_OVERS_AT_ONCE),
             heavy_openings: Vec::new(),
         });
@@ -405,14 +413,22 @@ impl Gateway {
 
     fn on_client_message(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.cx.now = now;
-        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
-            self.with(client, |connection, cx, services| Ok(connection.on_message(cx, services, message)?));
+        let Some(client) = self.clients.peek_named(id).map(|connection| connection.client) else { return };
+        match (message, self.clients.seat(client).zip(self.services.as_mut())) {
+            (ClientMessage::Call(call), Some((seat, services))) => {
+                if let Err(farewell) = seat.on_call(&mut self.cx, services, call) {
+                    self.close(id, farewell);
+                }
+            }
+            (message, _) => {
+                _ = self.with(client, |it, cx, services| Ok(it.on_message(cx, services, message)?))
+            }
         }
     }
 
     fn on_abandoned(&mut self, now: Moment, id: ConnectionId, ended: &[SubscriptionId]) {
         self.cx.now = now;
-        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+        if let Some(client) = self.clients.peek_named(id).map(|connection| connection.client) {
             self.with(client, |connection, _, _| {
                 connection.report_ended(ended);
                 Ok(())
@@ -422,7 +438,7 @@ impl Gateway {
 
     fn on_inquiry(&mut self, now: Moment, id: ConnectionId, call: zonedb_protocol::Call) {
         self.cx.now = now;
-        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+        if let Some(client) = self.clients.peek_named(id).map(|connection| connection.client) {
             self.with(client, |connection, cx, services| {
                 connection.look_up(cx, services, call);
                 Ok(())
@@ -477,7 +493,7 @@ impl Gateway {
 
     pub fn on_drained(&mut self, now: Moment, id: ConnectionId) {
         self.cx.now = now;
-        if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
+        if let Some(client) = self.clients.peek_named(id).map(|connection| connection.client) {
             self.with(client, |connection, _, _| {
                 connection.on_drained();
                 Ok(())
@@ -489,6 +505,9 @@ impl Gateway {
     pub fn on_edge_input(&mut self, now: Moment, input: Input) {
         self.cx.now = now;
         let Some(input) = self.key_claims.keep(&self.cx, input) else { return self.take_settled_keys() };
+        if matches!(input, Input::Usable(..) | Input::Spread(..)) {
+            self.cx.routes_changed_at = now;
+        }
         match input {
             Input::Hello(..) => unreachable!("the driver checks a client's credential"),
             Input::Message(id, message) => self.on_client_message(now, id, message),
@@ -574,8 +593,8 @@ impl Gateway {
         self.service_calls.release_unfit(cx, services);
         self.key_claims.upkeep(cx, &mut services.router);
         self.signing_record.upkeep(cx, &mut services.router);
-        for (client, presence) in self.presences.take_due(cx, |client| self.clients.get(client).is_some()) {
-            let claims = self.clients.get(client).and_then(|connection| connection.all_claims());
+        for (client, presence) in self.presences.take_due(cx, |client| self.clients.peek(client).is_some()) {
+            let claims = self.clients.peek(client).and_then(Connection::all_claims);
             services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
         }
         self.presences.renew(cx);
@@ -620,8 +639,7 @@ impl Gateway {
     }
 
     fn shed_memory(&mut self) {
-        let holdings = self.clients.iter().map(|connection| (connection.id, connection.holding())).collect();
-        for (id, _) in zonedb_edge::choose_to_drop(holdings, self.cx.config.client_bytes) {
+        for (id, _) in zonedb_edge::choose_to_drop(self.clients.holdings(), self.cx.config.client_bytes) {
             let why = "this gateway has no memory for this connection's subscriptions";
             self.close(id, Error::new(ErrorCode::Overloaded, why).into());
         }
@@ -687,6 +705,12 @@ impl Gateway {
                 self.take_settled_keys();
                 continue;
             }
+            if finished.is_call()
+                && let Some((seat, services)) = self.clients.seat(finished.client).zip(self.services.as_mut())
+            {
+                seat.on_answer(&mut self.cx, services, finished);
+                continue;
+            }
             if let Ask::Presence(news) = &finished.ask {
                 self.presences.on_finished(finished.client, news, finished.is_done());
             }
@@ -700,7 +724,7 @@ impl Gateway {
                 connection.welcome_if_due(cx, services)?;
                 connection.leave_if_overdue(cx, services)
             });
-            if is_refused && self.clients.get(client).is_none() {
+            if is_refused && self.clients.peek(client).is_none() {
                 self.presences.on_refused(&mut self.cx.lease_holders, client);
             } else if is_presence {
                 self.cx.lease_holders.end_application(client);
@@ -749,6 +773,12 @@ impl Gateway {
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        for effect in &mut self.cx.effects.0 {
+            if let Effect::TellEncoded(id, frame) = *effect {
+                *effect = Effect::Tell(id, ServerMessage::Frame(frame.decode(&self.cx.frames)));
+            }
+        }
+        self.cx.frames.clear();
         self.cx.effects.0.drain(..)
     }
 
@@ -765,14 +795,15 @@ impl Gateway {
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
-            if let Effect::Tell(id, _) = effect {
+            if let Effect::Tell(id, _) | Effect::TellEncoded(id, _) = effect {
                 edges.prefetch(*id);
             }
         }
-        for effect in self.effects() {
+        for effect in self.cx.effects.0.drain(..) {
             match effect {
                 Effect::Send(to, message) => send(to, message),
                 Effect::Tell(id, message) => edges.tell(id, message),
+                Effect::TellEncoded(id, frame) => edges.tell_encoded(id, frame, &self.cx.frames),
                 Effect::Attest(id, admission) => edges.attest(id, admission),
                 Effect::Standby(id, standby) => edges.name_standby(id, standby),
                 Effect::VouchForToken(id) => edges.vouch_for_token(id),
@@ -781,6 +812,7 @@ impl Gateway {
                 }
             }
         }
+        self.cx.frames.clear();
     }
 
     pub fn map(&self) -> Option<&Map> {

@@ -24,6 +24,9 @@ pub struct Metrics {
     pub answer_time: Spans,
     pub answers: u64,
     pub frames: u64,
+    /// Those of them that were made together with their neighbours', and the turns of such groups.
+    pub frames_in_groups: u64,
+    pub groups: u64,
     pub frame_bytes: u64,
     /// How long the oldest transaction that each frame covers had been in its mirror.
     pub frame_wait: Spans,
@@ -65,7 +68,8 @@ impl AddAssign<&Self> for Metrics {
             connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams,
-            queued_snapshots, history_bytes, history_cuts
+            queued_snapshots, history_bytes, history_cuts,
+            frames_in_groups, groups
         }
     }
 }

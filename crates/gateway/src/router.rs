@@ -115,6 +115,12 @@ pub struct Finished {
 }
 
 impl Finished {
+    /// Whether it is a client's call, or the wait for a call's outcome.
+    #[inline]
+    pub fn is_call(&self) -> bool {
+        matches!(self.ask, Ask::Call(_) | Ask::Await { .. })
+    }
+
     pub fn is_done(&self) -> bool {
         matches!(self.result, Ok(Answer::Done { .. }))
     }

@@ -37,7 +37,7 @@ pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use hashing::{FastMap, FastSet, Seeded, seed_tables};
 pub use ids::*;
-pub use prefetch::{MemoryRange, PREFETCH_BATCH, PrefetchQueue, TagFirst, pop_and_rewind, prefetch, preload};
+pub use prefetch::{MemoryRange, PREFETCH_BATCH, TagFirst, pop_and_rewind, prefetch, preload};
 pub use row::{NewRow, Place, Row};
 pub use smol_str::SmolStr;
 pub use spans::{QueueTimer, Spans};

@@ -30,6 +30,10 @@ pub enum Bug {
     CloseTimeWithoutLogging,
     /// A zone that a query comes to is read only from the client's floor.
     JoinZoneAtItsFloor,
+    /// A group's window has only the changes around its first member.
+    GroupWatchesOnlyItsFirst,
+    /// Each member of a group is sent the changes since the earliest of their frames.
+    GroupStartsAllTogether,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -165,7 +169,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 78] = [
+    pub const ALL: [Self; 80] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -180,6 +184,8 @@ impl Bug {
         Self::FramesAwaitOnlyAnchors,
         Self::CloseTimeWithoutLogging,
         Self::JoinZoneAtItsFloor,
+        Self::GroupWatchesOnlyItsFirst,
+        Self::GroupStartsAllTogether,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::SkipOneTimerInTwenty,

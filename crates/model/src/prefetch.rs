@@ -75,12 +75,6 @@ impl<T> TagFirst<T> {
         self.range(bytes).prefetch();
     }
 
-    /// The same, but in the queue's own time.
-    #[inline(always)]
-    pub fn queue_prefetch(&self, bytes: Range<usize>, queue: &mut PrefetchQueue) {
-        queue.ranges.push(self.range(bytes));
-    }
-
     #[inline(always)]
     fn range(&self, bytes: Range<usize>) -> MemoryRange {
         let tag = std::ptr::from_ref(self).addr();
@@ -109,45 +103,6 @@ impl<T> TagFirst<T> {
 
     pub fn take(&mut self) -> Option<T> {
         if let Self::Some(value) = std::mem::take(self) { Some(value) } else { None }
-    }
-}
-
-/// Memory to be fetched a burst at a time, with other work in between.
-///
-/// A processor drops the prefetches that it has no room for. One that was measured had room for about 20 lines.
-#[derive(Default)]
-pub struct PrefetchQueue {
-    ranges: Vec<MemoryRange>,
-    next: usize,
-}
-
-impl PrefetchQueue {
-    const BURST_BYTES: usize = 16 * LINE_BYTES;
-
-    /// Does not read `value`.
-    #[inline(always)]
-    pub fn push<T: ?Sized>(&mut self, value: &T) {
-        let end = std::ptr::from_ref(value).addr() + size_of_val(value).min(4 * Self::BURST_BYTES);
-        self.ranges.push(MemoryRange { end: end.next_multiple_of(LINE_BYTES), ..MemoryRange::of(value) });
-    }
-
-    /// Has no effect but on speed.
-    pub fn fetch_burst(&mut self) {
-        let mut room = Self::BURST_BYTES;
-        while let Some(range) = self.ranges.get_mut(self.next).filter(|_| room > 0) {
-            let end = range.end.min(range.start + room);
-            MemoryRange { end, ..*range }.prefetch();
-            (room, range.start) = (room - (end - range.start), end);
-            self.next += usize::from(end == range.end);
-        }
-    }
-
-    /// Fetches one more burst, and forgets the rest.
-    #[inline]
-    pub fn restart(&mut self) {
-        self.fetch_burst();
-        self.ranges.clear();
-        self.next = 0;
     }
 }
 

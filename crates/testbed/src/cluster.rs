@@ -179,6 +179,7 @@ impl Cluster {
                     let why = to.expect_err("there is no other gateway to hand a client to");
                     self.to_clients.push_back((id, ServerMessage::Goodbye(why.into_error())));
                 }
+                Effect::TellEncoded(..) => unreachable!("the gateway decodes its frames"),
                 Effect::VouchForToken(_) | Effect::Attest(..) | Effect::Standby(..) => {}
             }
         }

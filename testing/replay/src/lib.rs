@@ -13,7 +13,7 @@ use edges::Edges;
 use nodes::Nodes;
 use player::Player;
 use std::io::Write;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_gateway::hub::News;
 use zonedb_gateway::tape::Record;
@@ -31,7 +31,7 @@ pub struct Options {
 /// What the gateway did in the measured part.
 pub struct Report {
     pub span: Duration,
-    /// How long that took here.
+    /// The processor time that this took.
     pub took: Duration,
     /// The gateway's counts at both ends.
     pub metrics: [Metrics; 2],
@@ -90,9 +90,9 @@ pub fn replay(tape: &[u8], options: &Options, mut listing: Option<&mut dyn Write
         }
         nodes.deliver(now, &mut player.news);
         if before.is_some() {
-            let began = Instant::now();
+            let began = thread_time();
             player.measured_turn(now);
-            took += began.elapsed();
+            took += thread_time() - began;
         } else {
             player.turn(now);
         }
@@ -115,4 +115,9 @@ pub fn replay(tape: &[u8], options: &Options, mut listing: Option<&mut dyn Write
         unanswered,
         digest: edges.digest,
     })
+}
+
+/// Unlike the time of day, it stands still while other processes have the processor.
+fn thread_time() -> Duration {
+    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }

@@ -55,7 +55,9 @@ impl Sim {
         config.lane_connections = scenario.cpu.lane_connections;
         config.least_calls_a_second = scenario.cpu.least_calls_a_second;
         config.late_after = scenario.short_late_after.unwrap_or(config.late_after);
-        crate::cpu::shrink_shares(&mut config);
+        if !scenario.has_groups {
+            crate::cpu::shrink_shares(&mut config);
+        }
         let thread = |thread| {
             let id = config.id.thread(thread);
             let (home, redirects) = (Some((id, entry.clone())), scenario.edges.redirects);

@@ -68,6 +68,8 @@ pub enum Focus {
     Overload,
     /// The same, where gateways cut a stream after a fraction of the usual time. No seed draws this.
     Shedding,
+    /// Dozens of players walk about a few wide zones, and watch only their surroundings. So gateways serve them in groups. No seed draws this.
+    Crowds,
     /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
     NoDetours,
     /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
@@ -109,6 +111,8 @@ pub struct Scenario {
     pub clock_model: ClockModel,
 
     pub clients: usize,
+    /// They watch only what is about their own players, and their gateways have the usual budgets.
+    pub has_groups: bool,
     /// The last so many clients sign in as the first client's player.
     pub extra_sessions: usize,
     /// How large the large calls are, if there are any.
@@ -182,7 +186,7 @@ impl Scenario {
             Some(Focus::Shared | Focus::StaleCopies | Focus::SharedOutage | Focus::LoneSharedOutage) => {
                 Edition::Sharing
             }
-            Some(Focus::PowerCuts) => Edition::Driftmere,
+            Some(Focus::PowerCuts | Focus::Crowds) => Edition::Driftmere,
             Some(Focus::Moves) if dice.chance(0.3) => Edition::Driftmere,
             Some(Focus::Backup) if dice.chance(0.2) => Edition::Ticking,
             Some(Focus::Backup) if dice.chance(0.3) => Edition::Sharing,
@@ -251,6 +255,7 @@ impl Scenario {
             clock_error,
             clock_model: ClockModel::None,
             clients,
+            has_groups: focus == Some(Focus::Crowds),
             extra_sessions: 0,
             bulk: None,
             crowd_factor: dice.pick(&[1, 500]),
@@ -292,6 +297,16 @@ impl Scenario {
                 self.edges.limits = zonedb_edge::Limits::default();
             }
             Focus::Ticks | Focus::NoDetours | Focus::Upgrade => {}
+            Focus::Crowds => {
+                let ((columns, rows), clients) = (dice.pick(&[(1, 1), (2, 1), (2, 2)]), dice.roll(24..=40));
+                self.grid = Grid { columns, rows, zone_mm: 192_000 };
+                (self.deed_gap, self.clients) =
+                    (self.deed_gap * clients as u32 / self.clients as u32 / 2, clients);
+                self.deeds.push((Deed::Move, 2 * self.deeds.iter().map(|(_, weight)| weight).sum::<u32>()));
+                (self.gateways, self.fault_gap) = (self.gateways.min(2), self.fault_gap * 2);
+                (self.cpu.lane_connections, self.changes_a_frame) =
+                    (dice.pick(&[8, 32]), dice.pick(&[20, 4096]));
+            }
             Focus::Stops => {
                 self.faults.push((Kind::OrderlyStop, all_faults * dice.pick(&[1, 4])));
                 (self.stormy_for, self.fault_gap) = (millis(14_000), millis(dice.pick(&[1_000, 4_000])));

@@ -165,6 +165,18 @@ fn overloaded_gateways_refuse_calls_and_recover() {
 }
 
 #[test]
+fn crowds_that_are_served_in_groups_pass() {
+    let summary = all_pass_with(Some(Focus::Crowds), &Vec::from_iter(1..=40));
+    for path in [
+        "gateway: a group has eight members or more",
+        "gateway: a group leaves a frame to its stream",
+        "gateway: a group searches for a nearest K",
+    ] {
+        assert!(summary.rare[path].1 >= 10, "{summary}");
+    }
+}
+
+#[test]
 fn ticks_and_searches_over_borders_pass() {
     let summary = all_pass_with(Some(Focus::Ticks), &Vec::from_iter((1..=100).chain([1135, 1384])));
     for path in [
@@ -316,6 +328,16 @@ fn it_finds_acknowledging_before_the_sync() {
 #[test]
 fn it_finds_a_limit_that_is_not_filled_up_again() {
     is_found(Bug::LimitIgnoresRemovals, &["R6"]);
+}
+
+#[test]
+fn it_finds_a_group_that_watches_only_its_first_member() {
+    is_found_with(Some(Focus::Crowds), Bug::GroupWatchesOnlyItsFirst, &["RowLacked", "RowHeld"]);
+}
+
+#[test]
+fn it_finds_a_group_that_starts_all_its_members_together() {
+    is_found_with(Some(Focus::Crowds), Bug::GroupStartsAllTogether, &["OutOfOrder"]);
 }
 
 #[test]

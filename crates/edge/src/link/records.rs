@@ -13,6 +13,7 @@ use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, GatewayId, HistoryId, Stamp, TableId, Timestamp};
 use zonedb_protocol::CallName;
+use zonedb_protocol::binary::WrittenFrame;
 use zonedb_protocol::{ClientMessage, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary};
 
 /// About what a frame takes besides its ops.
@@ -283,9 +284,39 @@ fn put_encoded_frame(route: Route, frame: &Frame, credit_bytes: usize, packet: &
     let start = packet.len();
     packet.extend_from_slice(&[0; 6]);
     let head_bytes = binary::encode_frame(frame, packet);
-    let lengths = [packet.len() - start - 6, head_bytes, credit_bytes];
-    let lengths = lengths.map(|length| u16::try_from(length).expect("the frame is short").to_le_bytes());
+    let lengths = encode_lengths([packet.len() - start - 6, head_bytes, credit_bytes]);
     packet[start..start + 6].copy_from_slice(lengths.as_flattened());
+}
+
+/// The credit that a frame takes, if it is short enough to travel as it has been encoded.
+#[inline]
+pub fn encoded_frame_bytes(frame: WrittenFrame) -> Option<usize> {
+    let bytes = FRAME_OVERHEAD_BYTES + frame.op_bytes as usize;
+    (bytes + frame.head_bytes as usize <= ENCODED_BYTES_MAX).then_some(bytes)
+}
+
+/// Like `put_frame`, for such a frame in its buffer.
+#[inline]
+pub fn copy_encoded_frame(
+    route: Route,
+    frame: WrittenFrame,
+    buffer: &[u8],
+    credit_bytes: usize,
+    packet: &mut Vec<u8>,
+) {
+    let bytes = frame.bytes(buffer);
+    packet.push(tag::ENCODED_FRAME);
+    put_varint(route.slot.into(), packet);
+    put_varint(route.serial.into(), packet);
+    packet.extend_from_slice(
+        encode_lengths([bytes.len(), frame.head_bytes as usize, credit_bytes]).as_flattened(),
+    );
+    packet.extend_from_slice(bytes);
+}
+
+#[inline]
+fn encode_lengths(lengths: [usize; 3]) -> [[u8; 2]; 3] {
+    lengths.map(|length| u16::try_from(length).expect("the frame is short").to_le_bytes())
 }
 
 /// Reads such a frame off the front of `rest`, which is a part of `packet`. The frame shares the packet's memory.

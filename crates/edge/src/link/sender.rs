@@ -7,6 +7,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use zonedb_format::edge::{ChannelId, Packet};
 use zonedb_model::{FastMap, codec, rare};
+use zonedb_protocol::binary::WrittenFrame;
 use zonedb_protocol::{Frame, ServerMessage};
 
 /// Puts records into packets. Each route's records keep their order, and routes that have to wait take turns.
@@ -170,6 +171,21 @@ impl Sender {
             return;
         }
         records::put_frame(route, &frame, bytes, &mut self.recent_ops, &mut self.packet);
+        self.charge_frame(route, bytes);
+    }
+
+    /// The same for a frame in a buffer, if it can go at once and as it is. Returns its credit.
+    #[inline]
+    pub fn send_encoded_frame(&mut self, route: Route, frame: WrittenFrame, buffer: &[u8]) -> Option<usize> {
+        let may_go = |bytes: &usize| *bytes <= self.limits.whole_frame_bytes && !self.is_queued(route);
+        let bytes = records::encoded_frame_bytes(frame).filter(may_go)?;
+        records::copy_encoded_frame(route, frame, buffer, bytes, &mut self.packet);
+        self.charge_frame(route, bytes);
+        Some(bytes)
+    }
+
+    #[inline]
+    fn charge_frame(&mut self, route: Route, bytes: usize) {
         self.charge(Cost { frame_units: units(bytes), ..Cost::default() });
         // Answers that share a frame's write must not fill their window. The later the frames are, the more each has.
         if let Some((_, count)) = self.last_run.take().filter(|(last, _)| *last == route) {

@@ -10,7 +10,7 @@ use crate::router::{Finished, Refusal, RouteHint, Router};
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
-use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, preload, schema};
+use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, preload, schema};
 use zonedb_protocol::CallName;
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
@@ -63,10 +63,9 @@ impl Connection {
         router.prefetch_route(self.calls.last_route);
     }
 
-    /// Announces a turn.
     #[inline]
-    pub fn prefetch_waiting_answers(&self) {
-        self.calls.answers.first().inspect(|answer| prefetch(*answer));
+    pub fn has_waiting_answers(&self) -> bool {
+        !self.calls.answers.is_empty()
     }
 
     /// The connection is closing.
@@ -277,7 +276,7 @@ impl Connection {
             // In a flood most answers are these, and a write for each would take the time that frames need. Other
             // refusals have a deadline (C8).
             Answer::Refused(why) => why.code == ErrorCode::Overloaded,
-            _ => self.pace.answers_wait,
+            _ => self.pace.rhythm.answers_wait,
         };
         if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
             self.calls.answers.push((number, answer));

@@ -11,17 +11,17 @@ use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Position, RowId, ShardId, rare};
-use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
+use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
 use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
 /// Turns come at least this often, so an empty frame goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
-const UPKEEP_EVERY: Duration = Duration::from_millis(400);
+pub const UPKEEP_EVERY: Duration = Duration::from_millis(400);
 /// Answers that wait for a frame go on waiting while its edge is full, until this long after the last frame. If they went
 /// alone, the edge would have as many writes as before, and postponing frames would never relieve it.
-const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
+pub const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 /// A stream passes the transactions that mean nothing to its client after this long. With the wait for an empty frame, that
 /// is within `RETENTION_SLACK`.
 const PASSED_AFTER: Duration = Duration::from_millis(1000);
@@ -48,19 +48,33 @@ pub const LONG_FRAME_BYTES: usize = 128 << 10;
 /// A turn makes no further frame after this much, since the socket may not take it.
 const BYTES_A_TURN: u64 = 16 << 10;
 
-pub struct Pace {
+/// What each turn notes for the next.
+#[derive(Clone, Copy)]
+pub struct Rhythm {
     /// When the client last got a frame, or was found to need no empty one.
-    beat: Moment,
-    next_upkeep: Moment,
+    pub beat: Moment,
+    /// The stream has moved on over changes that do not concern the client, and has not said so yet.
+    pub is_ahead_of_client: bool,
+    /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
+    pub answers_wait: bool,
+}
+
+impl Rhythm {
+    /// Whether a frame is due even if it is empty.
+    #[inline]
+    pub fn is_beat_due(&self, now: Moment) -> bool {
+        now >= self.beat + const { HEARTBEAT_EVERY.saturating_sub(HEARTBEAT_MARGIN) }
+    }
+}
+
+pub struct Pace {
+    pub rhythm: Rhythm,
+    pub next_upkeep: Moment,
     next_closing: Moment,
     /// See [`MIGRATION_REST`].
     rests_until: Moment,
     /// When its identity's rates will have earned the snapshots that it has asked for.
     pub snapshots_paid_at: Moment,
-    /// The stream has moved on over changes that do not concern the client, and has not said so yet.
-    is_ahead_of_client: bool,
-    /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
-    pub answers_wait: bool,
     /// From a snapshot or an obstacle until the client has caught up with what happened meanwhile.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
@@ -68,7 +82,7 @@ pub struct Pace {
     /// That shard, if the wait is for a row transfer that set out for it, or for its migration. The shard's progress then ends nothing.
     awaited_rows_in: Option<ShardId>,
     /// The zones that it last wanted to close their time.
-    unclosed: SmallVec<[ShardId; 4]>,
+    pub unclosed: SmallVec<[ShardId; 4]>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, FeedFilter>,
     /// When it may next search for an owner in that wait, and how often it has.
@@ -84,13 +98,11 @@ pub struct Pace {
 impl Pace {
     pub fn new(now: Moment) -> Self {
         Self {
-            beat: now,
+            rhythm: Rhythm { beat: now, is_ahead_of_client: false, answers_wait: false },
             next_upkeep: now + UPKEEP_EVERY,
             next_closing: now,
             rests_until: now,
             snapshots_paid_at: now,
-            is_ahead_of_client: false,
-            answers_wait: false,
             pins_history: false,
             waiting: None,
             awaited_rows_in: None,
@@ -101,6 +113,15 @@ impl Pace {
             is_catching_up: false,
             stalled: Vec::new(),
         }
+    }
+
+    /// Whether the stream is neither waiting for anything nor catching up.
+    pub fn is_plain(&self, now: Moment) -> bool {
+        !(self.pins_history || self.is_catching_up)
+            && self.waiting.is_none()
+            && self.obstructed_since.is_none()
+            && self.asked.is_empty()
+            && self.rests_until <= now
     }
 
     fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
@@ -143,12 +164,13 @@ impl Connection {
         calls_often: bool,
     ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
-            self.standing.note_served(cx.now, &cx.config);
+            self.standing.promptness.note_served(cx.now, &cx.config);
             return self.welcome_if_due(cx, services);
         }
         let frames = cx.metrics.frames;
         self.take_short_turn(cx, services)?;
-        self.pace.answers_wait = calls_often && (cx.metrics.frames > frames || self.standing.is_postponed);
+        self.pace.rhythm.answers_wait =
+            calls_often && (cx.metrics.frames > frames || self.standing.is_postponed);
         Ok(())
     }
 
@@ -181,9 +203,14 @@ impl Connection {
             self.state = State::Live;
         }
         if !self.state.wants_turn() {
-            self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config), false)?;
+            self.serve(
+                cx,
+                services,
+                cx.scheduler.budget(cx.now, &self.standing.promptness, &cx.config),
+                false,
+            )?;
         }
-        if !self.standing.is_postponed || cx.now - self.pace.beat > POSTPONED_ANSWERS_WAIT {
+        if !self.standing.is_postponed || cx.now - self.pace.rhythm.beat > POSTPONED_ANSWERS_WAIT {
             self.tell_answers(cx);
         }
         self.note_whether_served(cx, &services.feeds);
@@ -214,11 +241,11 @@ impl Connection {
     fn note_whether_served(&mut self, cx: &Context, feeds: &Feeds) {
         let lacks_only_snapshots = || self.stream.is_starting() && self.stream.oldest_unsent(feeds).is_none();
         if !self.is_owed_time() || lacks_only_snapshots() {
-            self.standing.note_served(cx.now, &cx.config);
+            self.standing.promptness.note_served(cx.now, &cx.config);
         }
     }
 
-    fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+    pub(super) fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.release_unfit(cx, services)?;
         if cx.now >= self.pace.next_upkeep {
             self.cut_if_late(cx, services)?;
@@ -247,24 +274,31 @@ impl Connection {
                 .extend((!std::mem::replace(&mut self.standing.is_postponed, true)).then_some(self.client));
             return Ok(());
         }
-        let is_beat_due = |pace: &Pace, now: Moment| now - pace.beat >= HEARTBEAT_EVERY - HEARTBEAT_MARGIN;
         // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
-        let is_owed =
-            is_beat_due(&self.pace, cx.now) && self.pace.is_ahead_of_client || self.pace.waiting.is_some();
+        let is_owed = self.pace.rhythm.is_beat_due(cx.now) && self.pace.rhythm.is_ahead_of_client
+            || self.pace.waiting.is_some();
         if is_owed || !self.stream.is_current(&services.feeds) {
             // The frames that follow one that was cut short find its rows in the cache, and share its packet.
             let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
-            while self.advance(cx, services, slice, is_beat_due(&self.pace, cx.now))? {
+            while self.advance(cx, services, slice, self.pace.rhythm.is_beat_due(cx.now))? {
                 if services.feeds.work.spent() >= slice / 2 || cx.metrics.frame_bytes >= full_at {
                     break;
                 }
                 self.state.take_turn();
             }
         }
-        if is_beat_due(&self.pace, cx.now) {
-            self.pace.beat = cx.now;
+        if self.pace.rhythm.is_beat_due(cx.now) {
+            self.pace.rhythm.beat = cx.now;
         }
-        if self.pace.beat == cx.now { self.hand_over(cx, services) } else { Ok(()) }
+        self.hand_over_after_frame(cx, services)
+    }
+
+    pub(super) fn hand_over_after_frame(
+        &self,
+        cx: &Context,
+        services: &mut Services,
+    ) -> Result<(), Farewell> {
+        if self.pace.rhythm.beat == cx.now { self.hand_over(cx, services) } else { Ok(()) }
     }
 
     /// Returns whether it has made a frame that was cut short, which the next can follow at once.
@@ -309,8 +343,7 @@ impl Connection {
             self.pace.awaited_rows_in = None;
         }
         self.pace.unclosed.clear();
-        let overdue = Moment(cx.now.0.saturating_sub(PASSED_AFTER.as_micros() as u64));
-        if let Some(closing) = self.stream.closing(&services.feeds, overdue) {
+        if let Some(closing) = self.stream.closing(&services.feeds, passed_before(cx.now)) {
             if cx.now >= self.pace.next_closing {
                 let rest = cx.scheduler.tick.rest_after_closing(closing.zones.len(), &cx.config);
                 self.pace.next_closing = cx.now + rest.min(CLOSING_REST_MAX);
@@ -336,7 +369,7 @@ impl Connection {
         Ok(is_cut_short && waiting_for.is_none() && !self.stream.is_starting())
     }
 
-    fn request<'a>(
+    pub(super) fn request<'a>(
         &self,
         cx: &'a Context,
         feeds: &'a Feeds,
@@ -392,7 +425,7 @@ impl Connection {
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().assured_retention() / 2;
         self.pace.obstructed_since = None;
-        self.pace.is_ahead_of_client = frame.is_none();
+        self.pace.rhythm.is_ahead_of_client = frame.is_none();
         if is_cut_short {
             self.state.want_turn();
         }
@@ -411,14 +444,16 @@ impl Connection {
         }
         let Some(mut frame) = frame else { return };
         self.handles.abbreviate(&mut frame, &mut cx.section_buffers);
-        self.pace.beat = cx.now;
+        self.pace.rhythm.beat = cx.now;
         self.steering.note_frame(&frame);
         let has_snapshot = frame.sections.iter().any(|section| section.fresh);
         self.pace.pins_history |= has_snapshot;
         if has_snapshot || anchors_travelled {
             self.note_whether_astray(cx);
         }
-        count(cx, &services.feeds.work, &frame, age);
+        let op_bytes = frame.sections.iter().map(|section| section.ops.0.len()).sum();
+        count_frame(cx, &services.feeds.work, op_bytes, frame.seal.len() + 4 * frame.frontier.len(), age);
+        cx.metrics.resets += u64::from(frame.reset.is_some());
         self.tell_answers(cx);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
     }
@@ -572,7 +607,7 @@ impl Connection {
         }
         self.pace.asked.iter().for_each(|(shard, feed_filter)| feeds.keep(now, *shard, *feed_filter));
         // A client that has read nothing for a whole retention will be reset, and needs those mirrors no more.
-        if self.pace.is_catching_up && now - self.pace.beat < feeds.world().retention {
+        if self.pace.is_catching_up && now - self.pace.rhythm.beat < feeds.world().retention {
             let round = (now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
             let revisited = self.stream.mirrors_to_revisit(feeds, round);
             revisited.into_iter().for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));
@@ -650,13 +685,18 @@ impl Connection {
     }
 }
 
-fn count(cx: &mut Context, work: &Work, frame: &Frame, age: Duration) {
+/// A transaction that was mirrored before this must be passed by now. See [`PASSED_AFTER`].
+pub fn passed_before(now: Moment) -> Moment {
+    Moment(now.0.saturating_sub(PASSED_AFTER.as_micros() as u64))
+}
+
+/// Counts a frame whose oldest transaction has this `age`.
+#[inline]
+pub fn count_frame(cx: &mut Context, work: &Work, op_bytes: usize, head_bytes: usize, age: Duration) {
     cx.metrics.frames += 1;
-    cx.scheduler.frames_with_changes += u32::from(!frame.sections.is_empty());
-    let bytes: usize = frame.sections.iter().map(|section| section.ops.0.len()).sum();
-    cx.metrics.frame_bytes += bytes as u64;
+    cx.scheduler.frames_with_changes += u32::from(op_bytes > 0);
+    cx.metrics.frame_bytes += op_bytes as u64;
     work.add(Step::Frame, 1);
-    work.add_bytes(bytes + frame.seal.len() + 4 * frame.frontier.len());
+    work.add_bytes(op_bytes + head_bytes);
     cx.metrics.frame_wait += age;
-    cx.metrics.resets += u64::from(frame.reset.is_some());
 }

@@ -65,7 +65,7 @@ impl Connection {
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
     pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         let is_late = self.is_late(cx, &services.feeds);
-        if !is_late && !self.standing.is_overdue(cx.now, &cx.config) {
+        if !is_late && !self.standing.promptness.is_overdue(cx.now, &cx.config) {
             return Ok(());
         }
         // A wait for an edge that may be dead is no sign of an overload. If that edge comes back, the wait still counts.
@@ -120,7 +120,8 @@ impl Connection {
         let waited = self.stream.oldest_unsent(feeds).map_or(Duration::ZERO, |mirrored| cx.now - mirrored);
         // A past that has just been fetched is older than its wait here.
         let behind = waited.max(backlog.span);
-        let waits_for_gateway = self.is_owed_time() || self.standing.is_overdue(cx.now, &cx.config);
+        let waits_for_gateway =
+            self.is_owed_time() || self.standing.promptness.is_overdue(cx.now, &cx.config);
         let Lateness { excused, phase, was_paused, .. } = &mut self.lateness;
         *was_paused &= waits_for_gateway;
         if !waits_for_gateway {

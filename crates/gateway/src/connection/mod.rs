@@ -5,25 +5,29 @@ mod calls;
 mod frames;
 mod greeting;
 mod lateness;
+mod parking;
 mod steering;
 mod subscriptions;
 mod unfit;
 
 pub use admission::is_attested;
 pub use calls::{answer_to, check_call, fit_call, inquire};
-pub use frames::LONG_FRAME_BYTES;
+pub use frames::{LONG_FRAME_BYTES, count_frame, passed_before};
 pub use greeting::EarlyBytes;
+pub use parking::{Parked, Seat};
 
 use crate::client_id::ClientId;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
-use crate::scheduler::{Standing, State};
+use crate::scheduler::{Standing, State, place_in_sweep};
 use smallvec::SmallVec;
 use std::mem::offset_of;
 use std::ops::Range;
 use zonedb_edge::Dismissal;
 use zonedb_format::request::{Ask, Presence};
-use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
+use zonedb_model::{
+    EdgeId, Frontier, GatewayId, Key, Moment, Point, RowId, SessionId, ShardId, TableId, Timestamp,
+};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
 use zonedb_views::stream::Stream;
 use zonedb_views::work::Step;
@@ -45,7 +49,7 @@ impl From<Error> for Farewell {
     }
 }
 
-/// A call reads the fields before `stream`, and a turn those before `number`. Only those are fetched for it.
+/// A call reads the fields before `stream`. Only those are fetched for it.
 #[repr(C)]
 pub struct Connection {
     pub session: SessionId,
@@ -69,7 +73,7 @@ pub struct Connection {
     steering: steering::Steering,
     pace: frames::Pace,
     stream: Stream,
-    pub handles: Handles,
+    handles: Handles,
     /// Which of its session's connections this is.
     pub number: u64,
     /// When that news was first sent.
@@ -87,8 +91,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// The part of a connection that a turn reads.
-    pub const TURN_BYTES: Range<usize> = 0..offset_of!(Self, number);
+    /// The part of a connection that has its waiting answers.
+    pub const ANSWER_BYTES: Range<usize> = 0..offset_of!(Self, edge);
 
     /// The parts that a call and its answer read.
     #[inline]
@@ -254,8 +258,29 @@ impl Connection {
         }
     }
 
-    pub fn stream(&self) -> &Stream {
-        &self.stream
+    /// Whether some subscription is waiting for its snapshot.
+    pub fn is_starting(&self) -> bool {
+        self.stream.is_starting()
+    }
+
+    /// The size of the frame that is being written, if there is one.
+    #[inline]
+    pub fn draft_bytes(&self) -> Option<usize> {
+        self.stream.draft_bytes()
+    }
+
+    /// Announces a seal.
+    #[inline]
+    pub fn prefetch_queries(&self) {
+        self.stream.prefetch_queries();
+    }
+
+    /// Settles its account, and returns its place in the sweep. A parked connection has its centre elsewhere.
+    pub fn survey(&mut self, cx: &mut Context, parked_at: Option<Point>) -> (u64, &mut Standing) {
+        self.standing.zone = self.zone();
+        cx.scheduler.settle(cx.now, &mut self.standing);
+        let (shards, centre) = (self.stream.frontier().shards(), parked_at.or_else(|| self.stream.centre()));
+        (place_in_sweep(shards, parked_at.is_some(), centre), &mut self.standing)
     }
 
     /// The zone that this client's own row is in, or else one that it watches.

@@ -68,6 +68,11 @@ impl Steering {
         }
     }
 
+    /// When the client is to be handed over, if it is. The outer `None` says that each turn must see to its steering.
+    pub fn next_hand_over(&self) -> Option<Option<Moment>> {
+        (!self.may_bounce && self.held.is_none()).then_some(self.due)
+    }
+
     /// A client that is waiting for its first snapshot gets empty frames, which do not count.
     pub fn note_frame(&mut self, frame: &Frame) {
         self.may_bounce &= frame.frontier.is_empty();

@@ -14,7 +14,7 @@ impl Gateway {
         let Some(services) = &self.services else { return };
         ids.clone().for_each(|id| self.clients.prefetch_caller(id));
         for id in ids {
-            self.clients.named(id).inspect(|connection| connection.prefetch_call(&services.router));
+            self.clients.peek_named(id).inspect(|connection| connection.prefetch_call(&services.router));
         }
     }
 

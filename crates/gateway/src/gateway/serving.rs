@@ -1,10 +1,11 @@
 //! Carries out the scheduler's tasks, and charges each connection for its work.
 
+use super::groups::Occasion;
 use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
 use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES};
 use crate::context::{Context, Services};
-use crate::scheduler::{Lane, Line, State, Task, place_in_sweep};
+use crate::scheduler::{Lane, Line, State, Task};
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 use zonedb_views::work::Step;
@@ -21,13 +22,16 @@ impl Gateway {
         // Answers may be waiting for their clients' turns.
         let news = feeds_version + self.cx.metrics.answers + self.cx.metrics.refusals;
         // The room that an edge has made goes to those who have waited for it.
-        for _ in 0..self.cx.config.lane_connections {
-            let Some(client) = self.cx.edges.next_overdue() else { break };
-            spent += self.with(client, Connection::on_room_at_edge);
+        if self.cx.edges.has_overdue() {
+            let (mut clients, most) = (std::mem::take(&mut self.lane), self.cx.config.lane_connections);
+            clients.extend(std::iter::from_fn(|| self.cx.edges.next_overdue()).take(most));
+            spent += self.serve_in_order(&clients, Occasion::RoomAtEdge, Duration::MAX).1;
+            clients.clear();
+            self.lane = clients;
         }
         for client in std::mem::take(&mut self.services.as_mut().expect("it has a map").feeds.woken) {
             self.with(client, |connection, _, _| {
-                if connection.stream().is_starting() {
+                if connection.is_starting() {
                     connection.state.want_turn();
                 }
                 Ok(())
@@ -61,18 +65,21 @@ impl Gateway {
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
     }
 
+    fn has_long_rounds(&self) -> bool {
+        self.cx.scheduler.round(self.cx.now)
+            > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
+    }
+
     /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers, and
     /// hands over those that belong elsewhere. Otherwise it touches no connection, since each would be a cache miss.
     ///
     /// Neighbours go on handing clients to a late gateway. If it passed them on only in their turns, it would gather the
     /// more of a moving crowd the later it was.
     pub(super) fn tend_between_turns(&mut self) {
-        let has_long_rounds = self.cx.scheduler.round(self.cx.now)
-            > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32;
         // The parts go by the clock, since a late gateway's upkeeps are late too.
         let due = (self.cx.now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
         let parts = (std::mem::replace(&mut self.tended_parts, due)..due).take(TENDED_PARTS);
-        if !has_long_rounds {
+        if !self.has_long_rounds() {
             return;
         }
         self.cx.edges.note_full(self.cx.now);
@@ -87,31 +94,39 @@ impl Gateway {
 
     fn serve_lane(&mut self, line: Line, lane: &Lane) -> Duration {
         self.services.as_mut().expect("it has a map").workbench.tidy(self.cx.now);
-        let mut spent = Step::Lookup.times(lane.places.len());
-        for place in lane.places.clone() {
-            if place > lane.places.start && spent > LANE_WORK_MAX {
-                self.cx.scheduler.put_back(self.cx.now, line, place);
-                break;
-            }
-            let queue = &mut self.services.as_mut().expect("it has a map").workbench.prefetches;
-            self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead), queue);
-            let client = self.cx.scheduler.client_at(line, place).expect("a lane is within its sweep");
-            spent += self.with(client, |connection, cx, services| {
-                connection.on_sweep(cx, services, line.is_fast_sweep())
-            });
-            if lane.is_surveyed {
-                let found = self.clients.get(client).map(|connection| {
-                    connection.standing.zone = connection.zone();
-                    self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
-                    (
-                        place_in_sweep(connection.standing.zone, connection.stream().centre()),
-                        &mut connection.standing,
-                    )
-                });
-                self.cx.scheduler.survey(self.cx.now, line, place, found);
+        let mut clients = std::mem::take(&mut self.lane);
+        clients.extend(self.cx.scheduler.clients_in(line, lane));
+        if self.has_long_rounds() {
+            // A stream is furthest behind just before its frame, and a group's visits come after that.
+            for &client in &clients {
+                if self.clients.parked(client).is_some() {
+                    self.with(client, Connection::cut_if_late);
+                }
             }
         }
-        spent
+        let occasion = Occasion::Sweep { calls_often: line.is_fast_sweep() };
+        let (served, spent) = self.serve_in_order(&clients, occasion, LANE_WORK_MAX);
+        if served < clients.len() {
+            self.cx.scheduler.put_back(self.cx.now, line, lane.places.start + served);
+        }
+        if lane.is_surveyed {
+            self.survey(line, lane.places.start, &clients[..served]);
+        }
+        clients.clear();
+        self.lane = clients;
+        spent + Step::Lookup.times(served)
+    }
+
+    /// Finds the next places in the sweep for the clients that have those from `first` on.
+    fn survey(&mut self, line: Line, first: usize, clients: &[ClientId]) {
+        for (index, &client) in clients.iter().enumerate() {
+            clients.get(index + 2).inspect(|it| self.clients.prefetch_for_call(it.slot));
+            let found = match self.clients.parked(client) {
+                Some(_) => self.clients.seat(client).map(|seat| seat.survey(&mut self.cx)),
+                None => self.clients.get(client).map(|connection| connection.survey(&mut self.cx, None)),
+            };
+            self.cx.scheduler.survey(self.cx.now, line, first + index, found);
+        }
     }
 
     fn serve_slice(&mut self, client: ClientId) -> Duration {
@@ -123,9 +138,7 @@ impl Gateway {
     fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
         let (connection, is_full) =
             (self.clients.get(client)?, self.draft_bytes > self.cx.config.draft_bytes);
-        if !is_full
-            || connection.stream().draft_bytes().is_none() && connection.state != State::AwaitsDraftRoom
-        {
+        if !is_full || connection.draft_bytes().is_none() && connection.state != State::AwaitsDraftRoom {
             return None;
         }
         rare!("gateway: the largest draft is finished first");
@@ -149,10 +162,20 @@ impl Gateway {
     }
 
     /// Works on one connection, and charges it for that. It is then closed if the work has failed, or queued if it wants
-    /// another turn. Returns the cost.
+    /// another turn. One that was parked is parked again if it can be. Returns the cost.
     pub(super) fn with(
         &mut self,
         client: ClientId,
+        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
+    ) -> Duration {
+        let was_parked = self.clients.parked(client).is_some();
+        self.with_then_park(client, was_parked, work)
+    }
+
+    pub(super) fn with_then_park(
+        &mut self,
+        client: ClientId,
+        may_park: bool,
         work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
     ) -> Duration {
         let (Some(connection), Some(services), cx) =
@@ -160,14 +183,13 @@ impl Gateway {
         else {
             return Duration::ZERO;
         };
-        let earlier = connection.stream().draft_bytes();
+        let earlier = connection.draft_bytes();
         let outcome = work(connection, cx, services);
         let cost = services.feeds.work.take();
-        cx.metrics.work_nanos += cost.time.as_nanos() as u64;
-        cx.scheduler.charge(cx.now, &mut connection.standing, cost);
+        cx.charge(&mut connection.standing, cost);
         // Only its first slice shows that a frame is long, and with large rows that slice alone takes megabytes.
         let has_become_long =
-            earlier < Some(LONG_FRAME_BYTES) && connection.stream().draft_bytes() >= Some(LONG_FRAME_BYTES);
+            earlier < Some(LONG_FRAME_BYTES) && connection.draft_bytes() >= Some(LONG_FRAME_BYTES);
         let has_long_rival = || self.drafts.values().any(|bytes| *bytes >= LONG_FRAME_BYTES);
         if has_become_long && self.draft_bytes > cx.config.draft_bytes && has_long_rival() {
             connection.discard_draft();
@@ -178,7 +200,10 @@ impl Gateway {
         if connection.state.wants_turn() {
             cx.scheduler.enqueue(cx.now, client, &mut connection.standing);
         }
-        let (id, draft) = (connection.id, connection.stream().draft_bytes());
+        let (id, draft) = (connection.id, connection.draft_bytes());
+        if may_park && let Some(parked) = connection.park(cx, services) {
+            self.clients.park(parked);
+        }
         if earlier.is_some() || draft.is_some() {
             self.note_draft(client, draft);
         }

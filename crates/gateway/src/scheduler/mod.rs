@@ -54,7 +54,7 @@ const ROOM_FOR_ANYONE: f64 = 0.5;
 /// An identity that takes this share of a core, as an ordinary player does, is refused at half of that.
 const USUAL_SHARE: f64 = 100e-6;
 /// Costs add up in a connection until they come to this, which spares most turns a look at the accounts.
-const UNBILLED_MAX: Duration = Duration::from_micros(200);
+pub const UNBILLED_MAX: Duration = Duration::from_micros(200);
 /// A longer turn was a pause, which says nothing of the machine's speed.
 const TURN_COUNTED_MAX: Duration = Duration::from_secs(1);
 
@@ -65,21 +65,27 @@ pub struct Standing {
     is_guest: bool,
     /// The zone that is charged beside the identity.
     pub zone: Option<ShardId>,
-    unbilled: Cost,
+    pub unbilled: Cost,
     /// Its identity was heavy when it was last charged.
     pub is_heavy: bool,
     /// It has a place in one of the queues.
     pub is_queued: bool,
     /// Its turn came while its edge's window was full, and it has a place among those who wait for room there.
     pub is_postponed: bool,
+    pub promptness: Promptness,
+    surveyed_at: Moment,
+    calls_since_survey: u32,
+}
+
+/// How promptly a connection gets its frames, and how many calls that allows it.
+#[derive(Clone, Copy, Default)]
+pub struct Promptness {
     /// When the gateway last owed it no work.
     served_at: Moment,
     /// The calls that its last frame has earned it.
     earned: f32,
     /// The calls that it has made beyond those that it has earned.
     calls_ahead: f32,
-    surveyed_at: Moment,
-    calls_since_survey: u32,
 }
 
 impl Standing {
@@ -90,7 +96,10 @@ impl Standing {
             f64::from(std::mem::take(&mut self.calls_since_survey)) / span.as_secs_f64()
         })
     }
+}
 
+impl Promptness {
+    #[inline]
     fn lateness(&self, now: Moment, config: &Config) -> Duration {
         now - (self.served_at + config.longest_tick)
     }
@@ -101,9 +110,12 @@ impl Standing {
     }
 
     /// Notes that the client is up to date, or waits for something other than the gateway's time.
+    #[inline]
     pub fn note_served(&mut self, now: Moment, config: &Config) {
-        let times_late = self.lateness(now, config).div_duration_f32(VERY_LATE_AFTER).max(1.0);
-        self.earned = CALLS_AHEAD_MAX / times_late.powi(3);
+        self.earned = CALLS_AHEAD_MAX;
+        if now > self.served_at + VERY_LATE_AFTER {
+            self.earned /= self.lateness(now, config).div_duration_f32(VERY_LATE_AFTER).max(1.0).powi(3);
+        }
         (self.served_at, self.calls_ahead) = (now, (self.calls_ahead - self.earned).max(0.0));
     }
 
@@ -267,7 +279,8 @@ impl Scheduler {
     /// Gives a new connection its place in a sweep.
     pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
         self.classes[usize::from(is_guest)].sweeps[0].push(client);
-        Standing { identity, is_guest, served_at: now, earned: 1.0, surveyed_at: now, ..Standing::default() }
+        let promptness = Promptness { served_at: now, earned: 1.0, calls_ahead: 0.0 };
+        Standing { identity, is_guest, promptness, surveyed_at: now, ..Standing::default() }
     }
 
     /// When some line next has work. `news` changes whenever a sweep may find something to send.
@@ -311,10 +324,9 @@ impl Scheduler {
         is_heavy
     }
 
-    /// Who has a place in a line's sweep.
-    #[inline]
-    pub fn client_at(&self, line: Line, place: usize) -> Option<ClientId> {
-        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].client_at(place)
+    /// Who has the places of a lane.
+    pub fn clients_in(&self, line: Line, lane: &Lane) -> impl Iterator<Item = ClientId> {
+        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].clients_in(lane)
     }
 
     /// Leaves the rest of a lane, from `place` on, for a later task.
@@ -337,7 +349,7 @@ impl Scheduler {
         if !std::mem::replace(&mut standing.is_queued, true) {
             let usage = self.identities.usage(now, standing.identity).share() / self.heavy_share;
             standing.is_heavy = usage > 1.0;
-            let since = if standing.is_heavy { now } else { standing.served_at };
+            let since = if standing.is_heavy { now } else { standing.promptness.served_at };
             let handicap = HANDICAP_A_DOUBLING * ((usage * 16.0) as u32).max(1).ilog2();
             let queues = &mut self.classes[usize::from(standing.is_guest)].queues;
             queues[usize::from(standing.is_heavy)].push(Reverse((since + handicap, client)));
@@ -395,8 +407,8 @@ impl Scheduler {
     /// client gets the time to finish in its lane. That makes rounds longer, and is done only while there are calls to
     /// refuse, which is what bounds them.
     #[inline]
-    pub fn budget(&self, now: Moment, standing: &Standing, config: &Config) -> Duration {
-        let lateness = standing.lateness(now, config);
+    pub fn budget(&self, now: Moment, promptness: &Promptness, config: &Config) -> Duration {
+        let lateness = promptness.lateness(now, config);
         if lateness.is_zero() || !self.has_many_calls(now) {
             return config.entitlement;
         }
@@ -409,7 +421,7 @@ impl Scheduler {
     /// Otherwise the clients that are prompt would keep most of the thread, and their calls would leave the rest ever
     /// further behind. Like a longer turn, this is done only while there are calls to refuse.
     pub fn is_starved_in_queue(&self, now: Moment, standing: &Standing, config: &Config) -> bool {
-        !standing.is_heavy && standing.is_overdue(now, config) && self.has_many_calls(now)
+        !standing.is_heavy && standing.promptness.is_overdue(now, config) && self.has_many_calls(now)
     }
 
     fn has_many_calls(&self, now: Moment) -> bool {
@@ -427,12 +439,12 @@ impl Scheduler {
             self.had_many_calls = Some(now);
         }
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
-        if is_shut || !standing.may_call(now, config) && self.has_many_calls(now) {
+        if is_shut || !standing.promptness.may_call(now, config) && self.has_many_calls(now) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
             return false;
         }
-        standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1.0);
+        standing.promptness.calls_ahead = CALLS_AHEAD_MAX.min(standing.promptness.calls_ahead + 1.0);
         true
     }
 

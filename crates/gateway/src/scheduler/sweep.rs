@@ -49,9 +49,8 @@ impl Sweep {
         self.order.push((NOWHERE, client));
     }
 
-    #[inline]
-    pub fn client_at(&self, place: usize) -> Option<ClientId> {
-        self.order.get(place).map(|(_, client)| *client)
+    pub fn clients_in(&self, lane: &Lane) -> impl Iterator<Item = ClientId> + use<'_> {
+        self.order[lane.places.clone()].iter().map(|(_, client)| *client)
     }
 
     /// When the next lane is due.
@@ -119,8 +118,15 @@ impl Sweep {
     }
 }
 
-/// Sorts by zone, and within it along a Hilbert curve through squares of 4 m.
-pub fn place_in_sweep(zone: Option<ShardId>, centre: Option<Point>) -> u64 {
-    let along = |at: Point| fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16);
-    zone.map_or(NOWHERE, |zone| u64::from(zone.0) << 32 | u64::from(centre.map_or(0, along)))
+/// Sorts by the shards that a stream reads, and then along a Hilbert curve through squares of 4 m. Those that are not parked
+/// come after those that are, since each would split a group.
+pub fn place_in_sweep(
+    mut shards: impl Iterator<Item = ShardId>,
+    is_parked: bool,
+    centre: Option<Point>,
+) -> u64 {
+    let Some(first) = shards.next() else { return NOWHERE };
+    let others = shards.fold(0u16, |hash, shard| hash.wrapping_mul(31).wrapping_add(shard.0 - first.0));
+    let along = centre.map_or(0, |at| fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16));
+    u64::from(first.0) << 48 | u64::from(others << 1 | u16::from(!is_parked)) << 32 | u64::from(along)
 }

@@ -501,10 +501,13 @@ fn those_who_have_been_away_catch_up_while_the_others_call_often() {
 
 #[test]
 fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_late() {
-    let mut crowd = Crowd::of(Kind::Guests);
-    let (_, guests_delay) = crowd.measure(600, 3, 42);
-    assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
-    assert!(crowd.bystanders_delay < guests_delay / 3, "{:?} {guests_delay:?}", crowd.bystanders_delay);
+    // It takes a slower machine to overload groups as much.
+    for (parks, slowness) in [(false, 42), (true, 52)] {
+        let mut crowd = Crowd::configured(Kind::Guests, |config| config.parks = parks);
+        let (_, guests_delay) = crowd.measure(600, 3, slowness);
+        assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
+        assert!(crowd.bystanders_delay < guests_delay / 3, "{:?} {guests_delay:?}", crowd.bystanders_delay);
+    }
 }
 
 #[test]

@@ -210,8 +210,17 @@ impl Rig {
     pub fn pass(
         &mut self,
         span: Duration,
-        mut serve: impl FnMut(&Ask) -> Result<Answer, Decline>,
+        serve: impl FnMut(&Ask) -> Result<Answer, Decline>,
     ) -> Vec<ServerMessage> {
+        self.pass_by_client(span, serve).into_iter().map(|(_, message)| message).collect()
+    }
+
+    /// The same, with whom each message is for.
+    pub fn pass_by_client(
+        &mut self,
+        span: Duration,
+        mut serve: impl FnMut(&Ask) -> Result<Answer, Decline>,
+    ) -> Vec<(ConnectionId, ServerMessage)> {
         let (end, mut told) = (self.now + span, Vec::new());
         while self.now < end {
             for effect in self.gateway.effects().collect::<Vec<_>>() {
@@ -251,12 +260,12 @@ impl Rig {
                     Effect::Send(Peer::Node(via), Message::Relay(relay)) => self.relays.push((via, relay)),
                     Effect::Attest(_, admission) => self.admission = Some(admission),
                     Effect::Standby(_, standby) => self.named_standbys.push(standby),
-                    Effect::Tell(_, message) => told.push(message),
-                    Effect::HandOver { to: Ok(to), .. } => {
-                        told.push(ServerMessage::Redirect { url: to.to_string() })
+                    Effect::Tell(id, message) => told.push((id, message)),
+                    Effect::HandOver { id, to: Ok(to), .. } => {
+                        told.push((id, ServerMessage::Redirect { url: to.to_string() }))
                     }
-                    Effect::HandOver { to: Err(why), .. } => {
-                        told.push(ServerMessage::Goodbye(why.into_error()))
+                    Effect::HandOver { id, to: Err(why), .. } => {
+                        told.push((id, ServerMessage::Goodbye(why.into_error())))
                     }
                     _ => {}
                 }

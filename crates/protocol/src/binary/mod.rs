@@ -3,10 +3,12 @@
 //! Each message has a full form, in `postcard`'s format, which the functions here read and write. The most common ones also have
 //! a short form, which says how they differ from the last of their kind. [`ClientCodec`] and [`ServerCodec`] keep that state.
 
+mod changes;
 mod client;
 mod deflated;
 mod server;
 
+pub use changes::{FrameHead, FrameWriter, WrittenFrame};
 pub use client::ClientCodec;
 pub use deflated::{DeflatedFrame, Deflater};
 pub use server::ServerCodec;

@@ -5,23 +5,25 @@
 //! connection names each row again, and so no token needs to hold a handle.
 
 use super::names::Names;
-use super::prepared::Prepared;
+use super::prepared::{PREPARED_BYTES, Prepared};
 use super::short::{Handle, POSITION_SPAN};
-use super::{At, NAMING_UPDATE, Op, Ops, SKIP};
+use super::{NAMING_UPDATE, Op, Ops, SKIP};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use zonedb_model::codec::{Malformed, put_varint};
-use zonedb_model::{ColumnSet, Frontier, Position, PrefetchQueue, ShardId};
+use zonedb_model::{ColumnSet, Frontier, Position, ShardId};
 
+const PACKED: &str = "this gateway has packed these ops";
 /// Short sections share buffers of this size, so that each needs no allocation of its own.
 const ARENA_BYTES: usize = 16 << 10;
 
 /// What a gateway has told one connection of handles.
+#[derive(Default)]
 pub struct Handles {
     is_enabled: bool,
-    /// Only those that have had an update.
-    results: SmallVec<[(SubscriptionId, Names); 2]>,
+    /// Only those that have had a section of changes.
+    results: SmallVec<[(SubscriptionId, Names); 3]>,
     /// That of the last frame.
     frontier: Frontier,
 }
@@ -55,8 +57,7 @@ impl Handles {
                 continue;
             }
             buffers.written.clear();
-            self.write(section.subscription, &section.ops.0, &mut buffers.written)
-                .expect("this gateway has packed these ops");
+            self.section(section.subscription).put_ops(&section.ops.0, &mut buffers.written);
             section.ops = buffers.finish(!section.ops.0.is_unique());
         }
         frame.ended.iter().for_each(|id| self.forget(*id));
@@ -68,65 +69,93 @@ impl Handles {
         self.results.iter().map(|(_, names)| names.held_bytes()).sum()
     }
 
-    /// Announces an `abbreviate`.
-    #[inline]
-    pub fn prefetch(&self, queue: &mut PrefetchQueue) {
-        self.results.iter().for_each(|(_, names)| names.prefetch(queue));
+    /// That of the last frame.
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    /// Announces some updates of a subscription's next section.
+    #[inline(always)]
+    pub fn prefetch<'u>(&self, id: SubscriptionId, updates: impl Iterator<Item = &'u [u8; PREPARED_BYTES]>) {
+        if let Some((_, names)) = self.results.iter().find(|(other, _)| *other == id) {
+            updates.for_each(|update| names.prefetch(Prepared::whole(update).name()));
+        }
+    }
+
+    /// Begins a section of changes. If it is not for `abbreviate`, call `note_positions` after the frame's last.
+    #[inline(always)]
+    pub fn section(&mut self, id: SubscriptionId) -> SectionWriter<'_> {
+        let names = self.is_enabled.then(|| {
+            let index = self.results.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
+                self.results.push((id, Names::new()));
+                self.results.len() - 1
+            });
+            &mut self.results[index].1
+        });
+        SectionWriter { names, cursors: Cursors::after(&self.frontier) }
+    }
+
+    /// Takes the end of a frame that has the shards of the last.
+    #[inline(always)]
+    pub fn note_positions(&mut self, positions: &[Position]) {
+        self.frontier.positions_mut().zip(positions).for_each(|(last, position)| *last = *position);
     }
 
     /// The subscription has lost its result.
     pub fn forget(&mut self, id: SubscriptionId) {
         self.results.retain(|(other, _)| *other != id);
     }
+}
 
-    fn write(&mut self, id: SubscriptionId, mut ops: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
-        let mut index = self.results.iter().position(|(other, _)| *other == id);
-        let mut cursors = Cursors::after(&self.frontier);
+/// Writes one section of changes as its client is sent it.
+pub struct SectionWriter<'h> {
+    /// `None` if the client takes no short forms.
+    names: Option<&'h mut Names>,
+    cursors: Cursors,
+}
+
+impl SectionWriter<'_> {
+    /// Appends any full and prepared ops.
+    #[inline(never)]
+    pub fn put_ops(&mut self, mut ops: &[u8], out: &mut Vec<u8>) {
         while !ops.is_empty() {
-            let Some(update) = Prepared::first(ops) else {
-                copy_full(&mut ops, index.map(|index| &mut self.results[index].1), &mut cursors, out)?;
-                continue;
-            };
-            if self.is_enabled {
-                let index = *index.get_or_insert_with(|| {
-                    self.results.push((id, Names::new()));
-                    self.results.len() - 1
-                });
-                ops = put_updates(ops, &mut self.results[index].1, &mut cursors, out)?;
-            } else {
-                let (op, rest) = update.to_op()?;
-                op.pack(ColumnSet::ALL, out);
-                ops = rest;
+            match Prepared::first(ops) {
+                Some(update) => {
+                    let least = self.cursors.of(update.at().shard);
+                    ops = put_update(update, self.names.as_deref_mut(), least, out)
+                }
+                None => copy_full(&mut ops, self.names.as_deref_mut(), &mut self.cursors, out).expect(PACKED),
             }
         }
-        Ok(())
+    }
+
+    /// Appends a prepared update, whose shard has this place in the last frame's frontier.
+    #[inline(always)]
+    pub fn put_update(&mut self, place: usize, update: &[u8; PREPARED_BYTES], out: &mut Vec<u8>) {
+        put_update(Prepared::whole(update), self.names.as_deref_mut(), &mut self.cursors.least[place].1, out);
     }
 }
 
-/// Writes the prepared updates at the front of `ops`. Returns the rest.
-///
-/// This loop runs for every change that is delivered, so it is kept apart from all that is rare.
-#[inline(never)]
-fn put_updates<'a>(
-    mut ops: &'a [u8],
-    names: &mut Names,
-    cursors: &mut Cursors,
+/// Returns the bytes that follow the update. It runs for every change that is delivered, so all that is rare is kept apart.
+#[inline(always)]
+fn put_update<'a>(
+    update: Prepared<'a>,
+    names: Option<&mut Names>,
+    least: &mut Position,
     out: &mut Vec<u8>,
-) -> Result<&'a [u8], Malformed> {
-    while let Some(update) = Prepared::first(ops) {
-        let At { shard, position } = update.at();
-        let gap = position.0.checked_sub(std::mem::replace(cursors.of(shard), position).0);
-        ops = match gap.filter(|_| names.has(update.name(), update.row())) {
-            Some(gap) => {
-                if gap >= POSITION_SPAN {
-                    put_skip(gap, out);
-                }
-                update.put_short(out)?
+) -> &'a [u8] {
+    let position = update.at().position;
+    let gap = position.0.checked_sub(std::mem::replace(least, position).0);
+    match gap.filter(|_| names.as_ref().is_some_and(|names| names.has(update.name(), update.row()))) {
+        Some(gap) => {
+            if gap >= POSITION_SPAN {
+                put_skip(gap, out);
             }
-            None => put_naming_update(update, names, out)?,
-        };
+            update.put_short(out)
+        }
+        None => put_full_update(update, names, out),
     }
-    Ok(ops)
+    .expect(PACKED)
 }
 
 #[cold]
@@ -135,16 +164,22 @@ fn put_skip(gap: u64, out: &mut Vec<u8>) {
     put_varint(gap / POSITION_SPAN, out);
 }
 
+/// The update names its row, if the client takes short forms.
 #[inline(never)]
-fn put_naming_update<'a>(
+fn put_full_update<'a>(
     update: Prepared<'a>,
-    names: &mut Names,
+    names: Option<&mut Names>,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
     let ((op, rest), [low, high, ..]) = (update.to_op()?, update.name().to_le_bytes());
-    names.insert(update.name(), update.row());
-    out.extend_from_slice(&[NAMING_UPDATE, low, high]);
-    op.pack_fields(ColumnSet::ALL, out);
+    match names {
+        Some(names) => {
+            names.insert(update.name(), update.row());
+            out.extend_from_slice(&[NAMING_UPDATE, low, high]);
+            op.pack_fields(ColumnSet::ALL, out);
+        }
+        None => op.pack(ColumnSet::ALL, out),
+    }
     Ok(rest)
 }
 
@@ -199,11 +234,9 @@ pub(super) struct Cursors {
 impl Cursors {
     #[inline]
     pub fn after(start: &Frontier) -> Self {
-        let mut cursors = Self { least: start.clone().into_entries(), hints: [0; 32] };
-        for (index, (shard, position)) in cursors.least.iter_mut().enumerate() {
-            (cursors.hints[Self::hash(*shard)], position.0) = (index as u8, position.0.saturating_add(1));
-        }
-        cursors
+        let mut least = start.clone().into_entries();
+        least.iter_mut().for_each(|(_, position)| position.0 = position.0.saturating_add(1));
+        Self { least, hints: [0; 32] }
     }
 
     #[inline(always)]
@@ -221,7 +254,7 @@ impl Cursors {
         }
     }
 
-    #[cold]
+    #[inline(never)]
     fn find(&mut self, shard: ShardId) -> &mut Position {
         let index = self.least.binary_search_by_key(&shard, |(other, _)| *other).unwrap_or_else(|index| {
             self.least.insert(index, (shard, Position(1)));

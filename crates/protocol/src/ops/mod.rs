@@ -10,7 +10,7 @@ mod prepared;
 mod short;
 
 pub use expander::Expander;
-pub use handles::{Handles, SectionBuffers};
+pub use handles::{Handles, SectionBuffers, SectionWriter};
 pub use prepared::{PREPARED_BYTES, prepare_update};
 pub use short::{Handle, HandleMap, Name, ShortUpdate, Unit};
 

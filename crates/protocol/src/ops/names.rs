@@ -3,7 +3,7 @@
 //! A connection's names have left the cache by its next frame. Unlike a library's map, this table can be fetched ahead.
 
 use super::short::{Handle, Name};
-use zonedb_model::PrefetchQueue;
+use zonedb_model::prefetch;
 
 const SLOTS_MIN: usize = 4;
 
@@ -45,9 +45,10 @@ impl Names {
         size_of_val(&*self.slots)
     }
 
-    #[inline]
-    pub fn prefetch(&self, queue: &mut PrefetchQueue) {
-        queue.push(&*self.slots);
+    /// Announces a `has`.
+    #[inline(always)]
+    pub fn prefetch(&self, name: u32) {
+        prefetch(&self.slots[Handle::from_low_bits(name.into()).spread() & (self.slots.len() - 1)].name);
     }
 
     /// Whether the handle stands for this row in this shard. The unit must be the same too, unless `name` has none.
@@ -67,7 +68,11 @@ impl Names {
     }
 
     /// Forgets the handle, if it stands for this row.
+    #[inline]
     pub fn remove(&mut self, handle: Handle, row: u64) {
+        if self.count == 0 {
+            return;
+        }
         let mut index = self.find(handle);
         if self.slots[index].is_empty() || self.slots[index].row != row {
             return;

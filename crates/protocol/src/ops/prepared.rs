@@ -64,6 +64,12 @@ impl<'a> Prepared<'a> {
         bytes.first_chunk().filter(|head| head[0] % 32 == TAG).map(|head| Self { head, bytes })
     }
 
+    /// For bytes that are known to be one.
+    #[inline(always)]
+    pub fn whole(head: &'a [u8; PREPARED_BYTES]) -> Self {
+        Self { head, bytes: head }
+    }
+
     /// See `Name::to_word`.
     #[inline(always)]
     pub fn name(self) -> u32 {

@@ -105,6 +105,8 @@ impl Metrics {
             ("gateway_answers_total", "Calls answered", core.answers),
             ("gateway_frames_total", "Frames made", core.frames),
             ("gateway_frame_bytes_total", "Their size", core.frame_bytes),
+            ("gateway_frames_in_groups_total", "Frames made together with neighbours'", core.frames_in_groups),
+            ("gateway_groups_total", "Turns of such groups", core.groups),
             ("gateway_holds_total", "Frames held back in one shard for another", core.holds),
             ("gateway_resumes_total", "Streams that went on from a token", core.resumes),
             ("gateway_resets_total", "Streams that were cut", core.resets),

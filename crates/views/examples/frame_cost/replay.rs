@@ -238,14 +238,6 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
             let making = timed(|| {
                 gateway.workbench.tidy(now);
                 for place in (number as usize * LANE..order.len()).take(LANE) {
-                    let ahead = |count: usize| order.get(place + count).map(|index| &clients[*index]);
-                    let queue = &mut gateway.workbench.prefetches;
-                    queue.restart();
-                    ahead(3).inspect(|client| queue.push(*client));
-                    ahead(2).inspect(|client| client.stream.prefetch_queries(queue));
-                    ahead(1).inspect(|client| client.stream.prefetch_selections(queue));
-                    ahead(1).inspect(|client| client.handles.prefetch(queue));
-                    queue.fetch_burst();
                     gateway.serve(&mut clients[order[place]]);
                 }
             });

@@ -145,7 +145,14 @@ impl Spot {
         Point { x: self.0 as i32, y: (self.0 >> 32) as i32 }
     }
 
-    pub(super) fn hash(self) -> u64 {
+    /// Whether it is with some owner.
+    #[inline(always)]
+    pub fn is_owner(self) -> bool {
+        (self.0 >> 63 == 1) & (self != Self::NOWHERE)
+    }
+
+    #[inline(always)]
+    pub fn hash(self) -> u64 {
         self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
@@ -502,6 +509,33 @@ impl History {
             inside: 0,
             lone: 0,
             failed: 0,
+        }
+    }
+
+    /// The number of the first change after `position`.
+    #[inline]
+    pub fn changes_until(&self, position: Position) -> usize {
+        self.boundary(position).events
+    }
+
+    /// Visits those of some changes that begin or end in `area` or with an owner, each with its number.
+    #[inline(always)]
+    pub fn visit_in_or_owned<'a>(
+        &'a self,
+        numbers: Range<usize>,
+        area: Rect,
+        mut visit: impl FnMut(usize, &'a Mark, &'a Event),
+    ) {
+        let mut hits = self.hits_among(numbers);
+        while let Some((block, wanted)) = hits.next_block() {
+            let first = (hits.rest.start - 1) / BLOCK * BLOCK;
+            let near = block.between([area.min, area.max].map(|corner| self.stripes.of(corner)));
+            for index in bits(wanted & (near | !block.placed)) {
+                let mark @ Mark { from, to, .. } = &block.marks[index];
+                if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner() {
+                    visit(first + index, mark, hits.event_at(index));
+                }
+            }
         }
     }
 

@@ -38,7 +38,7 @@ pub enum Clue<'a> {
 pub struct Block {
     tables: [u64; TABLES],
     /// The marks that both come from a position and go to one.
-    placed: u64,
+    pub placed: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
     /// Which marks have an old or a new value that passes a filter.

@@ -14,7 +14,7 @@ use zonedb_model::{Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Reset, Section, SubscriptionId};
 
 /// A frame spans at most this many times its limit on changes of all a shard's changes, whether they concern it or not.
-const STRIDE_TIMES_LIMIT: usize = 16;
+pub(super) const STRIDE_TIMES_LIMIT: usize = 16;
 /// Or this many times the shard's rows, if that is more. Reading the past at a frame's end costs in proportion to those.
 const STRIDE_TIMES_ROWS: usize = 4;
 
@@ -336,7 +336,6 @@ impl Stream {
             self.move_areas(request.mirrors.grid());
         }
         let sections = self.take_parts(draft, is_reshaped, workbench);
-        workbench.prefetches.fetch_burst();
         workbench.recycle(&mut draft.parts);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.

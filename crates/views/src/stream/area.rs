@@ -1,7 +1,7 @@
 //! Rows by where they are: in a rectangle, within a radius, or the nearest K of those.
 
 use super::cut::Cut;
-use crate::mirror::{Filter, Found, Mirror};
+use crate::mirror::{Filter, Found, Mark, Mirror};
 use crate::plan::{Scope, Selection};
 use crate::ring::{Ring, distance};
 use crate::work::Step;
@@ -99,6 +99,19 @@ impl Region {
         // A spot that is no point lies outside the world, and so outside the bounds.
         let distance = centre.distance_squared(point);
         self.bounds.contains(point) & ((distance < squared) | ((distance == squared) & (id <= last)))
+    }
+
+    /// If a move crosses neither this region's edge nor the base's, and is not of the K-th row: whether it is within both.
+    #[inline(always)]
+    pub fn side_of_short_move(&self, base: &Self, mark: &Mark) -> Option<bool> {
+        let (id, from, to) = (mark.id, mark.from.point(), mark.to.point());
+        let is_within = self.covers(id, from);
+        let is_short = (from.y | to.y) >= 0
+            && self.covers(id, to) == is_within
+            && base.covers(id, from) == is_within
+            && base.covers(id, to) == is_within
+            && self.reach().is_none_or(|(_, last)| last != id);
+        is_short.then_some(is_within)
     }
 }
 

@@ -6,7 +6,7 @@
 use super::area::Reach;
 use super::binding::{Binding, Target};
 use super::nearest::Rim;
-use super::section::{Change, Side};
+use super::section::Change;
 use crate::mirror::Kind;
 use crate::plan::Selection;
 use zonedb_model::Grid;
@@ -53,24 +53,18 @@ impl Band {
     /// Takes one transaction's changes. After `None` the band is of no further use.
     #[inline]
     pub fn apply(&mut self, selection: &Selection, target: &Target, changes: &[Change]) -> Option<()> {
-        for Change { event, old, new, .. } in changes.iter().filter(|change| change.event.kind != Kind::Emit)
-        {
-            match self {
-                Self::Nearest(rim) => {
-                    let point =
-                        |side: &Option<Side>| Some(side.as_ref()?.value.spot.point()).filter(|it| it.y >= 0);
-                    rim.shift(event.id, point(old), point(new))?
-                }
-                Self::Ordered(ranks) => {
-                    let [old, new] = [old, new].map(|side| {
-                        let value = &side.as_ref()?.value;
-                        value.rank.as_deref().filter(|_| target.covers(selection, value.id, value.spot))
-                    });
-                    if old != new {
-                        old.map_or(Some(()), |old| ranks.remove(old))?;
-                        new.map_or(Some(()), |new| ranks.add(new))?;
-                    }
-                }
+        let ranks = match self {
+            Self::Nearest(rim) => return rim.apply(changes),
+            Self::Ordered(ranks) => ranks,
+        };
+        for Change { old, new, .. } in changes.iter().filter(|change| change.event.kind != Kind::Emit) {
+            let [old, new] = [old, new].map(|side| {
+                let value = &side.as_ref()?.value;
+                value.rank.as_deref().filter(|_| target.covers(selection, value.id, value.spot))
+            });
+            if old != new {
+                old.map_or(Some(()), |old| ranks.remove(old))?;
+                new.map_or(Some(()), |new| ranks.add(new))?;
             }
         }
         Some(())

@@ -29,6 +29,30 @@ impl Closing {
             heads().filter(|(_, head)| *head < time.min(stamp)).map(|(zone, _)| zone).collect();
         (!zones.is_empty()).then_some(Self { stamp, zones })
     }
+
+    /// See [`Stream::closing`]. The client has been `answered` so far.
+    pub(super) fn to_pass(
+        mirrors: &dyn Mirrors,
+        frontier: &Frontier,
+        answered: &Frontier,
+        overdue: Moment,
+    ) -> Option<Self> {
+        if frontier.len() < 2 {
+            return None;
+        }
+        let times = zones_of(mirrors, frontier).filter_map(|(mirror, position)| {
+            let (history, head) = (&mirror.history, mirror.head());
+            if mirror.lull_since(position).is_some()
+                || history.mirrored_after(position)? < overdue
+                || mirror.has_raised_dependencies_after(position)
+                || answered.get(mirror.shard).is_some_and(|it| position < it && it <= head)
+            {
+                return Some(mirror.head_stamp());
+            }
+            history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?)
+        });
+        Self::of(mirrors, frontier, times.max()?)
+    }
 }
 
 /// The mirrored zones of a frontier, each with its position there.
@@ -45,21 +69,7 @@ impl Stream {
     /// What it lacks to pass all that its mirrors have. A transaction that means nothing to the client is worth no
     /// closing unless it was mirrored before `overdue`, since the client's token must then be kept within the retention.
     pub fn closing(&self, mirrors: &dyn Mirrors, overdue: Moment) -> Option<Closing> {
-        if self.frontier.len() < 2 {
-            return None;
-        }
-        let times = zones_of(mirrors, &self.frontier).filter_map(|(mirror, position)| {
-            let (history, head) = (&mirror.history, mirror.head());
-            if mirror.lull_since(position).is_some()
-                || history.mirrored_after(position)? < overdue
-                || mirror.has_raised_dependencies_after(position)
-                || self.answered.get(mirror.shard).is_some_and(|it| position < it && it <= head)
-            {
-                return Some(mirror.head_stamp());
-            }
-            history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?)
-        });
-        Closing::of(mirrors, &self.frontier, times.max()?)
+        Closing::to_pass(mirrors, &self.frontier, &self.answered, overdue)
     }
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.

@@ -183,7 +183,8 @@ impl<'a> Cut<'a> {
         mirror.transits_of(position, row).find(|transit| self.awaits(source, transit))
     }
 
-    fn awaits(&self, source: ShardId, transit: &Transit) -> bool {
+    /// Whether a row that has left `source` is on its way to a shard of the cut, and not there yet.
+    pub fn awaits(&self, source: ShardId, transit: &Transit) -> bool {
         self.work.add(Step::Change, 1);
         self.get(transit.to).is_some_and(|(to, position)| !to.has_received_at(position, source, transit.seq))
     }

@@ -172,7 +172,6 @@ impl Draft {
             draft.findings.mirrors =
                 stream.wants(&draft.start, mirrors.grid()).filter(|it| !mirrors.has(it)).collect();
         }
-        workbench.prefetches.fetch_burst();
         let keeps_shards =
             !terms.with_snapshots && !stream.may_shrink && draft.start.len() == draft.end.len();
         if keeps_shards && draft.findings.mirrors.is_empty() {
@@ -202,9 +201,7 @@ impl Draft {
         (self.is_steady, self.findings.anchors_rest) = (true, steady.anchors_rest());
         self.anchors = steady.anchors(stream);
         for query in queries {
-            let is_concerned = steady.concerns(query);
-            query.concerned.set((query.concerned.get() << 1 | u8::from(is_concerned)) & 0b111);
-            if !is_concerned {
+            if !steady.concerns(query) {
                 continue;
             }
             self.has_stepped |= steady.has_steps(query);
@@ -217,7 +214,6 @@ impl Draft {
                 room -= out.bytes.len();
                 self.parts.push(Part::written(query, out.changes, workbench.take_ops()));
             }
-            workbench.prefetches.fetch_burst();
         }
     }
 
@@ -311,7 +307,6 @@ impl Draft {
             }
             let reader =
                 &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
-            workbench.prefetches.fetch_burst();
             room += part.bytes();
             let known = (reader.findings.mirrors.len(), reader.findings.rows.len());
             let result = part.walk(stream.query(part.id), reader, room, workbench);

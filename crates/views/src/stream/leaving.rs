@@ -16,7 +16,7 @@ use zonedb_model::{Frontier, Grid, Place, ShardId, rare};
 use zonedb_protocol::Frame;
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
-const TRANSITS_MAX: usize = 16;
+pub(super) const TRANSITS_MAX: usize = 16;
 
 impl Stream {
     /// Works out which shards are entangled at the frontier.

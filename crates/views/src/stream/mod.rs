@@ -12,6 +12,8 @@
 //!    written in one pass.
 //! 3. `resolution` decides which shards stay in the frontier.
 //! 4. `scan` writes the rows that enter and leave each result, and the snapshots.
+//!
+//! Nearly all frames need no draft, and are made for many neighbours at once by a [`group`].
 
 mod advance;
 mod area;
@@ -23,6 +25,7 @@ mod crowds;
 mod cut;
 mod draft;
 mod follow;
+pub mod group;
 mod leaving;
 mod locate;
 mod merge;
@@ -69,7 +72,7 @@ use starting::Turn;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::{FastSet, Frontier, Key, Position, PrefetchQueue, RowId, SessionId, ShardId};
+use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -149,8 +152,6 @@ pub struct Query {
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
     bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
-    /// A bit for each of the last three frames that may have changed its result. If one has, so may the next.
-    concerned: Cell<u8>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
     /// Until then too: the stream's round when it was started.
@@ -165,18 +166,10 @@ impl Query {
             plan,
             bindings,
             bands: SmallVec::new(),
-            concerned: Cell::new(1),
             answered: None,
             round: 0,
             turn: Turn::Waiting,
         }
-    }
-
-    #[inline]
-    fn prefetch(&self, queue: &mut PrefetchQueue) {
-        queue.push(&self.plan.selections[..]);
-        queue.push(&self.bindings[..]);
-        self.bands.iter().for_each(|band| band.set(band.take().inspect(|band| queue.push(&**band))));
     }
 
     fn anchors(&self) -> impl Iterator<Item = RowId> {
@@ -235,13 +228,10 @@ impl Stream {
         self.starting.queries.iter().chain(&self.behind_reset).map(|query| &query.subscription)
     }
 
+    /// Announces a seal.
     #[inline]
-    pub fn prefetch_queries(&self, queue: &mut PrefetchQueue) {
-        queue.push(&self.live[..]);
-    }
-
-    pub fn prefetch_selections(&self, queue: &mut PrefetchQueue) {
-        self.live.iter().filter(|query| query.concerned.get() != 0).for_each(|query| query.prefetch(queue));
+    pub fn prefetch_queries(&self) {
+        prefetch(&self.live[..]);
     }
 
     /// The parts of a stream that an answer reads, by their offsets.

@@ -2,6 +2,8 @@
 
 use super::area::{Reach, Region, search, top_strip};
 use super::cut::Cut;
+use super::section::{Change, Side};
+use crate::mirror::Kind;
 use crate::plan::Selection;
 use crate::ring::{Ring, distance};
 use std::ops::RangeInclusive;
@@ -177,6 +179,14 @@ impl Rim {
             _ => self.rows.sort_unstable_by_key(key),
         }
         Some(())
+    }
+
+    /// Takes one transaction's changes. After `None` the rim is of no more use.
+    #[inline]
+    pub fn apply(&mut self, changes: &[Change]) -> Option<()> {
+        let point = |side: &Option<Side>| Some(side.as_ref()?.value.spot.point()).filter(|it| it.y >= 0);
+        let mut moves = changes.iter().filter(|change| change.event.kind != Kind::Emit);
+        moves.try_for_each(|Change { event, old, new, .. }| self.shift(event.id, point(old), point(new)))
     }
 
     /// Takes a row's move. A side is `None` if the selection cannot have it there. After `None` the rim is of no more use.

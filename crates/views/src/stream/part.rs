@@ -129,7 +129,6 @@ impl Part {
             } else {
                 walk.run(cx)?
             }
-            workbench.prefetches.fetch_burst();
             *next += 1;
         }
         if out.bytes.len() > room {

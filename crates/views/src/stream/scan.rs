@@ -20,12 +20,13 @@ use crate::ring::Ring;
 use crate::work::Step;
 use smallvec::{SmallVec, smallvec};
 use std::ops::ControlFlow;
+use std::time::Duration;
 use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
 /// After a short step few rows enter or leave, and testing the others is cheap, so a strip may have this many times more.
-pub const THIN_RING_TIMES: usize = 4;
+const THIN_RING_TIMES: usize = 4;
 
 /// A frame's end. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
@@ -281,7 +282,7 @@ impl<'a> Entering<'a> {
 }
 
 /// `rows` are all that may be in only one of the two regions.
-fn read_rim(
+pub fn read_rim(
     [old, new]: [Region; 2],
     rows: impl Iterator<Item = (RowId, Point)>,
     cuts: Cuts,
@@ -301,7 +302,27 @@ fn read_rim(
     }
 }
 
-pub fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
+/// Whether the rows that enter and leave as a circle moves can be read in one turn, with this budget.
+pub fn fits_in_turn(
+    selection: &Selection,
+    [old, new]: [Region; 2],
+    cut: &Cut,
+    grid: &Grid,
+    budget: Duration,
+) -> bool {
+    let both = old.bounds.joined(new.bounds);
+    let times = if old.edge().joined(new.edge()).is_thin(THIN_RING_TIMES) { THIN_RING_TIMES } else { 1 };
+    top_strip(selection, both, times * Step::Lookup.within(budget), cut, grid) == both
+}
+
+/// Writes those rows at the end of a frame that keeps its shards, and settles all exceptions.
+pub fn read_step([old, new]: [Region; 2], cut: &Cut, grid: &Grid, section: &mut Section) {
+    let cuts = Cuts { before: cut, after: cut, is_reshaped: false, grid };
+    read_strip([old, new], Pass::Both, old.bounds.joined(new.bounds), cuts, section);
+    section.settle(&new.into(), usize::MAX);
+}
+
+fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
     let (selection, Cuts { before, after, .. }) = (section.selection, cuts);
     let mut entering = Entering::default();
     let within = |region: Region| move |point| region.covers(RowId::default(), point) & strip.contains(point);

@@ -222,10 +222,16 @@ impl<'s> Section<'s> {
     #[inline]
     pub fn transaction(&mut self, time: Time, changes: &[Change], bindings: Bindings) {
         let start = self.out.bytes.len();
-        changes.iter().for_each(|change| self.change(change, bindings));
+        self.changes(changes, bindings);
         if self.out.bytes.len() > start {
             self.out.runs.push((time, start));
         }
+    }
+
+    /// The same, for an output that is never sorted.
+    #[inline]
+    pub fn changes(&mut self, changes: &[Change], bindings: Bindings) {
+        changes.iter().for_each(|change| self.change(change, bindings));
     }
 
     #[inline]

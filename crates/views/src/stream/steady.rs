@@ -4,13 +4,13 @@
 //! own changes. Nearly all frames are. A selection that keeps no last row then has bindings that follow from its centre's
 //! steps alone. So one pass over its changes is enough, and the same `Section` and scan as a walk's judge them.
 
-use super::area::{Region, top_strip};
+use super::area::Region;
 use super::binding::{Binding, Target};
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts};
 use super::merge::Merge;
 use super::reader::Time;
-use super::scan::{Cuts, Pass, THIN_RING_TIMES, read_strip};
+use super::scan::{fits_in_turn, read_step};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::{Query, Request, Stream};
 use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Spot};
@@ -227,28 +227,11 @@ impl<'c, 'a> Steady<'c, 'a> {
     }
 
     /// Writes the rows that enter and leave an area that has moved, unless that may take more than a turn.
-    fn close(&self, [old, new]: [Region; 2], section: &mut Section) -> Option<()> {
+    fn close(&self, regions: [Region; 2], section: &mut Section) -> Option<()> {
         rare!("gateway: a view steps without a walk");
-        let (end, grid, both) = (self.end, self.request.mirrors.grid(), old.bounds.joined(new.bounds));
-        let times = if old.edge().joined(new.edge()).is_thin(THIN_RING_TIMES) { THIN_RING_TIMES } else { 1 };
-        if top_strip(
-            section.selection,
-            both,
-            times * Step::Lookup.within(self.request.longest_budget),
-            end,
-            grid,
-        ) != both
-        {
-            return None;
-        }
-        read_strip(
-            [old, new],
-            Pass::Both,
-            both,
-            Cuts { before: end, after: end, is_reshaped: false, grid },
-            section,
-        );
-        section.settle(&new.into(), usize::MAX).then_some(())
+        let grid = self.request.mirrors.grid();
+        fits_in_turn(section.selection, regions, self.end, grid, self.request.longest_budget)
+            .then(|| read_step(regions, self.end, grid, section))
     }
 }
 

@@ -210,7 +210,7 @@ fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid
 impl Stream {
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
-    pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
+    pub fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
         let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
         let (grid, mut renewed) = (mirrors.grid(), None::<Horizons>);
         let (mut is_certain, mut has_passed) = (true, false);

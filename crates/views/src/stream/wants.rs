@@ -13,6 +13,9 @@ use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
 use zonedb_model::{Frontier, Grid, Position, Rect, RowId, ShardId};
 
+/// A zone is mirrored once a moving view is within this part of a zone of it.
+pub const LOOKAHEADS_A_ZONE: i32 = 16;
+
 impl Stream {
     /// Each shard of its frontier, with its position and the feed filter that it needs there.
     pub fn reads(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
@@ -66,7 +69,7 @@ impl Stream {
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let areas = self.bindings().filter_map(|(selection, binding)| {
             let ((_, radius), (centre, _)) = selection.walks_with().zip(binding.target.region().circle)?;
-            Some(Rect::around(centre, radius + grid.zone_mm / 16))
+            Some(Rect::around(centre, radius + grid.zone_mm / LOOKAHEADS_A_ZONE))
         });
         areas.flat_map(|area| grid.shards_in(area))
     }

@@ -7,15 +7,13 @@ use super::walk::Walk;
 use crate::plan::{Plan, Projection};
 use bytes::{Bytes, BytesMut};
 use std::sync::Arc;
-use zonedb_model::{FastMap, Moment, PrefetchQueue};
+use zonedb_model::{FastMap, Moment};
 
 const SHELF_BYTES: usize = 128 << 10;
 const SPARE_LISTS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Workbench {
-    /// The memory of the next turns. Each stage of a frame fetches some of it.
-    pub prefetches: PrefetchQueue,
     /// By the low byte of its hash: the projection that a query has last gone live with.
     projections: FastMap<u8, Arc<Projection>>,
     /// The buffers of the last section, for the next.

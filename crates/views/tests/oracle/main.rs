@@ -8,6 +8,7 @@ mod definition;
 mod feeds;
 mod host;
 mod judge;
+mod neighbours;
 mod play;
 mod queries;
 #[allow(dead_code)]

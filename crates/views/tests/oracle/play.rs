@@ -7,13 +7,16 @@ use crate::world::{GRID, KEYS, SHARDS, World};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
+use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 use zonedb_checker::{Detail, Transcript};
 use zonedb_format::request::Ask;
 use zonedb_format::{Message, request};
 use zonedb_gateway::ConnectionId;
 use zonedb_model::*;
-use zonedb_protocol::{ClientMessage, Frame, Hello, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{
+    ClientMessage, Expander, Features, Frame, Hello, ServerMessage, Subscription, SubscriptionId, Token,
+};
 use zonedb_script::Sources;
 
 const QUERIES: usize = 10;
@@ -49,9 +52,8 @@ impl Received {
     }
 }
 
-pub struct Play {
-    pub world: World,
-    pub queries: Vec<Vec<Select>>,
+/// One client, and all that it has been told.
+pub struct Client {
     /// By id, from 1.
     pub subscriptions: Vec<Subscription>,
     pub wanted: Vec<SubscriptionId>,
@@ -60,13 +62,87 @@ pub struct Play {
     /// The shards of each `Stalled` that has come.
     pub stalls: Vec<Vec<ShardId>>,
     pub transcript: Transcript,
-    random: SmallRng,
-    rig: Rig,
-    connection: ConnectionId,
-    feeds: Feeds,
-    /// Frames that have none of the client's shards are for a stranger.
-    has_stranger: bool,
+    caller: u64,
+    pub connection: ConnectionId,
+    /// It is set if the client takes short forms.
+    pub expander: Option<Expander>,
+    /// Which of the game's queries it chooses among.
+    pub repertoire: Range<usize>,
+}
+
+impl Client {
+    /// Its connections' ids follow `connection`.
+    pub fn new(caller: u64, connection: ConnectionId, repertoire: Range<usize>) -> Self {
+        Self {
+            transcript: Transcript::new(Key(caller), SessionId(caller), Detail::Everything),
+            subscriptions: Vec::new(),
+            wanted: Vec::new(),
+            frames: Vec::new(),
+            stalls: Vec::new(),
+            held: Held { token: no_token(), seen: Frontier::default(), given: Frontier::default() },
+            expander: None,
+            caller,
+            connection,
+            repertoire,
+        }
+    }
+
+    fn receive(&mut self, now: Moment, message: ServerMessage) {
+        self.transcript.received(now, &message);
+        let mut frame = match message {
+            ServerMessage::Frame(frame) => frame,
+            ServerMessage::Welcome(_) | ServerMessage::Heartbeat => return,
+            ServerMessage::Stalled(shards) => return self.stalls.push(shards),
+            other => panic!("the client was told {other:?}"),
+        };
+        self.expander.iter_mut().for_each(|expander| expander.expand(&mut frame));
+        let before = self.held.clone();
+        let Held { token, seen, given } = &mut self.held;
+        if before.has_lied() && frame.reset.is_some() {
+            seen.retain(|shard| !token.frontier.contains(shard));
+        }
+        let started = frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription.0 as usize);
+        token.subscriptions.extend(started.map(|id| self.subscriptions[id - 1].clone()));
+        token.subscriptions.retain(|it| !frame.ended.contains(&it.id));
+        token.subscriptions.sort_by_key(|it| it.id);
+        token.subscriptions.dedup();
+        let mut seal = token.seal.to_vec();
+        frame.update_seal(&mut seal);
+        (token.frontier, token.seal) = (frame.frontier.clone(), seal.into());
+        given.clone_from(&frame.frontier);
+        frame
+            .frontier
+            .iter()
+            .chain(frame.left.iter())
+            .for_each(|(shard, position)| seen.raise(shard, position));
+        self.frames.push(Received { before, frame });
+    }
+}
+
+/// A play stands for its `present` client too.
+pub struct Play {
+    pub world: World,
+    pub queries: Vec<Vec<Select>>,
+    pub clients: Vec<Client>,
+    pub present: usize,
+    pub random: SmallRng,
+    pub rig: Rig,
+    pub feeds: Feeds,
     pub is_lagging: [bool; SHARDS],
+}
+
+impl Deref for Play {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.clients[self.present]
+    }
+}
+
+impl DerefMut for Play {
+    fn deref_mut(&mut self) -> &mut Client {
+        &mut self.clients[self.present]
+    }
 }
 
 fn no_token() -> Token {
@@ -138,16 +214,10 @@ impl Play {
         let world = World::new(&game, &mut random);
         Self {
             rig: gateway(&world, &mut random),
-            transcript: Transcript::new(Key(CALLER), SessionId(CALLER), Detail::Everything),
-            connection: ConnectionId(0),
+            clients: vec![Client::new(CALLER, ConnectionId(0), 0..queries.len())],
+            present: 0,
             is_lagging: [false; SHARDS],
-            subscriptions: Vec::new(),
-            wanted: Vec::new(),
-            frames: Vec::new(),
-            stalls: Vec::new(),
-            held: Held { token: no_token(), seen: Frontier::default(), given: Frontier::default() },
             feeds: Feeds::default(),
-            has_stranger: false,
             world,
             queries,
             random,
@@ -166,22 +236,22 @@ impl Play {
     }
 
     /// Makes up to `most` steps. The world's clock is the gateway's, so it may run ahead by a few microseconds.
-    fn stir(&mut self, most: usize) {
+    pub fn stir(&mut self, most: usize) {
         for _ in 0..self.random.random_range(0..=most) {
             self.world.now.0 += self.random.random_range(0..3);
             self.world.step(&mut self.random);
         }
     }
 
-    fn pass(&mut self, milliseconds: u64) {
+    pub fn pass(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
-            let told = self.rig.pass(Duration::from_millis(1), |ask| match ask {
+            let told = self.rig.pass_by_client(Duration::from_millis(1), |ask| match ask {
                 Ask::Locate(row) => self.world.locate(*row),
                 Ask::Head(shard) | Ask::Close(shard, _) => self.world.ask(*shard, None, ask.clone()),
                 other => panic!("the gateway asked for {other:?}"),
             });
             self.world.now = self.world.now.max(self.rig.now);
-            told.into_iter().for_each(|message| self.receive(message));
+            told.into_iter().for_each(|(to, message)| self.deliver(to, message));
             self.rig.feed_requests.drain(..).for_each(|request| self.feeds.on_request(&self.world, request));
             self.feeds.catch_up(&self.world);
             for (queue, _) in self.feeds.queues.iter_mut().zip(self.is_lagging).filter(|(_, lags)| !lags) {
@@ -196,53 +266,24 @@ impl Play {
         self.pass(SETTLES_WITHIN);
     }
 
-    fn receive(&mut self, message: ServerMessage) {
-        let is_ours = match &message {
-            ServerMessage::Frame(frame) => {
-                frame.frontier.shards().any(|it| self.held.token.frontier.contains(it))
-            }
-            other => !matches!(other, ServerMessage::Welcome(_)),
-        };
-        if self.has_stranger && !is_ours {
-            return;
+    /// Gives a message to its client, unless that is a stranger.
+    pub fn deliver(&mut self, to: ConnectionId, message: ServerMessage) {
+        if let Some(client) = self.clients.iter_mut().find(|client| client.connection == to) {
+            client.receive(self.rig.now, message);
         }
-        self.transcript.received(self.rig.now, &message);
-        let frame = match message {
-            ServerMessage::Frame(frame) => frame,
-            ServerMessage::Welcome(_) | ServerMessage::Heartbeat => return,
-            ServerMessage::Stalled(shards) => return self.stalls.push(shards),
-            other => panic!("the client was told {other:?}"),
-        };
-        let before = self.held.clone();
-        let Held { token, seen, given } = &mut self.held;
-        if before.has_lied() && frame.reset.is_some() {
-            seen.retain(|shard| !token.frontier.contains(shard));
-        }
-        let started = frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription.0 as usize);
-        token.subscriptions.extend(started.map(|id| self.subscriptions[id - 1].clone()));
-        token.subscriptions.retain(|it| !frame.ended.contains(&it.id));
-        token.subscriptions.sort_by_key(|it| it.id);
-        token.subscriptions.dedup();
-        let mut seal = token.seal.to_vec();
-        frame.update_seal(&mut seal);
-        (token.frontier, token.seal) = (frame.frontier.clone(), seal.into());
-        given.clone_from(&frame.frontier);
-        frame
-            .frontier
-            .iter()
-            .chain(frame.left.iter())
-            .for_each(|(shard, position)| seen.raise(shard, position));
-        self.frames.push(Received { before, frame });
     }
 
     fn send(&mut self, message: ClientMessage) {
-        self.transcript.sent(self.rig.now, &message);
-        self.rig.gateway.on_client(self.rig.now, self.connection, message);
+        let (now, connection) = (self.rig.now, self.connection);
+        self.transcript.sent(now, &message);
+        self.rig.gateway.on_client(now, connection, message);
     }
 
     pub fn subscribe(&mut self) {
-        let (id, index) =
-            (self.subscriptions.len() as u32 + 1, self.random.random_range(0..self.queries.len()));
+        let (id, index) = (
+            self.subscriptions.len() as u32 + 1,
+            self.random.random_range(self.clients[self.present].repertoire.clone()),
+        );
         let subscription =
             Subscription { id: SubscriptionId(id), query: format!("q{index}"), args: Cells::default() };
         self.wanted.push(subscription.id);
@@ -250,9 +291,10 @@ impl Play {
         self.send(ClientMessage::Subscribe(subscription));
     }
 
-    fn unsubscribe(&mut self) {
+    pub fn unsubscribe(&mut self) {
         if self.wanted.len() > 1 {
-            let id = self.wanted.remove(self.random.random_range(0..self.wanted.len()));
+            let wanted = &mut self.clients[self.present].wanted;
+            let id = wanted.remove(self.random.random_range(0..wanted.len()));
             self.send(ClientMessage::Unsubscribe(id));
         }
     }
@@ -267,11 +309,12 @@ impl Play {
         if self.random.random_bool(0.5) {
             (self.rig, self.feeds) = (gateway(&self.world, &mut self.random), Feeds::default());
         }
-        let earlier = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2));
-        if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != self.held.token.frontier) {
-            self.held = earlier.before.clone();
+        let client = &mut self.clients[self.present];
+        let earlier = client.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2));
+        if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != client.held.token.frontier) {
+            client.held = earlier.before.clone();
         }
-        if lies && let Some((shard, position)) = self.held.token.frontier.iter().choose(&mut self.random) {
+        if lies && let Some((shard, position)) = client.held.token.frontier.iter().choose(&mut self.random) {
             let claimed = Position(position.0.saturating_add_signed(self.random.random_range(-2..12)));
             let claimed = claimed.min(self.world.heads().get(shard).unwrap());
             self.held.token.frontier.set(shard, claimed);
@@ -285,22 +328,21 @@ impl Play {
     }
 
     pub fn leave(&mut self) {
-        self.rig.gateway.on_disconnect(self.rig.now, self.connection);
+        let connection = self.connection;
+        self.rig.gateway.on_disconnect(self.rig.now, connection);
         // The rig would hand on what the gateway had yet to tell the old connection.
         self.rig.pass(Duration::from_millis(1), |_| Err(request::Decline::NotArrived));
     }
 
-    /// Another player watches a query for a while. It must touch none of the client's shards.
+    /// Another player watches a query for a while.
     pub fn let_a_stranger_watch(&mut self, stranger: Key, query: &str) {
         let connection = self.rig.connect_as(ConnectionId(stranger.0), stranger.0, stranger.0, Some(1));
         let subscription =
             Subscription { id: SubscriptionId(1), query: query.into(), args: Cells::default() };
         self.rig.gateway.on_client(self.rig.now, connection, ClientMessage::Subscribe(subscription));
-        self.has_stranger = true;
         self.settle();
         self.rig.gateway.on_disconnect(self.rig.now, connection);
         self.pass(1);
-        self.has_stranger = false;
     }
 
     /// Replaces the gateway with one that has the usual budgets, on which a short absence takes one frame.
@@ -311,17 +353,21 @@ impl Play {
 
     pub fn connect(&mut self) {
         if self.held.token.subscriptions.is_empty() {
-            (self.held.token, self.held.given) = (no_token(), Frontier::default());
+            let held = &mut self.held;
+            (held.token, held.given) = (no_token(), Frontier::default());
         }
         let Held { token, seen: mut floors, .. } = self.held.clone();
         floors.retain(|shard| !token.frontier.contains(shard));
         let had = Vec::from_iter(token.subscriptions.iter().map(|it| it.id));
         let token = (!had.is_empty()).then_some(token);
         (self.rig.token, self.rig.floors) = (token.clone(), floors.clone());
-        (self.connection.0, self.rig.connection) = (self.connection.0 + 1, self.connection.0 + 1);
-        self.rig.connect_as(self.connection, CALLER, CALLER, Some(1));
+        self.connection.0 += 1;
+        let (id, caller, now) = (self.connection, self.caller, self.rig.now);
+        let features = if self.expander.is_some() { Features::SHORT_FORMS } else { Features::default() };
+        (self.rig.connection, self.rig.features) = (id.0, features);
+        self.rig.connect_as(id, caller, caller, Some(1));
         let (credential, answered, known) = Default::default();
-        let (session, connection) = (SessionId(CALLER), self.connection.0);
+        let (session, connection) = (SessionId(caller), id.0);
         let hello = Hello {
             credential,
             session,
@@ -331,9 +377,9 @@ impl Play {
             floors,
             answered,
             token,
-            features: Default::default(),
+            features,
         };
-        self.transcript.sent(self.rig.now, &ClientMessage::Hello(Box::new(hello)));
+        self.transcript.sent(now, &ClientMessage::Hello(Box::new(hello)));
         for subscription in self.subscriptions.clone() {
             match (had.contains(&subscription.id), self.wanted.contains(&subscription.id)) {
                 (true, false) => self.send(ClientMessage::Unsubscribe(subscription.id)),

@@ -70,6 +70,32 @@ pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
     vec![Select { tables: vec!["player", "thing"], scope, secret_below, order, count }]
 }
 
+/// What a client of that crowd may ask for around one row. Groups can serve any mix of these that has an area.
+pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
+    let select = |tables: &[&'static str], scope, order, random: &mut SmallRng| {
+        let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..30));
+        Select { tables: tables.to_vec(), scope, secret_below, order, count }
+    };
+    let area = |tables, order, random: &mut SmallRng| {
+        let radius_mm = *[3_000, 8_000, 15_000, 30_000, 100_000, 560_000].choose(random).unwrap();
+        select(tables, Scope::Around(Centre::Row(table, key), radius_mm), order, random)
+    };
+    let (own, nearest) = (Keys(vec![key], &[]), Some(Order::Nearest));
+    let mut belongings = vec![select(&[table], Scope::Keys(own.clone()), None, random)];
+    if table == "player" {
+        belongings.push(select(&["thing", "whisper"], Scope::OwnedBy(table, own), None, random));
+    }
+    vec![
+        vec![area(&["player", "thing", "shout"], None, random)],
+        vec![area(&["guild"], None, random)],
+        vec![area(&["player", "thing"], nearest, random)],
+        vec![area(&["thing"], nearest, random)],
+        vec![area(&["player"], nearest, random), area(&["thing", "shout"], None, random)],
+        belongings,
+        vec![select(&["ware"], Scope::All, None, random)],
+    ]
+}
+
 impl Select {
     fn new(random: &mut SmallRng) -> Self {
         let mut key = || random.random_range(1..=KEYS);

@@ -99,7 +99,8 @@ impl Play {
 
     /// The client comes back with a floor at a zone's head, as if it had seen that zone since its token.
     fn return_with_floor_of(&mut self, zone: ShardId) {
-        self.held.seen.raise(zone, self.world.heads().get(zone).unwrap());
+        let head = self.world.heads().get(zone).unwrap();
+        self.held.seen.raise(zone, head);
         self.connect();
     }
 

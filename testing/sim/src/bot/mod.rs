@@ -339,7 +339,8 @@ fn query(scenario: &Scenario, dice: &mut Dice) -> (&'static str, Cells) {
         Some(kinds).filter(|_| dice.chance(0.2)),
         dice.chance(0.15).then(|| Value::Float(dice.roll(30.0..100.0))),
     ];
-    let (name, args) = match dice.roll(0..10) {
+    let kind = if scenario.has_groups { dice.pick(&[0, 0, 0, 6]) } else { dice.roll(0..10) };
+    let (name, args) = match kind {
         0..4 => {
             let nearest = dice.chance(0.4).then(|| Value::Int(dice.roll(1..8)));
             ("view", [Some(Value::Float(dice.pick(&[5.0, 20.0, 40.0, 90.0]))), nearest])

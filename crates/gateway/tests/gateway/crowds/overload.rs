@@ -74,20 +74,23 @@ fn a_client_takes_no_costly_backlog_to_the_gateway_of_its_region() {
 
 #[test]
 fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
-    let mut crowd = Crowd::new();
-    crowd.step_every = Duration::from_secs(1_000_000);
-    crowd.add_gateway();
-    crowd.play(Duration::from_secs(3), 1);
-    let sheds = |_| {
-        crowd.watch(1, 100, 1000);
-        !crowd.handed_over.is_empty()
-    };
-    assert!((0..10).any(sheds));
-    assert!(!crowd.admits_newcomer(false));
-    crowd.watch(40, 100, 1000);
-    assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(Dismissal::Overloaded)));
-    let kept = crowd.rig.gateway.metrics().connections;
-    assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
+    // It takes a slower machine to overload groups as much.
+    for (parks, slowness) in [(false, 1000), (true, 1250)] {
+        let mut crowd = Crowd::configured(Kind::Walkers, |config| config.parks = parks);
+        crowd.step_every = Duration::from_secs(1_000_000);
+        crowd.add_gateway();
+        crowd.play(Duration::from_secs(3), 1);
+        let sheds = |_| {
+            crowd.watch(1, 100, slowness);
+            !crowd.handed_over.is_empty()
+        };
+        assert!((0..10).any(sheds));
+        assert!(!crowd.admits_newcomer(false));
+        crowd.watch(40, 100, slowness);
+        assert!(crowd.handed_over.iter().all(|(_, to)| *to == Err(Dismissal::Overloaded)));
+        let kept = crowd.rig.gateway.metrics().connections;
+        assert!(kept > PLAYERS / 10 && crowd.admits_newcomer(false), "{kept} were kept");
+    }
 }
 
 /// Each shed client stayed where it landed, and opened mirrors of its own there.

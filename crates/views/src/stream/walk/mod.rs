@@ -267,15 +267,8 @@ impl Walk {
         let (Target::Area(base), Target::Area(region)) = (&self.base.target, &self.binding.target) else {
             return None;
         };
-        let is_within = region.covers(id, from);
-        if (from.y | to.y) < 0
-            || region.covers(id, to) != is_within
-            || base.covers(id, from) != is_within
-            || base.covers(id, to) != is_within
-            || region.reach().is_some_and(|(_, last)| last == id)
-            || self.exceptions.contains(id)
-            || !self.joined.is_empty()
-        {
+        let is_within = region.side_of_short_move(base, mark)?;
+        if self.exceptions.contains(id) || !self.joined.is_empty() {
             return None;
         }
         if let Some(Band::Nearest(rim)) = self.band.as_deref_mut()

@@ -1,0 +1,202 @@
+//! A connection whose frames a [group](zonedb_views::stream::group) makes.
+//!
+//! Its usual turns then touch only its [`Parked`] record, and its stream's positions and its handles are there. Calls and
+//! answers reach the connection through a [`Seat`]. [`Clients`](crate::clients::Clients) unparks it for any other use.
+//! About once a second it has a *visit*, in which it is unparked for a new seal or for its upkeep, and is parked again.
+
+use super::frames::{POSTPONED_ANSWERS_WAIT, Rhythm, UPKEEP_EVERY};
+use super::{Connection, Farewell};
+use crate::client_id::ClientId;
+use crate::context::{Context, Services};
+use crate::effects::ConnectionId;
+use crate::router::Finished;
+use crate::scheduler::{Promptness, Standing, State, UNBILLED_MAX};
+use std::mem::offset_of;
+use std::time::Duration;
+use zonedb_model::usage::Cost;
+use zonedb_model::{EdgeId, Moment, Point, ShardId, preload};
+use zonedb_protocol::{Call, ClientMessage, Frame, ServerMessage};
+use zonedb_views::stream::group::Member;
+
+/// While nothing calls for a connection's upkeep, that may come this much later. So it shares the visit for a new seal.
+const UPKEEP_SLACK: Duration = Duration::from_millis(850);
+/// A view that has moved by this part of a zone calls for it, since it may have other zones ahead.
+const MOVES_A_ZONE: i32 = 64;
+
+/// All that a parked connection's turn needs. A call reads only the first cache line.
+#[repr(C, align(64))]
+pub struct Parked {
+    pub client: ClientId,
+    pub promptness: Promptness,
+    pub rhythm: Rhythm,
+    /// When its next visit is due at the latest.
+    visit_due: Moment,
+    /// Whether the connection has answers that wait for its turn.
+    pub has_answers: bool,
+    pub is_postponed: bool,
+    pub is_guest: bool,
+    pub id: ConnectionId,
+    pub edge: EdgeId,
+    next_upkeep: Moment,
+    /// Where its centre was at its last upkeep or later.
+    parked_at: Point,
+    pub unbilled: Cost,
+    pub member: Member,
+}
+
+impl Parked {
+    /// Announces a call or an answer.
+    #[inline(always)]
+    pub fn prefetch_for_call(&self) {
+        const { assert!(offset_of!(Self, id) <= 64) };
+        preload(&self.client.slot);
+    }
+
+    /// `is_troubled` says whether some zone of its group is late.
+    #[inline]
+    pub fn is_due_for_visit(&self, cx: &Context, is_troubled: bool) -> bool {
+        let has_moved = || {
+            let far = cx.map().world.grid.zone_mm / MOVES_A_ZONE;
+            self.parked_at.distance_squared(self.member.centre()) > (far as u64).pow(2)
+        };
+        cx.now >= self.visit_due
+            || self.unbilled.time >= UNBILLED_MAX
+            || cx.now >= self.next_upkeep
+                && (is_troubled || self.next_upkeep <= cx.routes_changed_at + UPKEEP_EVERY || has_moved())
+    }
+
+    /// Whether its answers should go now, although it has had no frame.
+    #[inline]
+    pub fn has_answers_due(&self, now: Moment) -> bool {
+        self.has_answers && (!self.is_postponed || now - self.rhythm.beat > POSTPONED_ANSWERS_WAIT)
+    }
+}
+
+/// A parked connection, for the few uses that do not need its stream's positions.
+pub struct Seat<'c> {
+    connection: &'c mut Connection,
+    parked: &'c mut Parked,
+}
+
+impl<'c> Seat<'c> {
+    #[inline(always)]
+    pub fn new(connection: &'c mut Connection, parked: &'c mut Parked) -> Self {
+        Self { connection, parked }
+    }
+
+    /// On `Err` the connection is to be closed.
+    #[inline]
+    pub fn on_call(self, cx: &mut Context, services: &mut Services, call: Call) -> Result<(), Farewell> {
+        self.lend(cx, services, |it, cx, services| {
+            Ok(it.on_message(cx, services, ClientMessage::Call(call))?)
+        })
+    }
+
+    /// Takes the end of a call.
+    #[inline]
+    pub fn on_answer(self, cx: &mut Context, services: &mut Services, finished: Finished) {
+        assert!(finished.is_call(), "other requests need the stream");
+        let Self { connection, parked } = self;
+        let outcome =
+            Seat { connection, parked }.lend(cx, services, |it, cx, _| it.on_finished(cx, finished));
+        assert!(outcome.is_ok(), "no answer closes a connection");
+        parked.member.note_answers(&connection.stream);
+    }
+
+    #[inline(always)]
+    fn lend(
+        self,
+        cx: &mut Context,
+        services: &mut Services,
+        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
+    ) -> Result<(), Farewell> {
+        let Self { connection, parked } = self;
+        (connection.standing.promptness, connection.pace.rhythm) = (parked.promptness, parked.rhythm);
+        let outcome = work(connection, cx, services);
+        cx.charge(&mut connection.standing, services.feeds.work.take());
+        (parked.promptness, parked.has_answers) =
+            (connection.standing.promptness, connection.has_waiting_answers());
+        if connection.unfit.is_some() || connection.standing.is_heavy {
+            parked.visit_due = cx.now;
+        }
+        outcome
+    }
+
+    #[inline]
+    pub fn tell_answers(self, cx: &mut Context) {
+        self.parked.has_answers = false;
+        self.connection.tell_answers(cx);
+    }
+
+    /// See [`Connection::survey`].
+    pub fn survey(self, cx: &mut Context) -> (u64, &'c mut Standing) {
+        let Self { connection, parked } = self;
+        connection.standing.unbilled += std::mem::take(&mut parked.unbilled);
+        let found = connection.survey(cx, Some(parked.member.centre()));
+        if found.1.is_heavy {
+            parked.visit_due = cx.now;
+        }
+        found
+    }
+}
+
+impl Connection {
+    /// Leaves its turns to groups, if they need nothing but its stream.
+    pub fn park(&mut self, cx: &Context, services: &mut Services) -> Option<Parked> {
+        let is_plain = cx.config.parks
+            && self.state == State::Live
+            && self.is_welcomed()
+            && self.unfit.is_none()
+            && !self.standing.is_heavy
+            && self.pace.is_plain(cx.now);
+        let hand_over_due = self.steering.next_hand_over().filter(|_| is_plain)?;
+        let member = self.stream.park(&mut self.handles, &services.feeds, &mut services.groups)?;
+        let next_upkeep = self.pace.next_upkeep;
+        let visit_due = match hand_over_due {
+            Some(due) => due.min(next_upkeep),
+            None if self.is_stalled() => next_upkeep,
+            None => next_upkeep + UPKEEP_SLACK,
+        };
+        Some(Parked {
+            client: self.client,
+            promptness: self.standing.promptness,
+            rhythm: self.pace.rhythm,
+            visit_due,
+            has_answers: self.has_waiting_answers(),
+            is_postponed: self.standing.is_postponed,
+            is_guest: self.is_guest,
+            id: self.id,
+            edge: self.edge,
+            next_upkeep,
+            parked_at: member.centre(),
+            unbilled: Cost::default(),
+            member,
+        })
+    }
+
+    pub fn unpark(&mut self, Parked { promptness, rhythm, is_postponed, unbilled, member, .. }: Parked) {
+        (self.standing.promptness, self.standing.is_postponed) = (promptness, is_postponed);
+        self.standing.unbilled += unbilled;
+        (self.pace.rhythm, self.handles) = (rhythm, self.stream.unpark(member));
+    }
+
+    /// Ends a turn in a group that waits for the `unclosed` zones. It seals and sends the turn's frame, unless that has
+    /// gone already. On `Err` the connection is to be closed.
+    pub fn on_visit(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        frame: Option<Frame>,
+        unclosed: &[ShardId],
+    ) -> Result<(), Farewell> {
+        if let Some(frame) = frame {
+            let request = self.request(cx, &services.feeds, cx.config.slice, false);
+            let seal = self.stream.seal(&request, &mut services.workbench);
+            self.tell_answers(cx);
+            cx.effects.tell(self.id, ServerMessage::Frame(Frame { seal, ..frame }));
+        }
+        self.pace.unclosed = unclosed.iter().copied().collect();
+        self.keep_house(cx, services)?;
+        self.hand_over_after_frame(cx, services)
+    }
+}

@@ -1,0 +1,308 @@
+//! Gives turns to clients in order, and serves each run of parked neighbours as one group.
+
+use super::Gateway;
+use crate::client_id::ClientId;
+use crate::clients::Clients;
+use crate::connection::{Connection, Parked, count_frame, passed_before};
+use crate::context::{Context, Services};
+use crate::effects::Effect;
+use crate::feeds::Feeds;
+use std::time::Duration;
+use zonedb_format::FeedFilter;
+use zonedb_model::usage::Cost;
+use zonedb_model::{Moment, rare};
+use zonedb_protocol::binary::WrittenFrame;
+use zonedb_views::stream::Closing;
+use zonedb_views::stream::group::{Advance, Group, Roster};
+use zonedb_views::work::Step;
+use zonedb_views::{Mirrors, Want};
+
+/// A record is fetched this many turns ahead.
+const FETCHED_AHEAD: usize = 4;
+
+/// Why clients are getting their turns.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    Sweep {
+        calls_often: bool,
+    },
+    /// They missed their last while their edge's window was full.
+    RoomAtEdge,
+}
+
+/// What is left to do for the present group. The memory is used again for the next.
+#[derive(Default)]
+pub struct Agenda {
+    /// Its members, each with its place among the clients that are being served.
+    members: Vec<(usize, ClientId)>,
+    advanced: Vec<(ClientId, Advance)>,
+    /// Those whose frames are on their way, after their answers.
+    frames: Vec<(ClientId, Option<Effect>)>,
+    /// Those that are due for a visit, each with its frame if that needs a seal.
+    visits: Vec<(ClientId, Option<WrittenFrame>)>,
+    refused: Vec<ClientId>,
+}
+
+impl Gateway {
+    /// Serves at least one of the clients, and goes on for about `most` work. Returns how many it has served, and the cost.
+    pub(super) fn serve_in_order(
+        &mut self,
+        clients: &[ClientId],
+        occasion: Occasion,
+        most: Duration,
+    ) -> (usize, Duration) {
+        let (mut served, mut spent) = (0, Duration::ZERO);
+        clients.iter().take(FETCHED_AHEAD).for_each(|client| self.clients.prefetch_turn(*client));
+        while let Some(&client) = clients.get(served).filter(|_| spent <= most) {
+            let (count, cost) = match self.clients.parked(client) {
+                Some(_) => self.serve_group(&clients[served..], occasion, most - spent),
+                None => (1, self.serve_alone(client, occasion)),
+            };
+            (served, spent) = (served + count, spent + cost);
+        }
+        (served, spent)
+    }
+
+    /// Only a connection whose frame has fitted in its turn here is parked, so a costly one does not waste a group's time too.
+    fn serve_alone(&mut self, client: ClientId, occasion: Occasion) -> Duration {
+        self.with_then_park(client, true, |connection, cx, services| match occasion {
+            Occasion::Sweep { calls_often } => connection.on_sweep(cx, services, calls_often),
+            Occasion::RoomAtEdge => Connection::on_room_at_edge(connection, cx, services),
+        })
+    }
+
+    /// Serves those at the front of `run` that are parked and read the same shards, or else unparks them.
+    #[inline(never)]
+    fn serve_group(&mut self, run: &[ClientId], occasion: Occasion, most: Duration) -> (usize, Duration) {
+        let Self { cx, clients, services, agenda, .. } = self;
+        let Services { feeds, groups, .. } = services.as_mut().expect("it has a map");
+        let (roster, mut served) = agenda.enrol(cx, clients, run, occasion);
+        let (mut spent, mut closing) = (Duration::ZERO, None);
+        if let Some(roster) = roster {
+            let is_troubled = roster.shards().any(|it| feeds.is_late(it) || feeds.is_lagging(cx.now, it));
+            let is_guest = clients.parked(agenda.members[0].1).expect("it is enrolled").is_guest;
+            let limits = cx.config.limits_of(is_guest).of_views();
+            if let Some(mut group) = groups.begin(&roster, feeds, limits) {
+                let stopped_at = agenda.advance(cx, clients, feeds, &mut group, most);
+                served = stopped_at.unwrap_or(served);
+                spent = agenda.write(cx, clients, feeds, &group, occasion, is_troubled);
+                closing = group.closing(passed_before(cx.now));
+                cx.metrics.groups += 1;
+                if agenda.members.len() >= 8 {
+                    rare!("gateway: a group has eight members or more");
+                }
+            } else {
+                rare!("gateway: a whole group leaves its frames to its streams");
+                agenda.members.iter().for_each(|(_, client)| _ = clients.get(*client));
+                served = agenda.members[0].0;
+            }
+            keep_mirrors(cx.now, feeds, &roster, closing.as_ref());
+            let cost = feeds.work.take();
+            cx.metrics.work_nanos += cost.time.as_nanos() as u64;
+            cx.scheduler.charge_zone(cx.now, roster.shards().next().expect("it has a zone"), cost);
+            spent += cost.total();
+        }
+        agenda.send(cx, clients);
+        (served, spent + self.serve_the_rest(occasion, closing))
+    }
+
+    /// Does what takes members' connections.
+    fn serve_the_rest(&mut self, occasion: Occasion, closing: Option<Closing>) -> Duration {
+        let (mut spent, unclosed) = (Duration::ZERO, closing.map(|it| it.zones).unwrap_or_default());
+        let mut visits = std::mem::take(&mut self.agenda.visits);
+        visits.iter().for_each(|(client, _)| self.clients.prefetch_queries(*client));
+        for (client, frame) in visits.drain(..) {
+            let frame = frame.map(|frame| frame.decode(&self.cx.frames));
+            spent += self.with(client, |it, cx, services| it.on_visit(cx, services, frame, &unclosed));
+        }
+        self.agenda.visits = visits;
+        while let Some(client) = self.agenda.refused.pop() {
+            spent += self.serve_alone(client, occasion);
+        }
+        spent
+    }
+}
+
+/// A group keeps the mirrors that its members read or will soon, since their own upkeep is rare.
+fn keep_mirrors(now: Moment, feeds: &mut Feeds, roster: &Roster, closing: Option<&Closing>) {
+    for shard in roster.zones_around(feeds.grid()) {
+        if feeds.has_asked_for(&Want { shard, since: None, feed_filter: FeedFilter::ALL }) {
+            feeds.keep(now, shard, FeedFilter::ALL);
+        }
+    }
+    let requests = closing.map_or(0, |closing| feeds.want_closing(now, closing));
+    feeds.work.add(Step::Message, requests);
+}
+
+impl Agenda {
+    /// Lists the members of the group at the front of `run`, and returns how many clients that passes. Those whose edges
+    /// have no room stay parked, and wait for it.
+    #[inline]
+    fn enrol(
+        &mut self,
+        cx: &mut Context,
+        clients: &mut Clients,
+        run: &[ClientId],
+        occasion: Occasion,
+    ) -> (Option<Roster>, usize) {
+        let (mut roster, may_wait) = (None::<Roster>, cx.edges.is_any_congested());
+        self.members.clear();
+        for (place, &client) in run.iter().enumerate() {
+            run.get(place + FETCHED_AHEAD).inspect(|client| clients.prefetch_turn(**client));
+            let Some(parked) = clients.parked(client) else { return (roster, place) };
+            if let Some(waiting) =
+                may_wait.then(|| cx.edges.waiting_list(parked.edge, false, false)).flatten()
+            {
+                rare!("gateway: a parked stream waits for room on an edge's link");
+                let has_place = parked.is_postponed && !matches!(occasion, Occasion::RoomAtEdge);
+                waiting.extend((!has_place).then_some(client));
+                parked.is_postponed = true;
+                note_turn(parked, occasion, true);
+                self.end_turn(cx, parked, None, true);
+                continue;
+            }
+            match &mut roster {
+                Some(group) => {
+                    if !group.add(&parked.member) {
+                        return (roster, place);
+                    }
+                }
+                None => roster = Some(Roster::new(&parked.member)),
+            }
+            parked.member.prefetch_bands();
+            self.members.push((place, client));
+        }
+        (roster, run.len())
+    }
+
+    /// Moves the members to the group's cut. Returns the place of the first that it has no time for, if there is one.
+    #[inline]
+    fn advance(
+        &mut self,
+        cx: &Context,
+        clients: &mut Clients,
+        feeds: &Feeds,
+        group: &mut Group,
+        most: Duration,
+    ) -> Option<usize> {
+        let limits = [false, true].map(|is_guest| cx.config.limits_of(is_guest).of_views());
+        let (shared, mut spent) = (feeds.work.take(), Duration::ZERO);
+        let share = Cost { time: shared.time / self.members.len() as u32, bytes: 0 };
+        for (index, &(place, client)) in self.members.iter().enumerate() {
+            if spent > most {
+                rare!("gateway: a group is interrupted");
+                return Some(place);
+            }
+            let next = self.members.get(index + 1).and_then(|(_, client)| clients.parked(*client));
+            next.inspect(|next| next.member.prefetch_rims());
+            let parked = clients.parked(client).expect("it is enrolled");
+            let budget = cx.scheduler.budget(cx.now, &parked.promptness, &cx.config).max(cx.config.slice);
+            match group.advance(&mut parked.member, &limits[usize::from(parked.is_guest)], budget) {
+                Some(mut advance) => {
+                    advance.cost += share;
+                    spent += advance.cost.time + Step::Frame.times(usize::from(advance.is_news));
+                    self.advanced.push((client, advance));
+                }
+                None => {
+                    let cost = feeds.work.take();
+                    parked.unbilled += cost;
+                    spent += cost.time + budget;
+                    self.refused.push(client);
+                }
+            }
+        }
+        None
+    }
+
+    /// Writes the frames of those that have been advanced, and bills them. Returns the cost.
+    #[inline]
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        clients: &mut Clients,
+        feeds: &Feeds,
+        group: &Group,
+        occasion: Occasion,
+        is_troubled: bool,
+    ) -> Duration {
+        let (mut advanced, mut all) = (std::mem::take(&mut self.advanced), Cost::default());
+        for (client, advance) in advanced.drain(..) {
+            let parked = clients.parked(client).expect("it is enrolled");
+            let (is_beat_due, mut frame) = (parked.rhythm.is_beat_due(cx.now), None);
+            let has_advanced = !advance.was_current || is_beat_due && parked.rhythm.is_ahead_of_client;
+            if has_advanced && (advance.is_news || is_beat_due) {
+                let encoded = group.write(&mut parked.member, &advance, &cx.token_keys, &mut cx.frames);
+                let age = advance.oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
+                count_frame(cx, &feeds.work, encoded.op_bytes as usize, encoded.head_bytes as usize, age);
+                cx.metrics.frames_in_groups += 1;
+                frame = Some((encoded, group.may_need_seal(&parked.member, &cx.token_keys)));
+            }
+            if has_advanced {
+                parked.rhythm.is_ahead_of_client = frame.is_none();
+            }
+            if is_beat_due || frame.is_some() {
+                parked.rhythm.beat = cx.now;
+            }
+            let mut cost = feeds.work.take();
+            cost += advance.cost;
+            parked.unbilled += cost;
+            all += cost;
+            parked.is_postponed &= !matches!(occasion, Occasion::RoomAtEdge);
+            if !parked.is_postponed {
+                parked.promptness.note_served(cx.now, &cx.config);
+            }
+            note_turn(parked, occasion, frame.is_some());
+            if parked.has_answers {
+                clients.prefetch_answers(client);
+            }
+            if self.end_turn(cx, clients.parked(client).expect("it is enrolled"), frame, is_troubled) {
+                clients.prefetch_visit(client);
+            }
+        }
+        self.advanced = advanced;
+        cx.metrics.work_nanos += all.time.as_nanos() as u64;
+        all.total()
+    }
+
+    /// Lists what is left of a turn, whose frame may need a seal. Returns whether that is a visit.
+    #[inline(always)]
+    fn end_turn(
+        &mut self,
+        cx: &mut Context,
+        parked: &Parked,
+        frame: Option<(WrittenFrame, bool)>,
+        is_troubled: bool,
+    ) -> bool {
+        if let Some((frame, true)) = frame {
+            self.visits.push((parked.client, Some(frame)));
+            return true;
+        }
+        let effect = frame.map(|(frame, _)| Effect::TellEncoded(parked.id, frame));
+        if parked.has_answers && (effect.is_some() || parked.has_answers_due(cx.now)) {
+            self.frames.push((parked.client, effect));
+        } else if let Some(effect) = effect {
+            cx.effects.0.push(effect);
+        }
+        let is_due = parked.is_due_for_visit(cx, is_troubled);
+        if is_due {
+            self.visits.push((parked.client, None));
+        }
+        is_due
+    }
+
+    /// Sends the answers that have waited for these turns, each client's just before its frame.
+    fn send(&mut self, cx: &mut Context, clients: &mut Clients) {
+        for (client, frame) in self.frames.drain(..) {
+            clients.seat(client).expect("it is parked").tell_answers(cx);
+            cx.effects.0.extend(frame);
+        }
+    }
+}
+
+/// The answers of a client that calls often wait for its next frame, if it has had one or is owed one.
+#[inline(always)]
+fn note_turn(parked: &mut Parked, occasion: Occasion, has_frame: bool) {
+    if let Occasion::Sweep { calls_often } = occasion {
+        parked.rhythm.answers_wait = calls_often && (has_frame || parked.is_postponed);
+    }
+}

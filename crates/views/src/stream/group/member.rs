@@ -1,0 +1,241 @@
+//! Parks a stream, and takes it up again.
+
+use super::super::area::{Reach, Region};
+use super::super::band::Band;
+use super::super::binding::Target;
+use super::super::follow::Whereabouts;
+use super::super::{Query, Stream};
+use super::Groups;
+use super::shape::Shape;
+use crate::Mirrors;
+use crate::ring::distance;
+use smallvec::SmallVec;
+use std::cell::Cell;
+use std::sync::Arc;
+use zonedb_format::FeedFilter;
+use zonedb_model::{Point, Position, RowId, ShardId, Stamp, prefetch};
+use zonedb_protocol::Handles;
+
+/// A view that is no wider than a zone overlaps four. The fifth is the shared shard.
+pub const SHARDS_MAX: usize = 5;
+const NO_SHARD: ShardId = ShardId(u16::MAX);
+/// A window has room for steps of up to this many millimetres beyond its members' views.
+const STEP_MAX: i32 = 20_000;
+/// A nearest K in a dense crowd has less, or its window would hold mostly changes that it cannot see.
+const STEP_MIN: i32 = 4_000;
+/// In one frame, a nearest K can come to reach this many times as far.
+const GROWTH_MAX: f64 = 1.5;
+
+/// One for each of a member's shards, in their order, and then zeros.
+pub type Positions = [Position; SHARDS_MAX];
+
+/// The shards that a member reads, in order.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Shards([ShardId; SHARDS_MAX]);
+
+impl Shards {
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = ShardId> {
+        self.0.into_iter().take_while(|shard| *shard != NO_SHARD)
+    }
+}
+
+/// A parked stream: all that changes from one of its usual frames to the next.
+#[repr(C)]
+pub struct Member {
+    pub(super) shards: Shards,
+    /// Which of them holds its anchor.
+    pub(super) home: u8,
+    /// Whether some of `answered` may be beyond `at`.
+    pub(super) is_answered_ahead: bool,
+    /// How far from the centre its group's window must reach.
+    pub(super) span: i32,
+    pub(super) shape: Arc<Shape>,
+    pub(super) anchor: RowId,
+    pub(super) centre: Point,
+    pub(super) at: Positions,
+    pub(super) seal: Seal,
+    pub(super) handles: Handles,
+    /// One for each nearest K, in the order of the selections.
+    pub(super) ranks: SmallVec<[Rank; 1]>,
+    /// How far its client's calls have been answered.
+    pub(super) answered: Positions,
+}
+
+/// What its last seal is good for.
+pub(super) struct Seal {
+    pub id: u64,
+    /// Those of the zones, and of the shared shard.
+    pub horizons: [Stamp; 2],
+    /// The id of its keys, unless it is out of date.
+    pub keys: Option<u32>,
+    /// A bit for each shard that it calls entangled.
+    pub entangled: u8,
+}
+
+/// Where a nearest K ends.
+pub(super) struct Rank {
+    pub reach: Option<Reach>,
+    pub band: Option<Box<Band>>,
+}
+
+impl Member {
+    pub fn shards(&self) -> Shards {
+        self.shards
+    }
+
+    pub fn centre(&self) -> Point {
+        self.centre
+    }
+
+    /// The memory that its handles take.
+    pub fn held_bytes(&self) -> usize {
+        self.handles.held_bytes()
+    }
+
+    /// Announces an `advance`.
+    #[inline]
+    pub fn prefetch_bands(&self) {
+        self.ranks.iter().filter_map(|rank| rank.band.as_deref()).for_each(prefetch);
+    }
+
+    /// The same, one pointer deeper.
+    #[inline]
+    pub fn prefetch_rims(&self) {
+        self.ranks.iter().filter_map(|rank| rank.band.as_deref()?.rim()).for_each(|rim| rim.prefetch());
+    }
+
+    /// Call it after its stream has noted an answer.
+    #[inline]
+    pub fn note_answers(&mut self, stream: &Stream) {
+        for (index, shard) in self.shards.iter().enumerate() {
+            self.answered[index] = stream.answered.get(shard).unwrap_or_default();
+            self.is_answered_ahead |= self.answered[index] > self.at[index];
+        }
+    }
+
+    /// A frame that has been given up may have taken them part of the way.
+    pub(super) fn forget_rims(&mut self) {
+        self.ranks.iter_mut().for_each(|rank| rank.band = None);
+    }
+
+    pub(super) fn measure_span(&mut self) {
+        let spans =
+            self.ranks.iter().zip(&self.shape.nearest_radii).map(|(Rank { reach, band }, &radius)| {
+                let Some((squared, _)) = reach else { return radius + STEP_MAX };
+                let ring = band.as_deref().and_then(Band::rim).map(|rim| rim.ring());
+                let watched = ring.map_or(0.0, |ring| ring.outer + distance(ring.centre, self.centre));
+                let reach = (*squared as f64).sqrt();
+                (watched.max(GROWTH_MAX * reach) as i32).min(radius)
+                    + (reach as i32).clamp(STEP_MIN, STEP_MAX)
+            });
+        self.span = spans.fold(self.shape.circle_radius.map_or(0, |radius| radius + STEP_MAX), i32::max);
+    }
+}
+
+impl Stream {
+    /// Whether its next frame depends on nothing but its frontier, its bindings and its seal.
+    fn is_at_rest(&self) -> bool {
+        !(self.owes_frame || self.may_shrink || self.is_unverified)
+            && self.underway.is_none()
+            && self.awaited.is_none()
+            && self.reset.is_none()
+            && self.spans_migration.is_none()
+            && self.starting.queries.is_empty()
+            && self.behind_reset.is_empty()
+            && self.ended.is_empty()
+            && self.dropped.is_empty()
+            && self.cut.is_empty()
+            && self.unchecked.is_empty()
+            && self.doubts.is_empty()
+            && self.lulled.is_empty()
+    }
+
+    /// Hands the stream and its client's handles over to groups, if they can go on from here.
+    ///
+    /// Until `unpark`, the stream may only be told of answers, and asked which shards and anchors it has.
+    pub fn park(
+        &mut self,
+        handles: &mut Handles,
+        mirrors: &dyn Mirrors,
+        groups: &mut Groups,
+    ) -> Option<Member> {
+        let (&[anchor], grid) = (&self.anchors[..], mirrors.grid()) else { return None };
+        let (Whereabouts::Held(home), Some(centre)) = (anchor.whereabouts, anchor.point) else { return None };
+        let is_whole = |shard| {
+            shard == grid.shared_shard()
+                || mirrors.mirror(shard).is_some_and(|it| it.feed_filter == FeedFilter::ALL)
+        };
+        if self.frontier.len() > SHARDS_MAX
+            || !self.is_at_rest()
+            || !self.frontier.shards().all(is_whole)
+            || !handles.frontier().shards().eq(self.frontier.shards())
+        {
+            return None;
+        }
+        let (home, shape) =
+            (self.frontier.index_of(home)?.0 as u8, groups.shapes.of(&self.live, anchor.row, grid)?);
+        let (mut shards, mut at, mut entangled) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default(), 0);
+        for (index, (shard, position)) in self.frontier.iter().enumerate() {
+            (shards.0[index], at[index]) = (shard, position);
+            entangled |= u8::from(self.entangled.contains(&shard)) << index;
+        }
+        let seal = Seal {
+            id: self.seal_id,
+            horizons: [shards.0[0], grid.shared_shard()].map(|shard| self.horizons.of(shard, grid)),
+            keys: self.sealed_with.filter(|_| entangled.count_ones() as usize == self.entangled.len()),
+            entangled,
+        };
+        let mut member = Member {
+            shards,
+            home,
+            is_answered_ahead: false,
+            span: 0,
+            ranks: self
+                .live
+                .iter()
+                .take_while(|_| !shape.nearest_radii.is_empty())
+                .flat_map(Query::take_ranks)
+                .collect(),
+            shape,
+            anchor: anchor.row,
+            centre,
+            at,
+            seal,
+            handles: std::mem::take(handles),
+            answered: Positions::default(),
+        };
+        member.measure_span();
+        member.note_answers(self);
+        Some(member)
+    }
+
+    /// Takes the stream to where its member is, and returns its client's handles.
+    pub fn unpark(&mut self, Member { shape, centre, at, ranks, handles, .. }: Member) -> Handles {
+        self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
+        self.anchors[0].point = Some(centre);
+        let mut ranks = ranks.into_iter();
+        for Query { plan, bindings, bands, .. } in &mut self.live {
+            for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
+                let Some(radius) = selection.radius() else { continue };
+                let rank = selection.nearest().and_then(|_| ranks.next());
+                let reach = rank.as_ref().and_then(|rank| rank.reach);
+                binding.target = Target::Area(Region::around(centre, radius, reach, &shape.grid));
+                if let Some(band) = rank.and_then(|rank| rank.band) {
+                    bands.resize_with(bands.len().max(index + 1), Default::default);
+                    bands[index].set(Some(band));
+                }
+            }
+        }
+        handles
+    }
+}
+
+impl Query {
+    fn take_ranks(&self) -> impl Iterator<Item = Rank> {
+        let selections = self.plan.selections.iter().zip(&self.bindings).enumerate();
+        selections.filter(|(_, (selection, _))| selection.nearest().is_some()).map(|(index, (_, binding))| {
+            Rank { reach: binding.target.region().reach(), band: self.bands.get(index).and_then(Cell::take) }
+        })
+    }
+}

@@ -1,0 +1,355 @@
+//! Makes the frames of neighbours together.
+//!
+//! A stream in its usual state is *parked*: a small [`Member`] has all that its next frame needs, and the stream's own
+//! positions are out of date. Members that read the same shards form a [`Group`] for one turn. They share one cut, one
+//! `window` of changes, one frame head and one request for closings.
+//!
+//! A group takes only the frames in which no shard joins or leaves, and the one anchor stays in its zone. It judges hard
+//! changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
+//! it may refuse any frame at any point. The stream then takes an ordinary turn.
+
+mod circle;
+mod member;
+mod nearest;
+mod pass;
+mod shape;
+mod transits;
+mod window;
+
+pub use member::{Member, Shards};
+
+use super::cut::Cut;
+use super::wants::LOOKAHEADS_A_ZONE;
+use super::{Closing, TokenKeys};
+use crate::work::Step;
+use crate::{Limits, Mirrors};
+use member::{Positions, SHARDS_MAX};
+use pass::{Pass, Sheet};
+use shape::{Shape, Shapes};
+use smallvec::SmallVec;
+use std::ops::Range;
+use std::time::Duration;
+use transits::Transits;
+use window::{Index, Window};
+use zonedb_format::FeedFilter;
+use zonedb_model::planted::Bug;
+use zonedb_model::usage::Cost;
+use zonedb_model::{Frontier, Grid, Moment, Position, Rect, ShardId, Stamp, rare};
+use zonedb_protocol::SubscriptionId;
+use zonedb_protocol::binary::{FrameHead, WrittenFrame};
+
+/// A group leaves longer frames to drafts, which can be interrupted and are counted against a gateway's memory.
+const FRAME_BYTES_MAX: usize = 64 << 10;
+
+/// What all of a thread's groups share, and their room to work in.
+#[derive(Default)]
+pub struct Groups {
+    shapes: Shapes,
+    index: Index,
+    sheet: Sheet,
+    head: FrameHead,
+    /// The sections of the frames on the sheet, each with its items.
+    sections: Vec<(SubscriptionId, Range<u32>)>,
+}
+
+/// The members of a group that is about to be served.
+pub struct Roster {
+    shards: Shards,
+    /// The earliest and the latest of their positions.
+    low: Positions,
+    high: Positions,
+    /// No change outside it can concern any of their areas, even after a step.
+    bounds: Rect,
+    widest_radius: i32,
+    centres: Rect,
+}
+
+impl Roster {
+    #[inline]
+    pub fn new(first: &Member) -> Self {
+        let (shards, low, high) = (first.shards, first.at, first.at);
+        let [bounds, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
+        Self { shards, low, high, bounds, widest_radius: first.shape.radius, centres }
+    }
+
+    /// Returns false, and adds nothing, if the member reads other shards.
+    #[inline]
+    pub fn add(&mut self, member: &Member) -> bool {
+        if member.shards != self.shards {
+            return false;
+        }
+        if member.at != self.low {
+            for (index, at) in member.at.into_iter().enumerate() {
+                (self.low[index], self.high[index]) = (self.low[index].min(at), self.high[index].max(at));
+            }
+        }
+        if !Bug::GroupWatchesOnlyItsFirst.is_planted() {
+            self.bounds = self.bounds.joined(Rect::around(member.centre, member.span));
+        }
+        self.centres = self.centres.joined(Rect::around(member.centre, 0));
+        self.widest_radius = self.widest_radius.max(member.shape.radius);
+        true
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.shards.iter()
+    }
+
+    /// Zones among which are all that its members' views overlap, or could soon reach.
+    pub fn zones_around(&self, grid: &Grid) -> impl Iterator<Item = ShardId> + use<> {
+        grid.shards_in(self.centres.grown(self.widest_radius + grid.zone_mm / LOOKAHEADS_A_ZONE))
+    }
+}
+
+/// One turn of the members of a roster.
+pub struct Group<'a> {
+    mirrors: &'a dyn Mirrors,
+    cut: Cut<'a>,
+    window: Window<'a>,
+    sheet: &'a mut Sheet,
+    head: &'a FrameHead,
+    sections: &'a mut Vec<(SubscriptionId, Range<u32>)>,
+    transits: Transits<'a>,
+    /// The positions of the cut, and those of the mirrors' heads.
+    end: Positions,
+    heads: Positions,
+    /// The stamps of the cut's last transactions in its zones, and in the shared shard.
+    latest: [Stamp; 2],
+    /// In each zone, a position beyond the cut at which some member's call has been answered.
+    answered: Frontier,
+    /// Where the last member began.
+    start: Option<Start>,
+}
+
+/// What members have in common that begin at the same positions.
+#[derive(Clone, Copy)]
+struct Start {
+    at: Positions,
+    /// The first entry of the window that is after those.
+    first: usize,
+    oldest_unsent: Option<Moment>,
+}
+
+/// The frame of a member that has been advanced. Unless it is news, it need not be written.
+#[must_use]
+pub struct Advance {
+    sections: Range<u32>,
+    /// Whether the client would learn more from it than a later frontier.
+    pub is_news: bool,
+    /// Whether the member was at the heads of its mirrors before.
+    pub was_current: bool,
+    /// When the oldest of its transactions was mirrored.
+    pub oldest: Option<Moment>,
+    /// The work that it has taken so far.
+    pub cost: Cost,
+}
+
+impl Groups {
+    /// Fixes the end of a roster's frames. After `None` all its members must take ordinary turns.
+    #[inline(never)]
+    pub fn begin<'a>(
+        &'a mut self,
+        roster: &Roster,
+        mirrors: &'a dyn Mirrors,
+        limits: Limits,
+    ) -> Option<Group<'a>> {
+        let (grid, mut heads) = (mirrors.grid(), Positions::default());
+        for (index, shard) in roster.shards().enumerate() {
+            let mirror = mirrors.mirror(shard).filter(|it| it.history.oldest() <= roster.low[index])?;
+            (mirror.feed_filter == FeedFilter::ALL || shard == grid.shared_shard()).then_some(())?;
+            heads[index] = mirror.head();
+        }
+        let start = Frontier::from_iter(roster.shards().zip(roster.high));
+        let cut = Cut::latest(mirrors, &start, &start, None, |_| true).ok();
+        let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?;
+        let (mut end, mut latest) = (Positions::default(), [Stamp(0); 2]);
+        for (index, (mirror, position)) in cut.iter().enumerate() {
+            let side = &mut latest[usize::from(mirror.shard == grid.shared_shard())];
+            (end[index], *side) = (position, mirror.history.stamp_at(position).max(*side));
+        }
+        let Self { index, sheet, head, sections, .. } = self;
+        let window = Window::new(index, &cut, &roster.low, roster.bounds, grid, limits)?;
+        sheet.clear();
+        sections.clear();
+        head.set(&cut.frontier);
+        let (transits, answered) = (Transits::at(&cut), Frontier::default());
+        Some(Group {
+            mirrors,
+            cut,
+            window,
+            sheet,
+            head,
+            sections,
+            transits,
+            end,
+            heads,
+            latest,
+            answered,
+            start: None,
+        })
+    }
+}
+
+impl Group<'_> {
+    /// Moves a member of the roster to the group's cut, within about a `budget` of work. After `None` it has not moved,
+    /// and must take an ordinary turn.
+    #[inline]
+    pub fn advance(&mut self, member: &mut Member, limits: &Limits, budget: Duration) -> Option<Advance> {
+        let start = match self.start {
+            Some(start) if start.at == member.at => start,
+            _ => self.begin_at(member.at)?,
+        };
+        if !member.shape.is_plain && !self.is_readable_by(&member.shape, &member.at) {
+            return None;
+        }
+        self.cut.work.add(Step::Lookup, 1);
+        let (sections, mut has_stepped) = (self.sections.len() as u32, false);
+        if start.first < self.window.len() {
+            let Some(stepped) = self.make_sections(member, start.first, limits, budget) else {
+                rare!("gateway: a group leaves a frame to its stream");
+                self.sections.truncate(sections as usize);
+                member.forget_rims();
+                return None;
+            };
+            has_stepped = stepped;
+        }
+        let was_current = std::mem::replace(&mut member.at, self.end) == self.heads;
+        if member.is_answered_ahead {
+            self.note_answers(member);
+        }
+        let sections = sections..self.sections.len() as u32;
+        let is_news = has_stepped || !sections.is_empty();
+        Some(Advance {
+            sections,
+            is_news,
+            was_current,
+            oldest: start.oldest_unsent,
+            cost: self.cut.work.take(),
+        })
+    }
+
+    #[inline(never)]
+    fn begin_at(&mut self, at: Positions) -> Option<Start> {
+        let mut numbers = [0; SHARDS_MAX];
+        for (index, (mirror, _)) in self.cut.iter().enumerate() {
+            numbers[index] = mirror.history.changes_until(at[index]);
+        }
+        let first =
+            if Bug::GroupStartsAllTogether.is_planted() { 0 } else { self.window.first_from(&numbers)? };
+        let moved = self.cut.iter().zip(at).filter(|((_, end), at)| at < end);
+        let oldest_unsent = moved.filter_map(|((mirror, _), at)| mirror.history.mirrored_after(at)).min();
+        self.cut.work.add(Step::Point, self.window.len());
+        Some(*self.start.insert(Start { at, first, oldest_unsent }))
+    }
+
+    /// Whether the shared tables that it reads are mirrored and unchanged, and no row lacks a migration that it needs.
+    #[inline(never)]
+    fn is_readable_by(&self, shape: &Shape, at: &Positions) -> bool {
+        let shared = self.mirrors.grid().shared_shard();
+        self.cut.iter().zip(*at).all(|((mirror, _), at)| {
+            let is_at_rest = || {
+                mirror.feed_filter.includes(FeedFilter::of(shape.shared_tables.iter().copied()))
+                    && !mirror.history.has_changed(&shape.shared_tables, at)
+            };
+            (mirror.shard != shared || is_at_rest())
+                && shape.requirements.iter().all(|it| mirror.unmigrated(*it, at, self.cut.work).is_none())
+        })
+    }
+
+    /// Puts a member's sections on the sheet, and moves its centre. Returns whether that has stepped.
+    #[inline(always)]
+    fn make_sections(
+        &mut self,
+        member: &mut Member,
+        first: usize,
+        limits: &Limits,
+        budget: Duration,
+    ) -> Option<bool> {
+        let Member { shape, anchor, centre, at, ranks, handles, .. } = member;
+        let (cut, grid, items) = (&self.cut, self.mirrors.grid(), self.sheet.items.len());
+        let room = self.sheet.begin_frame(FRAME_BYTES_MAX.min(limits.snapshot_bytes));
+        let (window, sheet) = (&mut self.window, &mut *self.sheet);
+        let mut pass =
+            Pass { cut, grid, window, sheet, at, first, anchor: *anchor, centre: *centre, room, budget };
+        pass.follow_anchor(member.home, shape.radius)?;
+        let mut reaches = SmallVec::<[_; 2]>::new();
+        for (id, forms) in &shape.queries {
+            let section = pass.sheet.items.len();
+            for form in forms {
+                pass.read(form, ranks, &mut reaches)?;
+            }
+            if pass.sheet.items.len() > section {
+                if forms.len() > 1 {
+                    pass.sort_from(section);
+                }
+                self.sections.push((*id, section as u32..pass.sheet.items.len() as u32));
+                handles.prefetch(*id, pass.copies_from(section));
+            }
+        }
+        pass.check_size(items, limits.changes_a_frame)?;
+        let last_step = pass.sheet.steps.last().map(|step| step.to);
+        *centre = last_step.unwrap_or(*centre);
+        if !reaches.is_empty() {
+            ranks.iter_mut().zip(reaches).for_each(|(rank, reach)| rank.reach = reach);
+            member.measure_span();
+        }
+        Some(last_step.is_some())
+    }
+
+    /// A client that has been answered is owed a frame that reaches the answer, even if nothing has changed.
+    #[inline(never)]
+    fn note_answers(&mut self, member: &mut Member) {
+        member.is_answered_ahead = false;
+        for (index, shard) in member.shards.iter().enumerate() {
+            let answered: Position = member.answered[index];
+            member.is_answered_ahead |= self.end[index] < answered;
+            if self.end[index] < answered && answered <= self.heads[index] {
+                self.answered.set(shard, answered);
+            }
+        }
+    }
+
+    /// Appends the frame of a member that has been advanced, with a frontier tag for its seal.
+    #[inline]
+    pub fn write(
+        &self,
+        member: &mut Member,
+        advance: &Advance,
+        keys: &TokenKeys,
+        out: &mut Vec<u8>,
+    ) -> WrittenFrame {
+        let sections = &self.sections[advance.sections.start as usize..advance.sections.end as usize];
+        let tag = keys.tag_frontier(member.seal.id, &self.cut.frontier).to_le_bytes();
+        let mut frame = self.head.begin(tag, sections.len(), out);
+        for (id, items) in sections {
+            frame.section(*id, |out| {
+                let mut writer = member.handles.section(*id);
+                for item in &self.sheet.items[items.start as usize..items.end as usize] {
+                    match self.sheet.ops_of(item) {
+                        Some(ops) => writer.put_ops(ops, out),
+                        None => {
+                            let (index, update) = self.window.update(item.entry);
+                            writer.put_update(index, update, out)
+                        }
+                    }
+                }
+            });
+        }
+        member.handles.note_positions(&self.end);
+        frame.finish()
+    }
+
+    /// Whether the frame of a member that has been advanced may need a whole seal, which only its stream can make.
+    #[inline]
+    pub fn may_need_seal(&self, member: &Member, keys: &TokenKeys) -> bool {
+        let seal = &member.seal;
+        seal.keys != Some(keys.id)
+            || (self.latest[0] > seal.horizons[0]) | (self.latest[1] > seal.horizons[1])
+            || self.transits.entangled_with(member) != seal.entangled
+    }
+
+    /// What the members that have been advanced lack to pass all that their mirrors have. See [`Stream::closing`](super::Stream::closing).
+    pub fn closing(&self, overdue: Moment) -> Option<Closing> {
+        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, overdue)
+    }
+}

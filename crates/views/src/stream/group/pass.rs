@@ -1,0 +1,244 @@
+//! One member's pass over its group's window. It lists the ops of each section on a *sheet*, and changes nothing else but caches.
+
+use super::super::area::{Reach, Region};
+use super::super::binding::{Binding, Keys, Target};
+use super::super::cut::Cut;
+use super::super::reader::Time;
+use super::super::section::{Bindings, Change, Exceptions, Output, Section};
+use super::member::{Positions, Rank};
+use super::shape::{Form, Kind};
+use super::window::{Entry, Hits, Window};
+use crate::mirror::{self, Packed, Spot};
+use crate::plan::Selection;
+use crate::ring::bits;
+use crate::work::Step as Price;
+use smallvec::SmallVec;
+use std::time::Duration;
+use zonedb_model::{Grid, Point, RowId};
+
+/// Stands for the entry of the rows that enter and leave at a frame's end.
+pub const CLOSING: usize = u32::MAX as usize;
+
+/// Some ops of a section.
+#[derive(Clone, Copy)]
+pub struct Item {
+    /// An entry of their transaction, or `CLOSING`.
+    pub entry: u32,
+    /// Where they are among the sheet's ops. If that is empty, the one op is the entry's update.
+    start: u32,
+    end: u32,
+}
+
+/// A step of a member's centre.
+#[derive(Clone, Copy)]
+pub struct Step {
+    pub entry: usize,
+    pub time: Time,
+    pub to: Point,
+}
+
+/// The frames of a group's members, until they are written.
+#[derive(Default)]
+pub struct Sheet {
+    pub items: Vec<Item>,
+    /// The ops that have been judged for one member, and are no copies.
+    ops: Output,
+    /// For the present member: the steps of its centre, and the entries of its anchor and of the rows which that owns.
+    pub steps: Vec<Step>,
+    own: Vec<usize>,
+    /// For its present selection.
+    pub hits: Vec<Hits>,
+}
+
+impl Sheet {
+    pub fn clear(&mut self) {
+        self.items.clear();
+        self.ops.clear();
+    }
+
+    /// Returns how long the ops may get, if a frame may have so many bytes.
+    #[inline(always)]
+    pub fn begin_frame(&mut self, bytes: usize) -> usize {
+        self.steps.clear();
+        self.own.clear();
+        self.ops.bytes.len() + bytes
+    }
+
+    /// Sends an entry's update as it is.
+    #[inline(always)]
+    pub fn copy(&mut self, entry: usize) {
+        self.items.push(Item { entry: entry as u32, start: 0, end: 0 });
+    }
+
+    /// The same for some of a block's entries.
+    #[inline(always)]
+    pub fn copy_all(&mut self, block: usize, entries: u64) {
+        bits(entries).for_each(|bit| self.copy(64 * block + bit));
+    }
+
+    /// `None` for a copy.
+    #[inline(always)]
+    pub fn ops_of(&self, item: &Item) -> Option<&[u8]> {
+        (item.end > 0).then(|| &self.ops.bytes[item.start as usize..item.end as usize])
+    }
+}
+
+pub struct Pass<'p, 'a> {
+    pub cut: &'p Cut<'a>,
+    pub grid: &'p Grid,
+    pub window: &'p mut Window<'a>,
+    pub sheet: &'p mut Sheet,
+    /// Where the frame begins, and the first entry after that.
+    pub at: &'p Positions,
+    pub first: usize,
+    pub anchor: RowId,
+    /// As of the frame's start.
+    pub centre: Point,
+    /// How long the sheet's ops may get, and how much work the pass may do.
+    pub room: usize,
+    pub budget: Duration,
+}
+
+impl<'a> Pass<'_, 'a> {
+    /// Finds the changes of the anchor and of its rows. Fails unless they all stay in the zone `home`, and a circle of
+    /// this radius around the anchor stays in its zones.
+    #[inline(always)]
+    pub fn follow_anchor(&mut self, home: u8, radius: i32) -> Option<()> {
+        let (Sheet { steps, own, .. }, spot) = (&mut *self.sheet, Spot::with(self.anchor));
+        for index in self.window.around_row(self.anchor).filter(|index| *index >= self.first) {
+            let entry @ Entry { mark, event, zone, .. } = self.window.entries[index];
+            if mark.id != self.anchor && mark.from != spot && mark.to != spot || own.last() == Some(&index) {
+                continue;
+            }
+            own.push(index);
+            let is_local = mark.update().is_some() || event.kind == mirror::Kind::Local;
+            if !(is_local && zone == home) && event.kind != mirror::Kind::Emit {
+                return None;
+            }
+            if mark.id == self.anchor && mark.from != mark.to {
+                let to = Some(mark.to.point()).filter(|to| (mark.from.point().y | to.y) >= 0)?;
+                steps.push(Step { entry: index, time: entry.time(), to });
+            }
+        }
+        if steps.is_empty() { Some(()) } else { self.check_steps(radius) }
+    }
+
+    #[inline(never)]
+    fn check_steps(&self, radius: i32) -> Option<()> {
+        let around = |centre| Region::around(centre, radius, None, self.grid);
+        // The window has the anchor's next change only if that begins within it.
+        let stays = |step: &Step| {
+            self.window.holds(step.to, 0) && around(self.centre).has_zones_of(&around(step.to), self.grid)
+        };
+        self.cut.work.add(Price::Change, self.sheet.steps.len());
+        self.sheet.steps.iter().all(stays).then_some(())
+    }
+
+    /// Lists the ops of one selection. A nearest K takes the next of `ranks`, and adds where it ends to `reaches`.
+    #[inline(always)]
+    pub fn read(
+        &mut self,
+        form: &Form,
+        ranks: &mut [Rank],
+        reaches: &mut SmallVec<[Option<Reach>; 2]>,
+    ) -> Option<()> {
+        let selection = &form.selection;
+        match form.kind {
+            Kind::Circle(radius) => self.read_circle(selection, radius),
+            Kind::Nearest(radius) => {
+                let reach = self.read_nearest(selection, radius, &mut ranks[reaches.len()]);
+                reach.map(|reach| reaches.push(reach))
+            }
+            Kind::Anchor | Kind::Owned if self.sheet.own.is_empty() => Some(()),
+            Kind::Anchor | Kind::Owned => self.read_own(selection, matches!(form.kind, Kind::Anchor)),
+        }
+    }
+
+    #[inline(never)]
+    fn read_own(&mut self, selection: &Selection, is_anchor: bool) -> Option<()> {
+        for place in 0..self.sheet.own.len() {
+            let index = self.sheet.own[place];
+            let Entry { mark, event, .. } = self.window.entries[index];
+            if is_anchor != (mark.id == self.anchor) || !selection.reads(mark.id) {
+                continue;
+            }
+            if is_anchor && !selection.is_filtered && selection.whole_update(mark).is_some() {
+                self.sheet.copy(index);
+                continue;
+            }
+            let target = if is_anchor {
+                Target::Keys(Keys::from_slice(&[self.anchor]))
+            } else {
+                Target::Owner(self.anchor)
+            };
+            let base = &Binding { target, cutoff: None, named: None };
+            let change = Change::new(selection, mark, event, |_, _| Some(true));
+            let bindings = Bindings { base, before: base, after: base };
+            self.judge(index, selection, change.as_slice(), bindings, &mut Exceptions::default())?;
+        }
+        Some(())
+    }
+
+    /// Lists the ops for some changes of an entry's transaction.
+    #[inline(always)]
+    pub fn judge(
+        &mut self,
+        entry: usize,
+        selection: &Selection,
+        changes: &[Change],
+        bindings: Bindings,
+        exceptions: &mut Exceptions,
+    ) -> Option<()> {
+        self.cut.work.add(Price::Change, changes.len());
+        self.write(entry, selection, exceptions, |section| section.changes(changes, bindings))
+    }
+
+    /// Lists the ops that a section is given. Fails if they take too much room, or the budget is spent.
+    #[inline(always)]
+    pub fn write(
+        &mut self,
+        entry: usize,
+        selection: &Selection,
+        exceptions: &mut Exceptions,
+        write: impl FnOnce(&mut Section),
+    ) -> Option<()> {
+        let Sheet { items, ops, .. } = &mut *self.sheet;
+        let start = ops.bytes.len();
+        write(&mut Section {
+            is_closing: entry == CLOSING,
+            ..Section::new(selection, ops, self.room, exceptions)
+        });
+        if ops.bytes.len() > start {
+            items.push(Item { entry: entry as u32, start: start as u32, end: ops.bytes.len() as u32 });
+        }
+        (ops.bytes.len() <= self.room).then_some(()).and(self.check_budget())
+    }
+
+    #[inline(always)]
+    pub fn check_budget(&self) -> Option<()> {
+        (self.cut.work.spent() <= self.budget).then_some(())
+    }
+
+    /// Fails if the items from `first` on are more than a frame may have.
+    #[inline(always)]
+    pub fn check_size(&self, first: usize, most: usize) -> Option<()> {
+        let count = self.sheet.items.len() - first;
+        self.cut.work.add(Price::Point, 4 * count);
+        (count <= most && self.sheet.ops.bytes.len() + count * size_of::<Packed>() <= self.room).then_some(())
+    }
+
+    /// Puts the items from `first` on in the order of their times. Each selection has listed its own in that order.
+    #[inline]
+    pub fn sort_from(&mut self, first: usize) {
+        let entries = &self.window.entries;
+        let time = |item: &Item| entries.get(item.entry as usize).map_or(Time::END, Entry::time);
+        self.sheet.items[first..].sort_by_key(time);
+    }
+
+    /// The updates that the items from `first` on copy.
+    #[inline(always)]
+    pub fn copies_from(&self, first: usize) -> impl Iterator<Item = &'a Packed> {
+        let copies = self.sheet.items[first..].iter().filter(|item| item.end == 0);
+        copies.map(|item| self.window.update(item.entry).1)
+    }
+}

@@ -1,0 +1,138 @@
+//! A stream's queries, less the row that they are all about. Most of a game's clients have one of a few such *shapes*.
+
+use super::super::Query;
+use crate::plan::{Scope, Selection};
+use smallvec::SmallVec;
+use std::sync::Arc;
+use zonedb_model::schema::MinRevision;
+use zonedb_model::{FastMap, Grid, RowId, TableId, codec};
+use zonedb_protocol::SubscriptionId;
+
+/// Each selection may cost its group a pass over the window, so a stream with more is not parked.
+const SELECTIONS_MAX: usize = 16;
+const SHAPES_MIN: usize = 64;
+
+pub struct Shape {
+    /// Those that read zones, in the order of their ids.
+    pub queries: Vec<(SubscriptionId, Vec<Form>)>,
+    /// The widest radius of all its areas, and of those that are no nearest K.
+    pub radius: i32,
+    pub circle_radius: Option<i32>,
+    /// The radius of each nearest K.
+    pub nearest_radii: SmallVec<[i32; 2]>,
+    /// Whether both lists below are empty.
+    pub is_plain: bool,
+    pub shared_tables: Vec<TableId>,
+    pub requirements: Vec<(TableId, MinRevision)>,
+    pub grid: Grid,
+}
+
+/// How a group reads one selection. That is some stream's, so its scope may name another member's anchor.
+pub struct Form {
+    pub selection: Selection,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// The rows within this radius of the anchor.
+    Circle(i32),
+    /// The nearest K of those.
+    Nearest(i32),
+    /// The anchor's own row.
+    Anchor,
+    /// The rows that the anchor owns.
+    Owned,
+}
+
+impl Kind {
+    fn of(selection: &Selection, anchor: RowId) -> Option<Self> {
+        if selection.limit.is_some() || selection.reference.is_some() || selection.anchors() != [anchor] {
+            return None;
+        }
+        match selection.scope {
+            Scope::Within { radius, nearest: None, .. } => Some(Self::Circle(radius)),
+            Scope::Within { radius, .. } => Some(Self::Nearest(radius)),
+            Scope::Keys(_) => Some(Self::Anchor),
+            Scope::OwnedBy(_) => Some(Self::Owned),
+            Scope::Rect(_) | Scope::Shared(_) => None,
+        }
+    }
+}
+
+/// The shapes that are in use, and some that were.
+#[derive(Default)]
+pub struct Shapes {
+    /// Each after words that tell it from any other.
+    known: FastMap<Box<[u64]>, Arc<Shape>>,
+    key: Vec<u64>,
+    /// How many were in use at the last count.
+    used: usize,
+}
+
+impl Shapes {
+    /// `None` unless all the queries of zones are about this anchor, and one is an area around it.
+    pub fn of(&mut self, queries: &[Query], anchor: RowId, grid: &Grid) -> Option<Arc<Shape>> {
+        let (key, mut count, mut has_area) = (&mut self.key, 0, false);
+        key.clear();
+        for Query { subscription, plan, .. } in queries {
+            let lengths = (plan.selections.len() as u64) << 48 | (plan.requirements.len() as u64) << 32;
+            key.push(lengths | u64::from(subscription.id.0));
+            for selection in &plan.selections {
+                let kind = match Kind::of(selection, anchor) {
+                    _ if plan.is_shared() => 0,
+                    Some(Kind::Anchor) => 1,
+                    Some(Kind::Owned) => 2,
+                    Some(Kind::Circle(radius) | Kind::Nearest(radius)) => 3 + radius as u64,
+                    None => return None,
+                };
+                key.extend([selection.hash, kind, selection.nearest().unwrap_or(0) as u64]);
+                (count, has_area) = (count + 1, has_area || selection.radius().is_some());
+            }
+            for requirement in &plan.requirements {
+                let bytes = codec::encode(&(requirement.table, requirement.revision));
+                key.extend(bytes.into_iter().map(u64::from));
+            }
+        }
+        if count > SELECTIONS_MAX || !has_area {
+            return None;
+        }
+        if let Some(shape) = self.known.get(&key[..]) {
+            return Some(shape.clone());
+        }
+        if self.known.len() >= SHAPES_MIN.max(2 * self.used) {
+            self.known.retain(|_, shape| Arc::strong_count(shape) > 1);
+            self.used = self.known.len();
+        }
+        Some(self.known.entry(key[..].into()).or_insert(Shape::new(queries, anchor, grid)?.into()).clone())
+    }
+}
+
+impl Shape {
+    fn new(all: &[Query], anchor: RowId, grid: &Grid) -> Option<Self> {
+        let (mut queries, mut shared_tables, mut requirements) = (Vec::new(), Vec::new(), Vec::new());
+        for Query { subscription, plan, .. } in all {
+            requirements.extend(plan.requirements.iter().map(|it| (it.table, it.revision)));
+            if plan.is_shared() {
+                shared_tables.extend(plan.selections.iter().flat_map(|it| it.tables.iter().copied()));
+                continue;
+            }
+            let form = |it: &Selection| Some(Form { kind: Kind::of(it, anchor)?, selection: it.clone() });
+            queries.push((subscription.id, plan.selections.iter().map(form).collect::<Option<Vec<_>>>()?));
+        }
+        let radii = |is_nearest: bool| {
+            let selections = queries.iter().flat_map(|(_, forms)| forms).map(|form| &form.selection);
+            selections.filter(move |it| it.nearest().is_some() == is_nearest).filter_map(Selection::radius)
+        };
+        Some(Self {
+            radius: radii(false).chain(radii(true)).max()?,
+            circle_radius: radii(false).max(),
+            nearest_radii: radii(true).collect(),
+            is_plain: shared_tables.is_empty() && requirements.is_empty(),
+            queries,
+            shared_tables,
+            requirements,
+            grid: *grid,
+        })
+    }
+}

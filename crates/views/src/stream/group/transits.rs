@@ -1,0 +1,48 @@
+//! Tells which of a member's zones are entangled at its group's cut, as `leaving` does for a stream.
+
+use super::super::cut::Cut;
+use super::super::leaving::TRANSITS_MAX;
+use super::member::Member;
+use super::shape::{Form, Kind};
+use zonedb_model::{Place, Row};
+
+pub struct Transits<'a> {
+    /// The rows on their way between the cut's zones, each with the bit of the zone that it has left.
+    rows: Vec<(u8, Place, &'a Row)>,
+    /// A bit for each zone that has too many to look at.
+    crowded: u8,
+}
+
+impl<'a> Transits<'a> {
+    pub fn at(cut: &Cut<'a>) -> Self {
+        let (mut rows, mut crowded) = (Vec::new(), 0);
+        for (zone, (mirror, position)) in cut.iter().enumerate() {
+            if cut.frontier.len() == 1 || !mirror.may_have_transits(position) {
+                continue;
+            }
+            let mut all = mirror.transits_at(position, cut.work);
+            let awaited = all.by_ref().take(TRANSITS_MAX).filter(|it| cut.awaits(mirror.shard, it));
+            rows.extend(awaited.map(|it| (1 << zone, it.row.cells.place(), &it.row)));
+            crowded |= u8::from(all.next().is_some()) << zone;
+        }
+        Self { rows, crowded }
+    }
+
+    /// A bit for each entangled zone.
+    #[inline]
+    pub fn entangled_with(&self, member: &Member) -> u8 {
+        let may_show = |place: Place, row: &Row, Form { selection, kind }: &Form| match (*kind, place) {
+            (Kind::Owned, Place::With(owner)) => owner == member.anchor,
+            (Kind::Circle(radius) | Kind::Nearest(radius), Place::At(point)) => {
+                member.centre.distance_squared(point) <= (radius as u64).pow(2)
+                    && selection.reads(row.id)
+                    && selection.passes_filters(row.id, &row.cells)
+            }
+            _ => false,
+        };
+        let forms = || member.shape.queries.iter().flat_map(|(_, forms)| forms);
+        let shown =
+            self.rows.iter().filter(|(_, place, row)| forms().any(|form| may_show(*place, row, form)));
+        shown.fold(self.crowded, |all, (zone, ..)| all | zone)
+    }
+}

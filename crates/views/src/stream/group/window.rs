@@ -1,0 +1,296 @@
+//! The changes that may concern a group, from all its zones, in the order of their times.
+
+use super::super::advance::STRIDE_TIMES_LIMIT;
+use super::super::cut::Cut;
+use super::super::reader::Time;
+use super::super::section::Change;
+use super::member::{Positions, SHARDS_MAX};
+use crate::Limits;
+use crate::mirror::{Event, Kind, Mark, Packed, Spot};
+use crate::plan::Selection;
+use crate::ring::{Points, Sieve, Sifted, bits, lowest};
+use crate::work::{Step, Work};
+use fearless_simd::{Level, dispatch};
+use std::ops::Range;
+use zonedb_model::{Grid, Point, Rect, RowId, ShardId};
+
+/// Ends a chain.
+const END: u32 = u32::MAX;
+
+/// One change.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub mark: &'a Mark,
+    pub event: &'a Event,
+    /// Its number in its zone's history.
+    number: usize,
+    shard: ShardId,
+    /// The place of that zone in the cut.
+    pub zone: u8,
+}
+
+impl Entry<'_> {
+    #[inline(always)]
+    pub fn time(&self) -> Time {
+        Time::new(self.mark.stamp, self.shard)
+    }
+}
+
+/// The ways to find a window's entries. The memory is used again for the next.
+#[derive(Default)]
+pub struct Index {
+    /// For each 64 entries: where their rows came from and went to.
+    points: Vec<[[Points; 2]; 8]>,
+    /// For each 64 entries: those that are the only entry of their transaction.
+    lone: Vec<u64>,
+    /// By a hash of a row: the first link of a chain of the entries that are of that row, or that it owns.
+    chains: Vec<u32>,
+    /// Each with an entry, and the next link.
+    links: Vec<(u32, u32)>,
+    /// The hashes of the projections that have been asked for, each with whether it reads any entry.
+    projections: Vec<(u64, bool)>,
+    /// For each of those, and each 64 entries.
+    masks: Vec<Masks>,
+}
+
+/// A bit for each of 64 entries, as one projection sees them.
+#[derive(Clone, Copy, Default)]
+struct Masks {
+    /// Those in its tables, less those that are known to fail its filters.
+    read: u64,
+    /// The moves from one position to another that it sends whole.
+    moves: u64,
+    /// Those that have yet to be held against its filters.
+    untested: u64,
+}
+
+/// A projection's place in a window's index.
+#[derive(Clone, Copy)]
+pub struct Sight(usize);
+
+/// A bit for each of 64 entries, as one ring sees them.
+#[derive(Clone, Copy)]
+pub struct Hits {
+    /// No others begin or end within the ring's outer circle.
+    pub near: u64,
+    /// The moves that are sent whole, and those of them that surely begin and end inside its inner circle.
+    pub moves: u64,
+    pub inside: u64,
+}
+
+pub struct Window<'a> {
+    /// It has every change that begins or ends here, and every change of an owned row.
+    bounds: Rect,
+    world: Rect,
+    pub entries: Vec<Entry<'a>>,
+    index: &'a mut Index,
+    work: &'a Work,
+}
+
+impl<'a> Window<'a> {
+    /// The changes from `start` to `cut`, unless a stream would take more than one frame for so many.
+    pub fn new(
+        index: &'a mut Index,
+        cut: &Cut<'a>,
+        start: &Positions,
+        bounds: Rect,
+        grid: &Grid,
+        limits: Limits,
+    ) -> Option<Self> {
+        let (world, work) = (grid.world(), cut.work);
+        let (bounds, mut entries) = (bounds.within(world), Vec::with_capacity(128));
+        let mut runs = 0;
+        for (zone, (mirror, end)) in
+            cut.iter().enumerate().filter(|(_, (it, _))| it.shard != grid.shared_shard())
+        {
+            let (numbers, before) = (mirror.history.numbers(start[zone], end), entries.len());
+            if numbers.len() > STRIDE_TIMES_LIMIT * limits.changes_a_frame {
+                return None;
+            }
+            work.add(Step::Point, 2 * numbers.len());
+            mirror.history.visit_in_or_owned(numbers, bounds, |number, mark, event| {
+                entries.push(Entry { mark, event, number, shard: mirror.shard, zone: zone as u8 })
+            });
+            runs += usize::from(entries.len() > before);
+        }
+        if runs > 1 {
+            entries = in_order(&entries);
+        }
+        work.add(Step::Change, entries.len());
+        index.fill(&entries);
+        Some(Self { bounds, world, entries, index, work })
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The first entry whose number is at least its zone's in `numbers`, if all that follow it are such too.
+    pub fn first_from(&self, numbers: &[usize; SHARDS_MAX]) -> Option<usize> {
+        let is_later = |entry: &Entry| entry.number >= numbers[usize::from(entry.zone)];
+        let first = self.entries.iter().position(is_later).unwrap_or(self.len());
+        self.entries[first..].iter().all(is_later).then_some(first)
+    }
+
+    /// Whether it has every change within this distance of a point.
+    #[inline]
+    pub fn holds(&self, centre: Point, radius: i32) -> bool {
+        let area = Rect::around(centre, radius).within(self.world);
+        area.within(self.bounds) == area
+    }
+
+    /// Entries among which are all that are of this row, or of a row that it owns, in order. One may come twice.
+    #[inline(always)]
+    pub fn around_row(&self, row: RowId) -> impl Iterator<Item = usize> {
+        let Index { chains, links, .. } = &*self.index;
+        let mut link = chains[chain_of(Spot::with(row), chains.len())];
+        std::iter::from_fn(move || {
+            let entry;
+            (entry, link) = *links.get(link as usize)?;
+            Some(entry as usize)
+        })
+    }
+
+    /// An entry's update, and the place of its zone in the cut.
+    #[inline(always)]
+    pub fn update(&self, index: u32) -> (usize, &'a Packed) {
+        let Entry { mark, zone, .. } = self.entries[index as usize];
+        (zone.into(), mark.update().expect("only updates are copied"))
+    }
+
+    /// An entry as a selection of an area sees it, if at all.
+    #[inline(always)]
+    pub fn change(&self, index: usize, selection: &Selection, cut: &Cut) -> Option<Change<'a>> {
+        let Entry { mark, event, .. } = self.entries[index];
+        let is_read =
+            |shards: [_; 2]| event.kind == Kind::Local || shards.iter().all(|it| cut.frontier.contains(*it));
+        Change::new(selection, mark, event, |shards, _| is_read(shards).then_some(true))
+    }
+
+    /// A bit for each of a block's entries that is the only one of its transaction.
+    #[inline(always)]
+    pub fn lone(&self, block: usize) -> u64 {
+        self.index.lone[block]
+    }
+
+    /// The entries of an entry's transaction.
+    #[inline]
+    pub fn transaction(&self, index: usize) -> Range<usize> {
+        let is_same = |other: &&Entry| other.time() == self.entries[index].time();
+        let (before, rest) = self.entries.split_at(index);
+        index - before.iter().rev().take_while(is_same).count()
+            ..index + rest.iter().take_while(is_same).count()
+    }
+
+    /// Where a selection's masks are, and whether it reads any entry.
+    #[inline(always)]
+    pub fn sight(&mut self, selection: &Selection) -> (Sight, bool) {
+        let known = self.index.projections.iter().position(|(hash, _)| *hash == selection.hash);
+        let place = known.unwrap_or_else(|| self.add_sight(selection));
+        (Sight(place * self.len().div_ceil(64)), self.index.projections[place].1)
+    }
+
+    #[inline(never)]
+    fn add_sight(&mut self, selection: &Selection) -> usize {
+        let mut reads_any = false;
+        for entries in self.entries.chunks(64) {
+            let (mut read, mut moves) = (0, 0);
+            for (bit, Entry { mark, .. }) in entries.iter().enumerate() {
+                let is_placed = (mark.from.point().y | mark.to.point().y) >= 0;
+                read |= u64::from(selection.reads(mark.id)) << bit;
+                moves |= u64::from(selection.whole_update(mark).is_some() & is_placed) << bit;
+            }
+            self.index.masks.push(Masks {
+                read,
+                moves,
+                untested: if selection.is_filtered { read } else { 0 },
+            });
+            reads_any |= read != 0;
+        }
+        self.work.add(Step::Point, 2 * self.len());
+        self.index.projections.push((selection.hash, reads_any));
+        self.index.projections.len() - 1
+    }
+
+    /// Lists what a ring sees of the entries from `first` on that a selection reads, for each 64 of all the entries.
+    #[inline(always)]
+    pub fn sift(
+        &mut self,
+        selection: &Selection,
+        sight: Sight,
+        sieve: &Sieve,
+        first: usize,
+        out: &mut Vec<Hits>,
+    ) {
+        let count = self.len().div_ceil(64);
+        let Index { points, masks, .. } = &mut *self.index;
+        let masks = &mut masks[sight.0..sight.0 + count];
+        out.clear();
+        dispatch!(Level::new(), simd => for (block, (masks, points)) in masks.iter().zip(&*points).enumerate() {
+            let wanted = masks.read & !lowest(first.saturating_sub(64 * block));
+            let Sifted { inside, near } = sieve.sift_moves(simd, points, wanted);
+            out.push(Hits { near: near & wanted, moves: masks.moves, inside: inside & masks.moves });
+        });
+        self.work.add(Step::Point, 12 * count);
+        if selection.is_filtered {
+            self.filter(selection, sight, out);
+        }
+    }
+
+    /// Drops the hits whose old and new values both fail a selection's filters.
+    #[inline(never)]
+    fn filter(&mut self, selection: &Selection, sight: Sight, all: &mut [Hits]) {
+        for (block, (hits, masks)) in all.iter_mut().zip(&mut self.index.masks[sight.0..]).enumerate() {
+            for bit in bits(hits.near & masks.untested) {
+                let Entry { mark, event, .. } = self.entries[64 * block + bit];
+                let passes =
+                    event.new.iter().chain(event.old()).any(|it| selection.passes_filters(mark.id, it));
+                masks.read ^= u64::from(!passes) << bit;
+                self.work.add(Step::Change, 2);
+            }
+            masks.untested &= !hits.near;
+            hits.near &= masks.read;
+        }
+    }
+}
+
+/// Merges the zones' entries, which follow each other in the order of their shards.
+fn in_order<'a>(entries: &[Entry<'a>]) -> Vec<Entry<'a>> {
+    let key = |(index, entry): (usize, &Entry)| u128::from(entry.mark.stamp.0) << 64 | index as u128;
+    let mut keys = Vec::from_iter(entries.iter().enumerate().map(key));
+    keys.sort();
+    keys.into_iter().map(|key| entries[key as usize]).collect()
+}
+
+/// `count` is a power of two.
+#[inline(always)]
+fn chain_of(row: Spot, count: usize) -> usize {
+    (row.hash() >> 32) as usize & (count - 1)
+}
+
+impl Index {
+    fn fill(&mut self, entries: &[Entry]) {
+        let Self { points, lone, chains, links, projections, masks } = self;
+        let blocks = entries.len().div_ceil(64);
+        points.resize(points.len().max(blocks), Default::default());
+        (_, _, _, _, _) = (lone.clear(), chains.clear(), links.clear(), projections.clear(), masks.clear());
+        lone.resize(blocks, 0);
+        chains.resize((8 * entries.len()).next_power_of_two(), END);
+        for (index, entry @ Entry { mark, .. }) in entries.iter().enumerate().rev() {
+            let [from, to] = &mut points[index / 64][index % 64 / Points::COUNT];
+            from.set(index % Points::COUNT, mark.from.point());
+            to.set(index % Points::COUNT, mark.to.point());
+            let differs = |other: usize| entries.get(other).is_none_or(|it| it.time() != entry.time());
+            lone[index / 64] |=
+                u64::from(differs(index.wrapping_sub(1)) & differs(index + 1)) << (index % 64);
+            let mut link = |row: Spot| {
+                let chain = chain_of(row, chains.len());
+                let next = std::mem::replace(&mut chains[chain], links.len() as u32);
+                links.push((index as u32, next));
+            };
+            link(Spot::with(mark.id));
+            [mark.from, mark.to].into_iter().filter(|spot| spot.is_owner()).for_each(link);
+        }
+    }
+}

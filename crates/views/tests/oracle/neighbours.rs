@@ -1,0 +1,202 @@
+//! Runs with many clients in one crowd, so that the gateway serves them in groups.
+
+use crate::feeds::Feeds;
+use crate::judge::{Counts, judge};
+use crate::play::{Client, Play};
+use crate::queries::queries_around;
+use crate::rig::{EDGE, Rig};
+use crate::world::{GRID, KEYS, SHARDS};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use std::time::Duration;
+use zonedb_edge::Input;
+use zonedb_format::Message;
+use zonedb_format::request::Ask;
+use zonedb_gateway::{Config, ConnectionId};
+use zonedb_model::planted::{self, Bug};
+use zonedb_model::{Key, Moment};
+use zonedb_protocol::{Expander, Frame};
+
+const CLIENTS: u64 = 16;
+const ROUNDS: usize = 150;
+
+impl Play {
+    /// Each client watches the surroundings of one player or thing.
+    fn of_neighbours(seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let anchors = (1..=KEYS).flat_map(|key| [("player", key), ("thing", key)]);
+        let repertoires = Vec::from_iter(anchors.map(|(table, key)| queries_around(table, key, &mut random)));
+        let (anchors, each) = (repertoires.len(), repertoires[0].len());
+        let mut play = Self::empty(random, repertoires.concat(), include_str!("crowd.ts"));
+        (play.rig, play.feeds) = (
+            Rig::among(vec![None; GRID.zone_count()], play.world.schema.clone(), configure),
+            Feeds::default(),
+        );
+        (play.world.is_crowded, play.clients) = (true, Vec::new());
+        for table in ["player", "guild", "thing"] {
+            (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
+        }
+        (0..150).for_each(|_| play.world.step(&mut play.random));
+        play.rig.now = play.world.now;
+        for caller in 1..=CLIENTS {
+            let first = each * (caller as usize % anchors);
+            let mut client = Client::new(caller, ConnectionId(1000 * caller), first..first + each);
+            client.expander = play.random.random_bool(0.7).then(Expander::default);
+            play.present = play.clients.len();
+            play.clients.push(client);
+            play.connect();
+            (0..play.random.random_range(1..5)).for_each(|_| play.subscribe());
+        }
+        play
+    }
+
+    /// Feeds lag, the edge fills up, and clients are blocked, change their queries and resume.
+    fn run_neighbours(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(!seed);
+        let mut play = Self::of_neighbours(seed, |config| {
+            config.slice = Duration::from_micros(*[5, 250, 250].choose(&mut random).unwrap());
+            config.lane_connections = *[3, 32].choose(&mut random).unwrap();
+            config.limits.changes_a_frame = *[8, 4096, 4096].choose(&mut random).unwrap();
+            config.shortest_tick = Duration::from_millis(*[2, 10, 40].choose(&mut random).unwrap());
+        });
+        let (lags, mut blocked) = (random.random_bool(0.5), Vec::new());
+        for _ in 0..ROUNDS {
+            play.present = random.random_range(0..play.clients.len());
+            let (now, connection) = (play.rig.now, play.connection);
+            match random.random_range(0..40) {
+                0..4 if lags => play.is_lagging = play.is_lagging.map(|_| random.random_bool(0.2)),
+                4 => play.subscribe(),
+                5 => play.unsubscribe(),
+                6 => play.reconnect(),
+                7..9 => {
+                    play.rig.gateway.on_blocked(connection);
+                    blocked.push(connection);
+                }
+                9..14 => blocked.drain(..).for_each(|id| play.rig.gateway.on_drained(now, id)),
+                14..20 => {
+                    play.rig.gateway.on_edge_input(now, Input::Congested(EDGE, random.random_bool(0.3)))
+                }
+                20 => play.settle(),
+                _ => {}
+            }
+            play.stir(8);
+            play.pass(random.random_range(0..20));
+        }
+        play.rig.gateway.on_edge_input(play.rig.now, Input::Congested(EDGE, false));
+        blocked.into_iter().for_each(|id| play.rig.gateway.on_drained(play.rig.now, id));
+        play.world.settle();
+        play.is_lagging = [false; SHARDS];
+        while !play.for_all(|play| play.has_caught_up()).all(|it| it) && play.rig.now < Moment(50_000_000) {
+            play.settle();
+        }
+        play
+    }
+
+    /// The client comes back at once. It misses what was on its way to it, and the others miss nothing.
+    fn reconnect(&mut self) {
+        let connection = self.connection;
+        self.rig.gateway.on_disconnect(self.rig.now, connection);
+        self.connect();
+    }
+
+    /// Looks at the play as each client in turn.
+    fn for_all<T>(&mut self, look: impl Fn(&Self) -> T) -> impl Iterator<Item = T> {
+        (0..self.clients.len()).map(move |client| {
+            self.present = client;
+            look(self)
+        })
+    }
+
+    /// The first objections of the evaluator and of the checker to any client's frames.
+    fn objections(&mut self, is_verbose: bool) -> [Option<String>; 2] {
+        let evaluator =
+            self.for_all(|it| judge(it, &mut Counts::default(), is_verbose).err()).flatten().next();
+        [evaluator, self.for_all(crate::first_violation).flatten().next().map(|it| format!("{it:?}"))]
+    }
+
+    /// Zones close their time and feeds arrive at once, so the gateway's choices change nothing of what it hears.
+    fn run_in_lockstep(seed: u64, parks: bool) -> Self {
+        let mut play = Self::of_neighbours(seed, |config| {
+            (config.slice, config.entitlement) = (Duration::from_secs(1), Duration::from_secs(1));
+            (config.shortest_tick, config.longest_tick) =
+                (Duration::from_millis(20), Duration::from_millis(20));
+            config.parks = parks;
+        });
+        for millisecond in 0..3000 {
+            play.stir(usize::from(millisecond > 100));
+            let latest = play.world.logs.iter().filter_map(|log| Some(log.last()?.stamp)).max().unwrap();
+            GRID.shards().for_each(|zone| _ = play.world.ask(zone, None, Ask::Close(zone, latest)));
+            play.rig.feed_requests.drain(..).for_each(|request| play.feeds.on_request(&play.world, request));
+            play.feeds.catch_up(&play.world);
+            let events = play.feeds.queues.iter_mut().flat_map(|queue| queue.drain(..));
+            events.for_each(|event| play.rig.hear(Message::FeedEvent(event)));
+            play.is_lagging = [true; SHARDS];
+            play.pass(1);
+        }
+        play
+    }
+}
+
+fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let chosen = std::env::var("ORACLE_SEEDS").ok();
+    let chosen = chosen.as_ref().and_then(|seeds| seeds.split_once(".."));
+    chosen.map_or(usual, |(first, end)| first.parse().unwrap()..end.parse().unwrap())
+}
+
+#[test]
+fn the_frames_of_groups_hold_what_the_definition_says() {
+    let seeds = seeds(0..12);
+    let run = |seed| {
+        let mut play = Play::run_neighbours(seed);
+        assert_eq!(play.objections(seeds.end - seeds.start == 1), [None, None], "seed {seed}");
+        let metrics = play.rig.gateway.metrics();
+        [metrics.frames, metrics.frames_in_groups, metrics.groups]
+    };
+    let sum = |all: [u64; 3], one: [u64; 3]| [0, 1, 2].map(|index| all[index] + one[index]);
+    let [frames, in_groups, groups] = seeds.clone().into_par_iter().map(run).reduce(|| [0; 3], sum);
+    println!("{frames} frames, {in_groups} of them in {groups} groups");
+    assert!(3 * in_groups > frames, "the runs tried too little");
+}
+
+#[test]
+fn both_judges_find_a_fault_that_only_a_group_of_several_has() {
+    for bug in [Bug::GroupWatchesOnlyItsFirst, Bug::GroupStartsAllTogether] {
+        let is_found = |seed: &u64| {
+            planted::plant(Some(bug));
+            let play = std::panic::catch_unwind(|| Play::run_neighbours(*seed));
+            planted::plant(None);
+            play.is_ok_and(|mut play| play.objections(false).iter().all(Option::is_some))
+        };
+        println!("{bug:?} is found in seed {}", (0..12).find(is_found).expect("a bug was not found"));
+    }
+}
+
+/// The order of one transaction's changes is free, and so is that of the rows that enter and leave.
+fn in_one_order(frame: &Frame) -> impl PartialEq + std::fmt::Debug {
+    let sections = frame.sections.iter().map(|section| {
+        let (mut changes, mut others): (Vec<_>, Vec<_>) =
+            section.ops.iter().map(Result::unwrap).partition(|op| op.at().is_some());
+        changes.chunk_by_mut(|a, b| a.at() == b.at()).for_each(|run| run.sort_by_key(|op| op.id()));
+        others.sort_by_key(|op| op.id());
+        (section.subscription, section.fresh, changes, others)
+    });
+    (Frame { sections: Vec::new(), ..frame.clone() }, Vec::from_iter(sections))
+}
+
+#[test]
+fn groups_make_the_frames_and_the_seals_that_single_streams_do() {
+    seeds(0..4).into_par_iter().for_each(|seed| {
+        let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(seed, parks));
+        let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
+        println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);
+        assert!(with.frames_in_groups > 500 && without.frames_in_groups == 0);
+        for (grouped, single) in grouped.clients.iter().zip(&single.clients) {
+            for (grouped, single) in grouped.frames.iter().zip(&single.frames) {
+                assert_eq!(in_one_order(&grouped.frame), in_one_order(&single.frame), "seed {seed}");
+            }
+            assert_eq!(grouped.frames.len(), single.frames.len(), "seed {seed}");
+        }
+    });
+}
