@@ -6,6 +6,11 @@ use zonedb_format::map::{Group, Holds, Issuers, Map, Member, Placement, World};
 use zonedb_format::versions::Release;
 use zonedb_model::{NodeId, Point, ReplicaId, ShardId, Timestamp};
 
+/// Zones that follow each other on the curve begin on one writer in patches of this many, which is about two by two.
+const PATCH_ZONES: usize = 4;
+/// Neighbouring patches go to this many nodes in turn.
+const NODES_A_RUN: usize = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FoundingError {
     #[error("a world needs 1 to {} zones, within 1,000 km each way", ShardId::LIMIT)]
@@ -66,14 +71,17 @@ fn interleave(nodes: &BTreeMap<NodeId, Member>, holders: Vec<NodeId>) -> Vec<Nod
     spaced.into_iter().map(|(.., node)| node).collect()
 }
 
-/// Each node writes one patch of the world, so that most crossings stay within it and a gateway needs few nodes.
-/// Its followers are near it on the ring, on either side: it has six peers, who share its writers if it fails.
+/// Cuts the curve into one run for each node, and deals each run in patches to that node and the next few on the ring. So a
+/// town begins on several nodes, and a gateway's region still needs few. See `journal/weighing-nodes.md`.
+///
+/// A node's followers are near it on the ring, on either side: it has six peers, who share its writers if it fails.
 fn around(ring: &[NodeId], nodes: &BTreeMap<NodeId, Member>, world: &World) -> Vec<Placement> {
     let zones = curve::zones(&world.grid);
     let mut placements = BTreeMap::new();
     for (rank, zone) in zones.iter().enumerate() {
-        let at = rank * ring.len() / zones.len();
-        let nth = rank - (at * zones.len()).div_ceil(ring.len());
+        let run = rank * ring.len() / zones.len();
+        let nth = rank - (run * zones.len()).div_ceil(ring.len());
+        let at = run + nth / PATCH_ZONES % NODES_A_RUN;
         let (backwards, skipped) = (nth % 2 == 1, nth / 2 % 2);
         let stride = if backwards { ring.len() - 1 } else { 1 };
         let steps = std::iter::once(0).chain((1 + skipped..).take(ring.len()));

@@ -59,6 +59,23 @@ fn a_new_cluster_is_even_and_has_nothing_to_move() {
 }
 
 #[test]
+fn a_town_begins_on_several_nodes_and_a_region_on_few() {
+    let map = Stage::new(50, 40, 42).map().clone();
+    let writers_of = |(x, y): (u16, u16), (columns, rows): (u16, u16)| {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for zone in (x..x + columns).flat_map(|x| (y..y + rows).map(move |y| (x, y))) {
+            *counts.entry(map.placement(map.world.grid.shard(zone.0, zone.1)).writer).or_default() += 1;
+        }
+        counts
+    };
+    for corner in (0..38).flat_map(|x| (0..28).map(move |y| (x, y))) {
+        let town = writers_of(corner, (5, 4));
+        assert!(town.len() >= 3 && town.values().all(|zones| *zones <= 12), "{town:?}");
+        assert!(writers_of(corner, (12, 12)).len() <= 21);
+    }
+}
+
+#[test]
 fn founding_needs_enough_machines_and_prefers_the_directorys_own_nodes() {
     let two_machines = (1..=6).map(|node| member(node, node % 2)).collect();
     assert!(matches!(
