@@ -55,7 +55,14 @@ pub struct Reading {
     pub feeds: Option<f64>,
     /// A gateway's mirrors, added up over its threads.
     pub mirrors: Option<f64>,
+    /// A node's share of the load, and its writers.
+    pub weight: Option<f64>,
+    pub writers: Option<f64>,
     /// The rest are totals since the process started.
+    pub writers_moved: Option<f64>,
+    pub elections_won: Option<f64>,
+    pub overloaded: Option<f64>,
+    pub turn_seconds: Option<f64>,
     pub link_writes: Option<f64>,
     pub link_bytes: Option<f64>,
     /// On all its links. A node's include the little that the bench itself sends.
@@ -96,6 +103,12 @@ impl Reading {
                 name.ends_with("link_sent_bytes_total") || name == "peer_sent_bytes_total"
             }),
             mirrors: sum(|name| name == "gateway_mirrors"),
+            weight: sum(|name| name == "node_weight"),
+            writers: sum(|name| name == "writers"),
+            writers_moved: sum(|name| name == "writers_moved_total"),
+            elections_won: sum(|name| name == "elections_won_total"),
+            turn_seconds: sum(|name| name == "turn_seconds_sum"),
+            overloaded: sum(|name| name == "overloaded_total"),
             link_bytes_received: sum(|name| {
                 name.ends_with("link_received_bytes_total") || name == "peer_received_bytes_total"
             }),

@@ -3,6 +3,7 @@
 mod gateways;
 mod html;
 mod machines;
+mod nodes;
 mod spans;
 mod stages;
 mod text;
@@ -18,6 +19,7 @@ use crate::workload::{Expect, Metric, Options};
 use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;
 use machines::Stolen;
+use nodes::NodeRow;
 use serde::{Serialize, Serializer};
 use spans::Span;
 use stages::StageRow;
@@ -65,6 +67,7 @@ pub struct Report {
     spans: Vec<Span>,
     groups: Vec<GroupRow>,
     by_gateway: Vec<GatewayRow>,
+    by_node: Vec<NodeRow>,
     stages: Vec<StageRow>,
     processes: Vec<ProcessRow>,
     /// Every machine, unless the cluster was started by hand.
@@ -275,6 +278,7 @@ impl Report {
             totals,
             stages: StageRow::all(&outcome.footprints),
             by_gateway: GatewayRow::all(&outcome.tally, &window),
+            by_node: NodeRow::all(&outcome.footprints),
             micros_per_player_second: micros_per_player_second(&processes, outcome.players),
             processes,
             bots: [

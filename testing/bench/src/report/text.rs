@@ -1,6 +1,6 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
-use super::{Amount, Expectation, GatewayRow, Grade, Report, Span, Spread, StageRow};
+use super::{Amount, Expectation, GatewayRow, Grade, NodeRow, Report, Span, Spread, StageRow};
 use crate::trade::Trade;
 use std::fmt::{Display, Formatter, Result};
 
@@ -54,6 +54,7 @@ impl Display for Report {
         Span::write_all(&self.spans, f)?;
         self.write_processes(f)?;
         GatewayRow::write_all(if self.edges > 0 { "edge" } else { "gateway" }, &self.by_gateway, f)?;
+        NodeRow::write_all(&self.by_node, f)?;
         self.write_machines(f)?;
         self.write_happenings(f)?;
         writeln!(f)?;
