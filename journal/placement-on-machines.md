@@ -32,6 +32,6 @@ No promise was broken, and 7 of 20 expectations were met.
 
 **The next limit is slow nodes that keep their writers.** Four fifths of the refusals were `Overloaded`. A call's wait from being read to being run had a median of 25 ms, but a mean of 2.4 s on node 4, whose host stole two of its six cores.
 In the whole run nodes gave up their writers only five times, and nodes were on average only 66% busy. We infer that zones stay on nodes that cannot carry them, and have not shown it by a second run.
-The cure would be that of gateways: the directory weighs nodes by their measured speed, and moves writers.
+The cure would be that of gateways: the directory weighs nodes by their measured speed, and moves writers. [A reproduction](weighing-nodes.md) has since borne that out.
 
 **Then the links.** The round trip between nodes had a median of 25 ms, and that from a gateway to a node the same, although a sync took 1.5 ms. Gateways' hosts stole 0.9 to 2 of their eight cores, and a change waited 131 ms for its frame at the median.

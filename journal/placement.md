@@ -63,7 +63,7 @@ The simulator found that within minutes. The node now keeps its replica.
 
 ## Left out
 
-Replicas are counted, not weighed, but for those of [the busiest zones](scale.md#the-whole-world). Nodes are taken to be alike.
+Replicas are counted, not weighed, but for those of [the busiest zones](scale.md#the-whole-world). Nodes were taken to be alike, until they were [weighed](weighing-nodes.md).
 
 ## By processor time
 

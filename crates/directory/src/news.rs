@@ -2,10 +2,10 @@
 //!
 //! Silence counts only from when the planner began to listen, so a new one blames nobody for the time before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::{GatewayReport, Group, Map, Placement};
-use zonedb_format::operator::{Disk, NodeReport, ReplicaReport, Role};
+use zonedb_format::operator::{Disk, NodePace, NodeReport, ReplicaReport, Role, Weight};
 use zonedb_format::versions::Release;
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
@@ -20,9 +20,11 @@ const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
 /// A copy costs far more than a change of writers, so replicas follow an average over this long.
 const LASTING_LOAD_WINDOW: Duration = Duration::from_secs(60);
-/// About what a writer spends on replicating a transaction, answering it and feeding it to gateways. Nodes do that for all
-/// their shards together, so they cannot time it for one.
+/// About what a writer spends on replicating a transaction and answering it. Nodes do that for all their shards together,
+/// so they cannot time it for one.
 const TRANSACTION_TIME: Duration = Duration::from_micros(10);
+/// About what each feed adds to that.
+const FEEDING_TIME: Duration = Duration::from_nanos(500);
 /// About what a follower spends on storing and applying one.
 const FOLLOWING_TIME: Duration = Duration::from_micros(3);
 /// Reports that name more nodes or gateways than this are ignored.
@@ -50,10 +52,25 @@ struct NodeNews {
     well_from: Moment,
     disk: Disk,
     is_joining: bool,
-    /// Its clock is wrong, or its peers find it slow.
+    /// Its clock is wrong, or it is so slow that it has left its writers by itself.
     writes_badly: bool,
+    /// Of its latest reports, the oldest first. Those of a node that writes badly say nothing of what it can carry.
+    vitals: VecDeque<NodeVitals>,
     /// The groups of which it has a replica that has never taken part.
     blank: Vec<Group>,
+}
+
+/// What one report says of how well a node keeps up.
+pub struct NodeVitals {
+    pub heard: Moment,
+    pub pace: NodePace,
+    pub is_slow: bool,
+    pub weight: Weight,
+}
+
+impl NodeVitals {
+    /// How many are kept for each node. Most of them must show a lag, which so has lasted for about 3 s.
+    pub const KEPT: usize = 5;
 }
 
 /// What a shard has lately asked of its nodes.
@@ -62,12 +79,15 @@ pub struct Load {
     pub transactions_a_second: f64,
     /// The part of its writer's core that requests and the game's logic take, whether or not they change anything.
     running: f64,
+    /// Those that its writer serves. Gateways' feeds follow a writer that moves.
+    feeds: f64,
 }
 
 impl Load {
     /// The part of a core that the shard takes on its writer.
     pub fn of_writer(self) -> f64 {
-        self.running + self.transactions_a_second * TRANSACTION_TIME.as_secs_f64()
+        let each = TRANSACTION_TIME.as_secs_f64() + self.feeds * FEEDING_TIME.as_secs_f64();
+        self.running + self.transactions_a_second * each
     }
 
     /// The same on each follower.
@@ -135,6 +155,7 @@ impl News {
             disk: report.disk,
             is_joining: report.is_joining,
             writes_badly: false,
+            vitals: VecDeque::new(),
             blank: Vec::new(),
         };
         let node = self.nodes.entry(report.id).or_insert(first);
@@ -154,16 +175,19 @@ impl News {
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
         node.release = report.release;
         // A node that has only heard too few clocks is likely to hear more soon, and its writers flee meanwhile.
-        node.writes_badly = report.is_slow
+        node.writes_badly = report.is_slow && !report.pace.is_at_work
             || report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
+        let NodeReport { pace, is_slow, weight, .. } = report;
+        let kept = if node.writes_badly { 0 } else { NodeVitals::KEPT };
+        node.vitals.push_back(NodeVitals { heard: now, pace, is_slow, weight });
+        node.vitals.drain(..node.vitals.len().saturating_sub(kept));
         node.blank =
             report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
-            let run_time = match replica.group {
-                Group::Shard(shard) => report.run_times.get(&shard).copied(),
-                Group::Directory => None,
-            };
-            self.on_writer(now, report.id, report.map_version, replica, run_time.unwrap_or_default());
+            let shard = if let Group::Shard(shard) = replica.group { Some(shard) } else { None };
+            let run_time = shard.and_then(|it| report.run_times.get(&it).copied()).unwrap_or_default();
+            let feeds = shard.and_then(|it| report.feeds.get(&it).copied()).unwrap_or_default();
+            self.on_writer(now, report.id, report.map_version, replica, run_time, feeds);
         }
     }
 
@@ -174,6 +198,7 @@ impl News {
         map_version: u64,
         report: ReplicaReport,
         run_time: Duration,
+        feeds: u32,
     ) {
         let ReplicaReport { group, term, position, voters, .. } = report;
         let [load, lasting_load] = match self.groups.get(&group) {
@@ -190,6 +215,7 @@ impl News {
                     Load {
                         transactions_a_second: average(load.transactions_a_second, transactions),
                         running: ran.map_or(load.running, |ran| average(load.running, ran.as_secs_f64())),
+                        feeds: average(load.feeds, f64::from(feeds) * span),
                     }
                 })
             }
@@ -250,6 +276,12 @@ impl News {
 
     pub fn writes_badly(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|news| news.writes_badly)
+    }
+
+    /// Those of its latest reports, the oldest first, unless it is silent.
+    pub fn vitals(&self, now: Moment, node: NodeId) -> impl Iterator<Item = &NodeVitals> {
+        let news = self.nodes.get(&node).filter(|news| now - news.heard <= SILENT_AFTER);
+        news.into_iter().flat_map(|news| &news.vitals)
     }
 
     /// `None` unless a writer has spoken lately.

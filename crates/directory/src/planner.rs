@@ -15,7 +15,9 @@ use zonedb_format::command::Command;
 use zonedb_format::map::{
     Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Issuers, Map, PARTITION_HOLD,
 };
-use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, REPORT_EVERY, Response};
+use zonedb_format::operator::{
+    DirectoryOrder, GatewayLoad, NodeReport, Overview, REPORT_EVERY, Response, Weight,
+};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, LEASE, Moment, NodeId, ShardId, Timestamp, codec, rare};
@@ -139,6 +141,11 @@ impl Planner {
     /// The shards whose writers have not reported lately, in ascending order.
     pub fn stopped_shards(&self, now: Moment, grid: Grid) -> Vec<ShardId> {
         grid.shards().filter(|shard| self.news.has_stopped(now, (*shard).into())).collect()
+    }
+
+    /// `None` until it has heard the node.
+    pub fn weight(&self, node: NodeId) -> Option<Weight> {
+        self.placer.weight(node).map(Weight::of_part)
     }
 
     /// Whether this node has lately reported from the address that the map has for it.

@@ -52,6 +52,8 @@ pub enum Message {
         is_stalled: bool,
         /// The shards whose writers have not reported lately, in ascending order.
         stopped: Vec<ShardId>,
+        /// The reporting node's, if the directory has weighed it.
+        weight: Option<crate::operator::Weight>,
     },
     Order {
         ticket: u64,

@@ -125,8 +125,11 @@ pub struct NodeReport {
     pub disk: Disk,
     /// Files on its disk are damaged or missing, and have not been written again yet.
     pub is_damaged: bool,
-    /// Most of its peers wait far longer for it than for other nodes, so it hands its writers over.
+    /// Most of its peers wait far longer for it than for other nodes.
     pub is_slow: bool,
+    pub pace: NodePace,
+    /// What the directory last told it.
+    pub weight: Weight,
     /// The servers that it reaches only through another node.
     pub cut_links: Box<[crate::Peer]>,
     /// The zones that its writers have had rows or messages for, and have not reached for seconds.
@@ -147,6 +150,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The time that this process has spent on each shard's requests and logic since the shard was last idle.
     pub run_times: Box<std::collections::BTreeMap<ShardId, Duration>>,
+    /// How many feeds it serves of each of those shards that has any.
+    pub feeds: Box<std::collections::BTreeMap<ShardId, u32>>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
     /// Only for an operator: the last transaction that each shard's log no longer has.
@@ -157,6 +162,41 @@ pub struct NodeReport {
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
     pub memory: Memory,
+}
+
+/// How well a node's loop has kept up in the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodePace {
+    /// How much of that second it was busy by the clock, which includes whatever the kernel or a host took away.
+    pub busy: Duration,
+    /// The processor time that it used.
+    pub processor: Duration,
+    /// How long its requests waited to be run, or its input for a turn to end, whichever is longer.
+    pub wait: Duration,
+    /// It is using a tenth of a processor or more. A slow node that is not may be nearly dead, and leaves its writers at once.
+    pub is_at_work: bool,
+}
+
+/// A node's share of the load, in percent of the share of a node that keeps up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weight(u8);
+
+impl Weight {
+    /// `part` is from 0 to 1.
+    pub fn of_part(part: f64) -> Self {
+        Self((100.0 * part).round() as u8)
+    }
+
+    /// From 0 to 1.
+    pub fn part(self) -> f64 {
+        f64::from(self.0.min(100)) / 100.0
+    }
+}
+
+impl Default for Weight {
+    fn default() -> Self {
+        Self(100)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

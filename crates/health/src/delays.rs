@@ -44,7 +44,12 @@ impl Norm {
 
     /// Whether a peer with this typical delay is slow.
     pub fn is_exceeded_by(self, delay: Duration) -> bool {
-        delay.saturating_sub(MARGIN) / 2 > self.0
+        self.is_exceeded_beyond(delay, MARGIN)
+    }
+
+    /// Whether this delay is `margin` more than twice the norm.
+    pub fn is_exceeded_beyond(self, delay: Duration, margin: Duration) -> bool {
+        delay.saturating_sub(margin) / 2 > self.0
     }
 }
 

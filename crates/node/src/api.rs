@@ -3,6 +3,7 @@
 use crate::disk::{CheckpointJob, Write};
 use zonedb_format::feed::LONG_HISTORY_BYTES;
 use zonedb_format::map::Holds;
+use zonedb_format::operator::Weight;
 use zonedb_format::replica::GroupId;
 use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickCounts;
@@ -94,6 +95,8 @@ pub struct Metrics {
     pub backfills: u64,
     /// Most of its peers find it slow.
     pub is_slow: bool,
+    /// Its share of the load, as the directory last told it.
+    pub weight: Weight,
     /// The servers that it reaches only through another node.
     pub cut_links: u64,
     pub dead_letters: u64,
@@ -114,6 +117,8 @@ pub struct Metrics {
     /// Transactions and Raft entries that this node proposed.
     pub transactions: u64,
     pub entries: u64,
+    /// Handovers that it began because the map wants another node to write.
+    pub writers_moved: u64,
     pub elections_started: u64,
     pub elections_won: u64,
     pub checkpoints: u64,

@@ -15,7 +15,8 @@
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 //!
 //! Apart from those verdicts, a peer is *slow* if this node waits far longer for it than for the others. A slow link looks
-//! the same from both ends, so the peer is only told. A node that most of its peers find slow hands its writers over.
+//! the same from both ends, so the peer is only told. A node that most of its peers find slow reports that
+//! to the directory: see `node/grey.rs`.
 
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;

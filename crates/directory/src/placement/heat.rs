@@ -1,8 +1,7 @@
 //! Moving the replicas of the busiest shards apart.
 //!
-//! A node is founded with one patch of the world, so a city's zones all begin on the same few nodes, and passing
-//! writers among those is not enough. A node's heat is the processor time of the shards that it writes or follows,
-//! over about a minute.
+//! A city's zones all begin on a few neighbours in the ring of nodes, and passing writers among those may not be enough.
+//! A node's heat is the processor time of the shards that it writes or follows, divided by its weight, over about a minute.
 
 use super::replicas::MOVES_AT_ONCE;
 use super::{Layout, Slot};
@@ -17,24 +16,28 @@ const TOO_HOT: f64 = 1.2;
 const MARGIN: f64 = 0.2;
 
 impl Slot {
-    pub(super) fn heat(&self, node: NodeId) -> f64 {
+    fn heat(&self, node: NodeId) -> f64 {
         let load = self.activity.map(|activity| activity.lasting_load).unwrap_or_default();
         if self.placement.writer == node { load.of_writer() } else { load.of_follower() }
     }
 }
 
 impl Layout<'_> {
-    pub fn spread_heat(&mut self, hot_load: f64) {
+    /// Returns the groups whose replicas it moved.
+    pub fn spread_heat(&mut self, hot_load: f64) -> Vec<Group> {
         let mut hot: Vec<_> = (0..self.slots.len()).filter(|it| self.slots[*it].load() >= hot_load).collect();
         hot.sort_by(|a, b| self.slots[*b].load().total_cmp(&self.slots[*a].load()));
-        let mut heats = if hot.is_empty() { return } else { self.heats() };
+        let mut heats = if hot.is_empty() { return Vec::new() } else { self.heats() };
+        let mut moved = Vec::new();
         for index in hot {
             if let Some((old, new)) = self.relief(&self.slots[index], &heats) {
                 rare!("a busy shard's replica moved to a cooler node");
                 self.replace(index, old, new);
+                moved.push(self.slots[index].group);
                 heats = self.heats();
             }
         }
+        moved
     }
 
     /// Which of a shard's replicas to move, and where to.
@@ -54,7 +57,12 @@ impl Layout<'_> {
             site.takes(slot.group) && site.copying < MOVES_AT_ONCE && self.fits(slot, old, *new)
         };
         let new = heats.keys().copied().filter(is_free).min_by(by_heat)?;
-        (heats[&new] + slot.heat(old) + MARGIN * mean < heats[&old]).then_some((old, new))
+        (heats[&new] + self.heat_moved(slot, old, new) + MARGIN * mean < heats[&old]).then_some((old, new))
+    }
+
+    /// The heat that `new` would gain by taking the place of `old`.
+    pub(super) fn heat_moved(&self, slot: &Slot, old: NodeId, new: NodeId) -> f64 {
+        slot.heat(old) / self.sites[&new].standing.lasting_weight
     }
 
     /// Of the nodes that hold shards.
@@ -65,6 +73,7 @@ impl Layout<'_> {
                 *heats.entry(*node).or_default() += slot.heat(*node);
             }
         }
+        heats.iter_mut().for_each(|(node, heat)| *heat /= self.sites[node].standing.lasting_weight);
         heats
     }
 }

@@ -7,26 +7,42 @@
 
 mod heat;
 mod replicas;
+mod weights;
 mod writers;
 
 use crate::Settings;
 use crate::news::{Health, Load, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use weights::{Standing, Weights};
 use zonedb_format::map::{Edit, Group, Map, Member, Placement};
 use zonedb_model::{FastMap, Moment, NodeId, ReplicaId};
 
-/// A writer that was moved to spread the load stays for this long, whatever the load does.
+/// A writer that was moved to spread the load stays for this long, whatever the load does,
 const WRITER_RESTS_FOR: Duration = Duration::from_secs(30);
+/// or for this long if its node lags.
+const SHORT_REST: Duration = Duration::from_secs(5);
+/// A shard that was copied for its heat is not copied again for this long merely to even out the counts of replicas.
+const COPY_RESTS_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Placer {
-    resting_until: FastMap<Group, Moment>,
+    /// When each of the writers that are resting was moved.
+    moved_at: FastMap<Group, Moment>,
+    /// The same for the shards that were copied for their heat.
+    copied_at: FastMap<Group, Moment>,
+    weights: Weights,
 }
 
 impl Placer {
+    /// From 0 to 1, once the node has reported.
+    pub fn weight(&self, node: NodeId) -> Option<f64> {
+        Some(self.weights.of(node)?.weight)
+    }
+
     pub fn plan(&mut self, now: Moment, map: &Map, news: &News, settings: &Settings) -> Vec<Edit> {
-        self.resting_until.retain(|_, until| *until > now);
+        self.moved_at.retain(|_, moved| now - *moved < WRITER_RESTS_FOR);
+        self.copied_at.retain(|_, copied| now - *copied < COPY_RESTS_FOR);
         let health = |node| news.health(now, node, settings.repair_after);
         let mut layout = Layout::new(map, health, |group, placement| {
             let news = news.group(now, group)?;
@@ -40,19 +56,22 @@ impl Placer {
                 settled: news.voters.len() == placement.replicas.len()
                     && placement.replicas.iter().all(arrived)
                     && (!was_taken_back || news.map_version >= map.version),
-                resting: self.resting_until.contains_key(&group),
+                rested_for: self.moved_at.get(&group).map(|moved| now - *moved),
+                was_copied: self.copied_at.contains_key(&group),
             })
         });
+        self.weights.update(now, news, &layout.loads());
         for (node, site) in &mut layout.sites {
-            (site.writes_badly, site.has_slow_disk) =
-                (news.writes_badly(*node), news.has_slow_disk(now, *node));
+            site.standing = self.weights.of(*node).unwrap_or_default();
+            site.writes_badly = news.writes_badly(*node) || site.standing.weight == 0.0;
+            site.has_slow_disk = news.has_slow_disk(now, *node);
         }
         layout.repair();
         layout.spread_replicas(settings.hot_load);
-        layout.spread_heat(settings.hot_load);
+        self.copied_at.extend(layout.spread_heat(settings.hot_load).into_iter().map(|group| (group, now)));
         layout.evacuate_writers();
         for group in layout.spread_writers() {
-            self.resting_until.insert(group, now + WRITER_RESTS_FOR);
+            self.moved_at.insert(group, now);
         }
         let changed =
             layout.slots.into_iter().filter(|slot| map.placement_of(slot.group) != Some(&slot.placement));
@@ -69,7 +88,8 @@ pub fn settle(map: &mut Map) {
                 load: Load::default(),
                 lasting_load: Load::default(),
                 settled: true,
-                resting: false,
+                rested_for: None,
+                was_copied: false,
             })
         };
         let mut layout = Layout::new(map, |_| Health::Well, idle);
@@ -98,6 +118,7 @@ struct Site<'a> {
     /// out the periods that they had run there.
     writes_badly: bool,
     has_slow_disk: bool,
+    standing: Standing,
     replicas: usize,
     /// The replicas that it is being sent, or is sending as their writer.
     copying: usize,
@@ -119,7 +140,10 @@ struct Activity {
     lasting_load: Load,
     /// Its voters are those of its placement.
     settled: bool,
-    resting: bool,
+    /// The time since its writer was moved to spread the load, while that writer rests.
+    rested_for: Option<Duration>,
+    /// It has lately been copied for its heat.
+    was_copied: bool,
 }
 
 impl Site<'_> {
@@ -146,6 +170,7 @@ impl<'a> Layout<'a> {
                     health: health(*id),
                     writes_badly: false,
                     has_slow_disk: false,
+                    standing: Standing::default(),
                     replicas: 0,
                     copying: 0,
                     peers: FastMap::default(),

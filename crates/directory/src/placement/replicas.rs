@@ -104,11 +104,12 @@ impl Layout<'_> {
         let ranked = offers.filter_map(|(index, slot, old)| {
             let gap = self.sites[&old].replicas.checked_sub(has).filter(|gap| *gap > tolerance)?;
             let calm = slot.placement.leaving.is_empty()
+                && !slot.activity?.was_copied
                 && slot.placement.nodes().all(|node| self.sites[&node].health == Health::Well);
             if !calm || !self.may_copy(slot, COPIES_AT_ONCE) || !self.fits(slot, old, new) {
                 return None;
             }
-            if slot.load() >= hot_load && heat_of(new) + slot.heat(old) > heat_of(old) {
+            if slot.load() >= hot_load && heat_of(new) + self.heat_moved(slot, old, new) > heat_of(old) {
                 return None;
             }
             let over = self.peers_over(slot, old, new);

@@ -1,9 +1,10 @@
 //! Choosing each group's writer among its replicas. That copies nothing, so it is how load is spread.
 //!
-//! A node's burden is the processor time of the shards that it should write, with a little more for each. A writer moves
-//! only if that narrows the gap between two burdens, so under a steady load the moves come to an end.
+//! A node's burden is the processor time of the shards that it should write or follow, with a little more for each writer,
+//! divided by its weight. A writer moves only if that narrows the gap between two burdens, so under a steady load the moves
+//! come to an end.
 
-use super::{Layout, Slot};
+use super::{Layout, SHORT_REST, Slot, weights};
 use crate::news::Health;
 use std::collections::BTreeMap;
 use zonedb_format::map::Group;
@@ -16,8 +17,9 @@ const MARGIN: f64 = 0.1;
 /// A node gives or takes this many writers in a round, so that its callers are not all sent on at once.
 const MOVES_A_ROUND_MAX: usize = 8;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Burden {
+    weight: f64,
     load: f64,
     writers: f64,
     moves: usize,
@@ -27,11 +29,25 @@ impl Burden {
     fn total(&self) -> f64 {
         self.load + self.writers * IDLE_BURDEN
     }
+
+    /// With so much more load.
+    fn weighed(&self, more: f64) -> f64 {
+        (self.total() + more) / self.weight
+    }
 }
 
 impl Slot {
     pub(super) fn load(&self) -> f64 {
         self.activity.map_or(0.0, |activity| activity.load.of_writer())
+    }
+
+    fn follower_load(&self) -> f64 {
+        self.activity.map_or(0.0, |activity| activity.load.of_follower())
+    }
+
+    /// The load that goes with its writer. The node that gives that up goes on following.
+    fn movable_load(&self) -> f64 {
+        self.load() - self.follower_load()
     }
 }
 
@@ -39,16 +55,16 @@ struct Burdens(BTreeMap<NodeId, Burden>);
 
 impl Burdens {
     fn add(&mut self, slot: &Slot, sign: f64) -> &mut Burden {
-        let burden = self.0.entry(slot.placement.writer).or_default();
+        let burden = self.0.get_mut(&slot.placement.writer).expect("a placement names only members");
         if slot.group != Group::Directory {
-            burden.load += sign * slot.load();
+            burden.load += sign * slot.movable_load();
             burden.writers += sign;
         }
         burden
     }
 
     fn of(&self, node: NodeId) -> Burden {
-        self.0.get(&node).copied().unwrap_or_default()
+        self.0[&node]
     }
 
     fn hand_over(&mut self, slot: &mut Slot, to: NodeId) {
@@ -102,19 +118,18 @@ impl Layout<'_> {
 
     /// With how much the move would even things out.
     fn better_writer(&self, slot: &Slot, burdens: &Burdens) -> Option<(NodeId, f64)> {
-        let free = slot.activity.is_some_and(|activity| activity.settled && !activity.resting);
-        if !free
-            || slot.group == Group::Directory
-            || self.sites[&slot.placement.writer].health != Health::Well
-        {
+        let (activity, site) = (slot.activity?, &self.sites[&slot.placement.writer]);
+        let has_rested = activity.rested_for.is_none_or(|span| site.standing.lags && span >= SHORT_REST);
+        if !activity.settled || !has_rested || slot.group == Group::Directory || site.health != Health::Well {
             return None;
         }
-        let transferee = self.lightest_transferee(slot, burdens)?;
+        let transferee =
+            self.lightest_transferee(slot, burdens).filter(|it| !self.sites[it].standing.lags)?;
         let (from, to) = (burdens.of(slot.placement.writer), burdens.of(transferee));
-        let weight = slot.load() + IDLE_BURDEN;
-        let left_over = from.total() - to.total() - weight;
-        let worth_it = left_over > (MARGIN * from.load).max(IDLE_BURDEN / 2.0);
-        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((transferee, weight * left_over))
+        let moved = slot.movable_load() + IDLE_BURDEN;
+        let left_over = from.weighed(0.0) - to.weighed(moved);
+        let worth_it = left_over > (MARGIN * from.load / from.weight).max(IDLE_BURDEN / 2.0);
+        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((transferee, moved * left_over))
     }
 
     fn transferees(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
@@ -126,12 +141,28 @@ impl Layout<'_> {
     }
 
     fn lightest_transferee(&self, slot: &Slot, burdens: &Burdens) -> Option<NodeId> {
-        self.transferees(slot).min_by(|a, b| burdens.of(*a).total().total_cmp(&burdens.of(*b).total()))
+        let lags = |node: &NodeId| self.sites[node].standing.lags;
+        let burden = |node: &NodeId| burdens.of(*node).weighed(slot.movable_load() + IDLE_BURDEN);
+        self.transferees(slot).min_by(|a, b| lags(a).cmp(&lags(b)).then(burden(a).total_cmp(&burden(b))))
+    }
+
+    /// The load of each node that holds shards, before it is weighed.
+    pub fn loads(&self) -> BTreeMap<NodeId, f64> {
+        let holders = self.burdens().0.into_iter().filter(|(node, _)| self.sites[node].replicas > 0);
+        holders.map(|(node, burden)| (node, burden.total().max(IDLE_BURDEN))).collect()
     }
 
     fn burdens(&self) -> Burdens {
-        let mut burdens = Burdens(BTreeMap::new());
-        self.slots.iter().for_each(|slot| _ = burdens.add(slot, 1.0));
+        let empty =
+            |weight: f64| Burden { weight: weight.max(weights::LEAST), load: 0.0, writers: 0.0, moves: 0 };
+        let mut burdens =
+            Burdens(self.sites.iter().map(|(node, site)| (*node, empty(site.standing.weight))).collect());
+        for slot in self.slots.iter().filter(|slot| slot.group != Group::Directory) {
+            burdens.add(slot, 1.0);
+            for (_, node) in &slot.placement.replicas {
+                burdens.0.entry(*node).and_modify(|burden| burden.load += slot.follower_load());
+            }
+        }
         burdens
     }
 }

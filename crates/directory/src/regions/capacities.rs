@@ -4,6 +4,7 @@
 //! Every change hands clients over, so a capacity changes seldom and in large steps, and rises more slowly than it falls.
 //! See `journal/who-moves-load.md`.
 
+use crate::capacity::{Capacity, LONGEST_REST, median};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::map::{GatewayReport, Pace};
@@ -24,22 +25,10 @@ const GROWTH: f64 = 1.5;
 /// A lag must show in two reports, and any other reason for a change must last longer than one stall shows in a `Pace`.
 const LAG_LASTS: Duration = Duration::from_millis(1400);
 const REASON_LASTS: Duration = Duration::from_secs(3);
-/// The wait from any change to a rise. It doubles with each relapse, until the process has had a long rest.
-const SHORTEST_REST: Duration = Duration::from_secs(8);
-const LONGEST_REST: Duration = Duration::from_secs(64);
 
 /// Each process's capacity, from 0 to 1.
 #[derive(Default)]
 pub struct Capacities(BTreeMap<GatewayId, Capacity>);
-
-struct Capacity {
-    value: f64,
-    changed_at: Moment,
-    has_risen: bool,
-    rest: Duration,
-    /// Whether the reports have lately called for a rise or for a fall, and since when.
-    wish: Option<(bool, Moment)>,
-}
 
 /// What the reports of a process's threads say together.
 struct Process {
@@ -65,7 +54,7 @@ impl Process {
 
 impl Capacities {
     pub fn of(&self, gateway: GatewayId) -> f64 {
-        self.0.get(&gateway.process()).map_or(1.0, |capacity| capacity.value)
+        self.0.get(&gateway.process()).map_or(1.0, |capacity| capacity.value())
     }
 
     /// Returns whether any capacity has changed. Some process that serves always has one above 0.
@@ -74,7 +63,7 @@ impl Capacities {
         serving.iter().for_each(|report| threads.entry(report.id.process()).or_default().push(*report.pace));
         let all: BTreeMap<_, _> = threads.iter().map(|(id, threads)| (*id, Process::of(threads))).collect();
         // A process that misses a few reports is no faster for it.
-        self.0.retain(|id, it| all.contains_key(id) || now - it.changed_at < LONGEST_REST);
+        self.0.retain(|id, it| all.contains_key(id) || now - it.changed_at() < LONGEST_REST);
 
         let edges_norm = Norm::of(all.values().map(|it| it.edges_wait));
         let nodes_norm = Norm::of(all.values().map(|it| it.node_round_trip));
@@ -92,10 +81,10 @@ impl Capacities {
 
         let mut has_changed = false;
         for (id, process) in &all {
-            let capacity = self.0.entry(*id).or_insert_with(|| Capacity::new(now));
+            let capacity = self.0.entry(*id).or_insert_with(|| Capacity::new(now, 1.0));
             let speed = usual_cost.zip(process.cost).map(|(usual, own)| usual / own);
             let speed = speed.map(|speed| if speed > ALIKE { 1.0 } else { speed.max(LEAST) });
-            let (value, is_lagging) = (capacity.value, lags(process));
+            let (value, is_lagging) = (capacity.value(), lags(process));
             if value == 0.0 && emptied > emptied_max {
                 rare!("an emptied gateway is needed again");
                 capacity.set(now, LEAST);
@@ -125,40 +114,4 @@ impl Capacities {
         }
         has_changed
     }
-}
-
-impl Capacity {
-    fn new(now: Moment) -> Self {
-        Self { value: 1.0, changed_at: now, has_risen: false, rest: SHORTEST_REST, wish: None }
-    }
-
-    /// Takes on the `wanted` value once changes in that direction have been wanted for so long. Returns whether it has.
-    fn follow(&mut self, now: Moment, wanted: f64, lasts: Duration) -> bool {
-        let rises = wanted > self.value;
-        let since = self.wish.filter(|(rose, _)| *rose == rises).map_or(now, |(_, since)| since);
-        self.wish = (wanted != self.value).then_some((rises, since));
-        // The reports must show what the last change has done.
-        let rest = if rises { self.rest } else { REASON_LASTS };
-        let is_due = self.wish.is_some() && now - since >= lasts && now - self.changed_at >= rest;
-        if is_due {
-            self.set(now, wanted);
-        }
-        is_due
-    }
-
-    fn set(&mut self, now: Moment, value: f64) {
-        let rises = value > self.value;
-        if !rises && self.has_risen {
-            let is_relapse = now - self.changed_at < LONGEST_REST;
-            self.rest = if is_relapse { (2 * self.rest).min(LONGEST_REST) } else { SHORTEST_REST };
-        }
-        (self.value, self.changed_at, self.has_risen, self.wish) = (value, now, rises, None);
-    }
-}
-
-/// The lower one, if there are two.
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
-    let mut values = Vec::from_iter(values);
-    values.sort_by(f64::total_cmp);
-    values.get(values.len().saturating_sub(1) / 2).copied()
 }

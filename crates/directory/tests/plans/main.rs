@@ -7,3 +7,4 @@ mod processes;
 mod regions;
 mod stage;
 mod standbys;
+mod weights;

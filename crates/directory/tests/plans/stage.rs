@@ -5,7 +5,9 @@ use std::time::Duration;
 use zonedb_directory::{Directory, Effect, Planner, Settings, found};
 use zonedb_format::Peer;
 use zonedb_format::map::{Crowd, Delta, Edit, GatewayReport, Group, Holds, Map, Member, Pace, World};
-use zonedb_format::operator::{DirectoryOrder, Disk, NodeReport, ReplicaReport, Response, Role};
+use zonedb_format::operator::{
+    DirectoryOrder, Disk, NodePace, NodeReport, ReplicaReport, Response, Role, Weight,
+};
 use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, Position, SessionId, ShardId};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -22,6 +24,12 @@ pub struct Stage {
     /// The time that each shard's logic takes in a second.
     pub computing: BTreeMap<Group, Duration>,
     run_times: BTreeMap<(Group, NodeId), Duration>,
+    /// While this has an entry, nodes report their pace. It says how much of a processor each gets, which is otherwise all.
+    pub node_speeds: BTreeMap<NodeId, f64>,
+    /// The nodes whose peers find them slow, whatever their load.
+    pub far_nodes: BTreeSet<NodeId>,
+    /// What the directory last told each node.
+    pub weights: BTreeMap<NodeId, Weight>,
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as long some of them take for the same work.
     pub slowness: BTreeMap<GatewayId, f64>,
@@ -68,6 +76,9 @@ impl Stage {
             loads: BTreeMap::new(),
             computing: BTreeMap::new(),
             run_times: BTreeMap::new(),
+            node_speeds: BTreeMap::new(),
+            far_nodes: BTreeSet::new(),
+            weights: BTreeMap::new(),
             gateways: BTreeSet::new(),
             waits: BTreeMap::new(),
             node_round_trips: BTreeMap::new(),
@@ -152,8 +163,35 @@ impl Stage {
         }
     }
 
+    /// How much of its time each node needs for all that the map gives it.
+    pub fn demands(&self) -> BTreeMap<NodeId, f64> {
+        let mut demands: BTreeMap<_, _> = self.map().nodes.keys().map(|node| (*node, 0.0)).collect();
+        for (shard, load) in &self.loads {
+            let placement = self.map().placement(*shard);
+            for (_, node) in &placement.replicas {
+                let each = if *node == placement.writer { 20e-6 } else { 3e-6 };
+                *demands.get_mut(node).unwrap() +=
+                    *load as f64 * each / self.node_speeds.get(node).unwrap_or(&1.0);
+            }
+        }
+        demands
+    }
+
+    /// A node spends a third of its spare time on shorter rounds, and its requests queue up as it fills.
+    fn pace(demand: f64, speed: f64) -> NodePace {
+        let busy = Duration::from_secs_f64((demand + (1.0 - demand) / 3.0).min(1.0));
+        let wait = Duration::from_millis(5).div_f64((1.0 - demand).max(0.005));
+        NodePace { busy, processor: busy.mul_f64(speed), wait, is_at_work: true }
+    }
+
     fn report_nodes(&mut self) {
-        self.loads.iter().for_each(|(shard, load)| *self.positions.entry(*shard).or_default() += load);
+        let demands = if self.node_speeds.is_empty() { BTreeMap::new() } else { self.demands() };
+        for (shard, load) in &self.loads {
+            // A writer refuses what it cannot carry.
+            let demand =
+                demands.get(&self.directory.map().placement(*shard).writer).map_or(1.0, |it| it.max(1.0));
+            *self.positions.entry(*shard).or_default() += (*load as f64 / demand) as u64;
+        }
         let map = self.directory.map();
         let is_up = |node: &NodeId| !self.silent.contains(node);
         let blank = |id| NodeReport {
@@ -169,6 +207,11 @@ impl Stage {
                 }
                 .into()
             }),
+            pace: demands.get(&id).map_or_else(NodePace::default, |demand| {
+                Self::pace(*demand, self.node_speeds.get(&id).copied().unwrap_or(1.0))
+            }),
+            is_slow: self.far_nodes.contains(&id),
+            weight: self.weights.get(&id).copied().unwrap_or_default(),
             disk: self.disks.get(&id).copied().unwrap_or_default(),
             ..Default::default()
         };
@@ -200,7 +243,10 @@ impl Stage {
             };
             reports.get_mut(&writer).unwrap().replicas.push(report);
         }
-        reports.into_values().for_each(|report| self.planner.on_node_report(self.now, report));
+        for (id, report) in reports {
+            self.planner.on_node_report(self.now, report);
+            self.weights.extend(self.planner.weight(id).map(|weight| (id, weight)));
+        }
     }
 
     /// A client with no gateway that is up goes to any.

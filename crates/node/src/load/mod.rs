@@ -4,6 +4,7 @@
 //! network and the disk.
 
 mod backlog;
+mod meter;
 mod outgoing;
 mod pace;
 mod round_robin;
@@ -12,6 +13,7 @@ pub mod watchdog;
 use crate::Node;
 use crate::time::Undated;
 use backlog::{Backlog, Verdict};
+use meter::Meter;
 use outgoing::Outgoing;
 use pace::Pace;
 use std::time::Duration;
@@ -50,6 +52,7 @@ pub struct LoadControl {
     undated_bytes: usize,
     backlog: Backlog,
     pace: Pace,
+    meter: Meter,
     outgoing: Outgoing,
     requests_run: u64,
     backlog_timer: QueueTimer,
@@ -65,6 +68,7 @@ impl LoadControl {
             undated_bytes: 0,
             backlog,
             pace: Pace::new(shortest_round),
+            meter: Meter::default(),
             outgoing,
             requests_run: 0,
             backlog_timer,
@@ -146,6 +150,7 @@ impl LoadControl {
 
     /// How long the driver should sleep after a turn that lasted from `began` to `now` and asked for another at `next`.
     pub fn rest_after(&mut self, began: Moment, now: Moment, next: Moment) -> Option<Duration> {
+        self.meter.count_turn(began, now, next);
         self.pace.rest_after(began, now).filter(|_| next > now)
     }
 }
@@ -158,6 +163,7 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     run_requests(driver);
     driver.report_congestion();
     let (now, wall) = driver.clocks();
+    measure_pace(driver, now);
     let (node, load) = driver.parts();
     load.pace.peers = node.map().map_or(0, |map| map.nodes.len().saturating_sub(1));
     let round = load.pace.round();
@@ -176,6 +182,14 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     let load = driver.parts().1;
     load.time_queues(sent_at);
     if load.backlog.is_empty() { load.outgoing.due_at().map_or(next, |due| due.min(next)) } else { now }
+}
+
+fn measure_pace(driver: &mut impl Driver, now: Moment) {
+    if driver.parts().1.meter.is_due(now) {
+        let processor = driver.processor_time().unwrap_or_default();
+        let (node, load) = driver.parts();
+        node.set_pace(load.meter.read(now, processor, &load.backlog_timer.waits));
+    }
 }
 
 fn run_requests(driver: &mut impl Driver) {

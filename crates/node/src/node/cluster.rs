@@ -279,6 +279,10 @@ impl Node {
             // Nothing would say when they are back.
             self.row_search().set_stopped(Vec::new());
         }
+        // A slow node may hand the directory over before its next report, and must take its weight along.
+        if let Some(planner) = self.replicas.get_mut(GroupId::DIRECTORY).and_then(Replica::planner) {
+            self.slowness.set_weight(planner.weight(self.context.me()));
+        }
         if now < self.cluster.report_at {
             return;
         }
@@ -323,8 +327,12 @@ impl Node {
         let node = &self.context;
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
+        let feeds = node.accounts.run_times().filter_map(|(shard, _)| {
+            Some((shard, self.replicas.get(shard.into())?.feeds.len() as u32)).filter(|(_, feeds)| *feeds > 0)
+        });
         NodeReport {
             run_times: Box::new(self.context.accounts.run_times().collect()),
+            feeds: Box::new(feeds.collect()),
             trimmed: Box::default(),
             migrations: Box::default(),
             backup: self.backup_report().map(Box::new),
@@ -338,6 +346,8 @@ impl Node {
             is_damaged: self.is_damaged,
             memory: self.memory,
             is_slow: self.slowness.is_slow,
+            pace: self.slowness.pace,
+            weight: self.slowness.weight,
             missing_gateways: self.cluster.gateway_roster.missing(node.now),
             cut_links: node.cut_links(),
             unreached: self.replicas.unreached(),
@@ -442,6 +452,7 @@ impl ReportTaker<'_> {
                 planner.on_node_report(self.context.now, report);
                 Message::ReportTaken {
                     stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
+                    weight: planner.weight(from),
                     map_version: self.context.atlas.version(),
                     is_stalled: self.replicas.is_directory_stalled(self.context),
                 }

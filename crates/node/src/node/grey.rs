@@ -3,36 +3,61 @@
 use super::Node;
 use crate::api::Effect;
 use crate::context::NodeContext;
+use zonedb_format::operator::{NodePace, Weight};
 use zonedb_format::{Message, Peer};
 use zonedb_health::{Backoff, Received};
 use zonedb_model::{Moment, rare};
 
-/// Whether the node's peers find it slow, and for how long it then takes no writers back.
+/// How well the node keeps up, by its peers' verdicts and its own measure, and what the directory makes of that.
 #[derive(Default)]
 pub struct Slowness {
     pub is_slow: bool,
+    /// It takes no writers while it is slow, and for this long afterwards.
     pub backoff: Backoff,
+    pub pace: NodePace,
+    pub weight: Weight,
 }
 
 impl Slowness {
-    /// At every tick.
-    pub fn judge(&mut self, node: &NodeContext) {
+    /// Whether it leaves its writers and feeds without waiting for the directory. Load does not explain its slowness, and
+    /// it may be too starved to report. If it is merely idle, its zones burden nobody.
+    pub fn is_failing(&self) -> bool {
+        self.is_slow && !self.pace.is_at_work
+    }
+
+    /// Takes the directory's answer to a report.
+    pub fn set_weight(&mut self, weight: Option<Weight>) {
+        if let Some(weight) = weight.filter(|weight| *weight != self.weight) {
+            tracing::info!(weight = weight.part(), "the directory has changed this node's share of the load");
+            self.weight = weight;
+        }
+    }
+
+    /// At every tick. Returns whether the node has just been found slow.
+    pub fn judge(&mut self, node: &NodeContext) -> bool {
         let is_slow = node.peers.is_found_slow();
         if is_slow {
             rare!("node: its peers find it slow");
             self.backoff.note_failure(node.now);
         }
-        match (std::mem::replace(&mut self.is_slow, is_slow), is_slow) {
+        let was_slow = std::mem::replace(&mut self.is_slow, is_slow);
+        match (was_slow, is_slow) {
             (false, true) => {
                 tracing::warn!("this node's peers find it slow: check its network and its processor")
             }
             (true, false) => tracing::info!("this node's peers no longer find it slow"),
             _ => {}
         }
+        is_slow && !was_slow
     }
 }
 
 impl Node {
+    /// Tells the node how well its loop keeps up. [`crate::load::turn`] does so four times a second.
+    pub fn set_pace(&mut self, pace: NodePace) {
+        self.slowness.pace = pace;
+    }
+
     /// Takes a message from a link. Returns it, or what it has brought by a detour, with its true sender.
     #[inline]
     pub(crate) fn unwrap(&mut self, now: Moment, from: Peer, message: Message) -> Received {

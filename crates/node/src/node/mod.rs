@@ -405,7 +405,9 @@ impl Node {
         node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         node.detours.tick(now);
-        self.slowness.judge(&self.context);
+        if self.slowness.judge(&self.context) {
+            self.cluster.report_soon();
+        }
         self.judge_health();
         // Nodes that share no group have the directory's writer in common.
         if let Some(node) = self.context.writer_of(GroupId::DIRECTORY) {
@@ -455,7 +457,7 @@ impl Node {
         } else if self.stopping_since.is_some()
             || node.writes.condition(node.now) != Disk::Well
             || node.is_listed_elsewhere()
-            || self.slowness.is_slow
+            || self.slowness.is_failing()
             || self.games.is_taking_up()
         {
             Health::Unwell
@@ -588,6 +590,7 @@ impl Node {
             self.context.game.as_ref().map_or(0, |game| game.scheduler.throttled_count() as u64);
         (metrics.is_slow, metrics.cut_links) =
             (self.slowness.is_slow, self.context.detours.iter().count() as u64);
+        metrics.weight = self.slowness.weight;
         metrics.backfills = self.context.backfills.len() as u64;
         for replica in self.replicas.iter() {
             metrics.replicas += 1;

@@ -155,6 +155,7 @@ impl Replica {
         if node.budgets.handovers > 0 && self.consensus.hand_over(node.now, transferee) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;
+            node.metrics.writers_moved += 1;
         }
         true
     }

@@ -4,6 +4,7 @@ use crate::rig::{GATEWAY, Rig, Shape, ms};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Message;
+use zonedb_format::operator::NodePace;
 use zonedb_model::{GatewayId, NodeId};
 
 fn cluster(nodes: u32) -> Rig {
@@ -64,6 +65,31 @@ fn a_node_with_little_processor_time_loses_its_writers() {
         throttle(&mut rig, &[1], ms(500));
     }
     rig.finish();
+}
+
+#[test]
+fn a_slow_node_that_is_at_work_leaves_its_writers_only_when_the_directory_says_so() {
+    for slow in [0, 3] {
+        let mut rig = cluster(4);
+        let pace = NodePace { busy: ms(200), processor: ms(200), wait: ms(1), is_at_work: true };
+        rig.hosts.iter_mut().for_each(|host| host.node.as_mut().unwrap().set_pace(pace));
+        rig.run(ms(5000));
+        let elections = rig.total(|metrics| metrics.elections_started);
+        rig.hosts[slow].send_delay = ms(120);
+        rig.run(ms(1000));
+        assert!(rig.metrics(slow).is_slow);
+        rig.hosts[slow].send_delay = Duration::ZERO;
+        rig.run(ms(10_000));
+        assert_eq!(rig.total(|metrics| metrics.elections_started), elections, "a short spell moves nothing");
+
+        rig.hosts[slow].send_delay = ms(120);
+        rig.until("its writers leave", ms(4500), |rig| rig.metrics(slow).writers == 0);
+        rig.run(ms(1500));
+        assert!(rig.metrics(slow).weight.part() == 0.0 && rig.metrics(slow).writers_moved > 0);
+        rig.hosts[slow].send_delay = Duration::ZERO;
+        rig.until("it writes again", ms(15_000), |rig| rig.metrics(slow).writers > 0);
+        rig.finish();
+    }
 }
 
 #[test]

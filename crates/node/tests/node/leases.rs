@@ -446,8 +446,10 @@ fn but_not_because_the_directory_s_answers_are_late() {
     for _ in 0..21 {
         // From a node that it cannot be waiting for.
         let (host, late) = (&mut apart.rig.hosts[apart.writer], Peer::Node(NodeId(99)));
-        host.inbox
-            .push((late, Message::ReportTaken { map_version: 1, is_stalled: false, stopped: Vec::new() }));
+        host.inbox.push((
+            late,
+            Message::ReportTaken { map_version: 1, is_stalled: false, stopped: Vec::new(), weight: None },
+        ));
         apart.rig.run(ms(900));
     }
     assert!(!apart.stays_for(ms(0)));

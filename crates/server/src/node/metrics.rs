@@ -61,6 +61,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
             core.ticks.late,
         ),
         ("entries_total", "Raft entries that carried them", core.entries),
+        ("writers_moved_total", "Handovers of writers that it began for the directory", core.writers_moved),
         ("elections_started_total", "Elections that this node stood in", core.elections_started),
         ("elections_won_total", "Elections that this node won", core.elections_won),
         ("checkpoints_total", "Checkpoints written", core.checkpoints),
@@ -75,6 +76,8 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
     for (name, help, value) in gauges {
         monitor.gauge(name, help, value as f64);
     }
+    let help = "This node's share of the load, from 0 to 1. The directory lowers it while the node lags";
+    monitor.gauge("node_weight", help, core.weight.part());
     for (name, help, total) in counters {
         monitor.counter(name, help, total);
     }

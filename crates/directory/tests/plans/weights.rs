@@ -1,0 +1,135 @@
+//! Nodes of unequal speeds.
+
+use crate::stage::Stage;
+use std::collections::BTreeSet;
+use zonedb_format::map::Edit;
+use zonedb_model::{NodeId, ShardId};
+
+/// 30 nodes, which the country and a town of 20 zones fill to about half.
+fn world() -> Stage {
+    let mut stage = Stage::new(40, 30, 30);
+    let grid = stage.map().world.grid;
+    stage.node_speeds.insert(NodeId(1), 1.0);
+    stage.loads.extend(grid.shards().map(|zone| (zone, 400)));
+    stage.loads.extend((10..15).flat_map(|x| (10..14).map(move |y| (grid.shard(x, y), 4000))));
+    stage.settle();
+    stage
+}
+
+fn highest_demand(stage: &Stage) -> f64 {
+    stage.demands().into_values().fold(0.0, f64::max)
+}
+
+fn writers(stage: &Stage, node: u32) -> usize {
+    stage.map().placements.iter().filter(|it| it.writer == NodeId(node)).count()
+}
+
+fn lightened(stage: &Stage) -> BTreeSet<u32> {
+    stage.weights.iter().filter(|(_, weight)| weight.part() < 1.0).map(|(node, _)| node.0).collect()
+}
+
+fn moves(edits: &[Edit]) -> usize {
+    edits.iter().filter(|edit| matches!(edit, Edit::Placement(..))).count()
+}
+
+#[test]
+fn a_slow_node_is_relieved_within_seconds_and_gets_its_share_back_only_once_it_is_quick() {
+    for speed in [0.45, 0.3, 0.2] {
+        let mut stage = world();
+        let before = writers(&stage, 7);
+        stage.node_speeds.insert(NodeId(7), speed);
+        assert!(highest_demand(&stage) > 1.0);
+        for _ in 0..6 {
+            let had = writers(&stage, 7);
+            stage.run(1);
+            assert!(writers(&stage, 7) + 16 >= had, "a few at a time");
+        }
+        assert!(highest_demand(&stage) < 0.9, "{:?} at {speed}", stage.demands());
+        stage.run(20);
+        let mut edits = Vec::new();
+        for _ in 0..200 {
+            edits.extend(stage.run(1));
+            assert!(highest_demand(&stage) < 0.9);
+        }
+        assert!(moves(&edits) <= 2, "only a follower in the town leaves, which takes two edits: {edits:?}");
+        assert_eq!(lightened(&stage), [7].into());
+        stage.node_speeds.insert(NodeId(7), 1.0);
+        stage.run(60);
+        assert!(
+            lightened(&stage).is_empty() && stage.demands()[&NodeId(7)] > 0.35,
+            "{before} before, at {speed}"
+        );
+    }
+}
+
+#[test]
+fn a_stall_of_two_seconds_changes_no_weight() {
+    let mut stage = world();
+    for _ in 0..5 {
+        stage.node_speeds.insert(NodeId(7), 0.2);
+        stage.run(2);
+        stage.node_speeds.insert(NodeId(7), 1.0);
+        stage.run(4);
+        assert!(lightened(&stage).is_empty());
+    }
+}
+
+#[test]
+fn a_tenth_of_the_nodes_yield_at_a_time_and_the_slowest_first() {
+    let mut stage = world();
+    stage.node_speeds.extend([3, 9, 15, 21].map(|node| (NodeId(node), 0.52)));
+    stage.node_speeds.extend([6, 18, 27].map(|node| (NodeId(node), 0.3)));
+    stage.run(5);
+    assert_eq!(lightened(&stage), [6, 18, 27].into());
+    stage.run(15);
+    assert!(highest_demand(&stage) < 0.95, "{:?}", stage.demands());
+}
+
+#[test]
+fn no_weight_falls_while_the_others_have_no_room() {
+    let mut stage = world();
+    stage.node_speeds.extend((1..=30).map(|node| (NodeId(node), if node % 2 == 0 { 0.5 } else { 0.3 })));
+    stage.run(60);
+    assert!(lightened(&stage).is_empty(), "{:?}", stage.weights);
+}
+
+#[test]
+fn a_busy_node_with_a_slow_link_loses_all_its_writers_after_three_seconds() {
+    let mut stage = world();
+    stage.far_nodes.insert(NodeId(7));
+    assert_eq!(moves(&stage.run(2)), 0);
+    stage.run(2);
+    assert_eq!(writers(&stage, 7), 0);
+    stage.run(100);
+    assert_eq!(writers(&stage, 7), 0);
+    stage.far_nodes.clear();
+    stage.run(40);
+    assert!(lightened(&stage).is_empty() && writers(&stage, 7) > 20);
+}
+
+#[test]
+fn a_zone_that_fills_any_node_stays_unless_its_host_is_slow() {
+    let (mut stage, zone) = (Stage::new(4, 4, 6), ShardId(5));
+    stage.node_speeds.insert(NodeId(1), 1.0);
+    stage.loads.extend(stage.map().world.grid.shards().map(|it| (it, if it == zone { 60_000 } else { 500 })));
+    stage.settle();
+    assert!(lightened(&stage).is_empty());
+
+    let writer = stage.map().placement(zone).writer;
+    stage.loads.insert(zone, 35_000);
+    stage.node_speeds.insert(writer, 0.5);
+    stage.run(6);
+    assert!(highest_demand(&stage) < 0.9 && stage.map().placement(zone).writer != writer);
+}
+
+#[test]
+fn a_new_writer_of_the_directory_keeps_the_weights() {
+    let mut stage = world();
+    stage.node_speeds.insert(NodeId(7), 0.3);
+    stage.run(100);
+    stage.fail_over();
+    for _ in 0..60 {
+        stage.run(1);
+        assert!(lightened(&stage) == [7].into() && highest_demand(&stage) < 0.9, "{:?}", stage.demands());
+    }
+}
