@@ -618,3 +618,21 @@ tests:
       - { series: 'zonedb_started_damaged', values: 0x40 }
     alert_rule_test:
       - { alertname: ZonedbDiskLosesData, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: zonedb_edge_logins_waiting, values: 20x40 }
+    alert_rule_test:
+      - alertname: ZonedbWorldFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The world is full, and newcomers wait in the queue of logins."
+              description: "Add gateways if `zonedb_gateway_full_threads` is above 0 and the nodes have time, and otherwise nodes or edges."
+              runbook: docs/operating/monitor.md#the-queue-of-logins
+  - interval: 1m
+    input_series:
+      - { series: zonedb_edge_logins_waiting, values: 0x27 20x12 }
+    alert_rule_test:
+      - { alertname: ZonedbWorldFull, eval_time: 30m }

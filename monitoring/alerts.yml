@@ -185,6 +185,14 @@ groups:
           summary: "A node refuses its heaviest callers."
           description: "Run `zonedb status`, which names the heaviest players and zones."
           runbook: docs/operating/monitor.md#overload
+      - alert: ZonedbWorldFull
+        expr: sum(zonedb_edge_logins_waiting) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The world is full, and newcomers wait in the queue of logins."
+          description: "Add gateways if `zonedb_gateway_full_threads` is above 0 and the nodes have time, and otherwise nodes or edges."
+          runbook: docs/operating/monitor.md#the-queue-of-logins
 
   - name: zonedb-game
     rules:

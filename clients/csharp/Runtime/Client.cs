@@ -42,6 +42,7 @@ namespace ZoneDb
 
         Listeners<Client> welcomed, resumed;
         Listeners<ClientState> stateChanged;
+        Listeners<int> queued;
         Listeners<Frontier> frameApplied;
         Listeners<ResetReason> reset;
         Listeners<Schema> gameChanged;
@@ -71,6 +72,8 @@ namespace ZoneDb
         public event Action<Client> Welcomed { add { welcomed.Add(value); } remove { welcomed.Remove(value); } }
         /// <summary><see cref="State"/> has changed.</summary>
         public event Action<ClientState> StateChanged { add { stateChanged.Add(value); } remove { stateChanged.Remove(value); } }
+        /// <summary><see cref="QueuePlace"/> has changed.</summary>
+        public event Action<int> Queued { add { queued.Add(value); } remove { queued.Remove(value); } }
         /// <summary>Every result is now true at this frontier, and its row listeners have run.</summary>
         public event Action<Frontier> FrameApplied { add { frameApplied.Add(value); } remove { frameApplied.Remove(value); } }
         /// <summary>After a reconnect, the stream goes on with nothing missed: no subscription has failed or is replaced.</summary>
@@ -102,6 +105,8 @@ namespace ZoneDb
         public string Credential => core.Credential;
         /// <summary>The shards that the stream is waiting for.</summary>
         public IReadOnlyList<int> StalledOn => core.Stalled;
+        /// <summary>While the world is full, its place in the queue of logins, from 1. Otherwise 0. The state is Connecting meanwhile.</summary>
+        public int QueuePlace => core.QueuePlace;
 
         public ClientState State
         {
@@ -228,10 +233,10 @@ namespace ZoneDb
 
         static Refusal DisposedError() => new Refusal(ErrorCode.Unavailable, "the client has been disposed of");
 
-        /// <summary>The limit counts from the first update, and leaves out long frames, since a game may load after it has made its client.</summary>
+        /// <summary>The limit counts from the first update, and leaves out long frames, since a game may load after it has made its client. A wait in the queue of logins starts it afresh.</summary>
         void CheckFirstWelcome()
         {
-            if (double.IsNaN(firstWelcomeDue)) firstWelcomeDue = driver.AttentiveTime + options.FirstWelcomeLimit;
+            if (double.IsNaN(firstWelcomeDue) || QueuePlace > 0) firstWelcomeDue = driver.AttentiveTime + options.FirstWelcomeLimit;
             if (driver.AttentiveTime < firstWelcomeDue) return;
             GoOffline();
             string cause = driver.LastError?.GetBaseException().Message ?? "is the cluster running, and has GetToken returned?";
@@ -284,6 +289,7 @@ namespace ZoneDb
                 case EventKind.Replaced: Find((int)told.Id)?.OnReplaced(); break;
                 case EventKind.Ready: Find((int)told.Id)?.OnReady(); break;
                 case EventKind.Connected: OnConnected(); break;
+                case EventKind.Queued: queued.Emit((int)told.Id, OnError); break;
                 case EventKind.Resumed: resumed.Emit(this, OnError); break;
                 case EventKind.Reset: reset.Emit((ResetReason)told.Detail, OnError); break;
                 case EventKind.Game: gameChanged.Emit(Schema, OnError); break;

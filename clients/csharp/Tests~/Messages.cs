@@ -99,6 +99,7 @@ namespace ZoneDb.Tests
                 case ServerMessageKind.Game: return Json.Object("game_version", message.GameVersion, "schema", Describe(message.Schema));
                 case ServerMessageKind.SubscriptionFailed: return Json.Object("id", message.Subscription, "error", Describe(message.Error));
                 case ServerMessageKind.Stalled: return Json.Object("shards", message.Shards);
+                case ServerMessageKind.Queued: return Json.Object("place", message.Place);
                 case ServerMessageKind.Redirect: return Json.Object("url", message.Url);
                 case ServerMessageKind.Goodbye: return Json.Object("error", Describe(message.Error));
                 default: return Json.Object();

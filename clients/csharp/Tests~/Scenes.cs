@@ -215,7 +215,7 @@ namespace ZoneDb.Tests
         {
             var answer = told.Detail as Answer;
             var parts = new List<object> { answer != null ? Json.Name(answer.Outcome) : Json.Name(told.Kind) };
-            if (told.Id != 0) parts.Add(told.Id);
+            if (told.Id != 0 || told.Kind == EventKind.Queued) parts.Add(told.Id);
             if (answer?.Outcome == Outcome.Committed) parts.AddRange(new[] { answer.Shard, answer.Position, Json.Of(answer.Value) });
             if (told.Detail is Enum) parts.Add(told.Detail.ToString().ToLowerInvariant());
             if (told.Detail is Refusal) parts.Add(Json.Name(((Refusal)told.Detail).Code));

@@ -21,6 +21,8 @@ export interface Options extends Partial<Omit<Config, "credential" | "session" |
   token?: string | (() => string | Promise<string>);
   /** Where a guest's identity is kept. By default `localStorage`, so all tabs are one player. `sessionStorage` makes each a player. */
   storage?: Pick<Storage, "getItem" | "setItem"> | null;
+  /** Listens to `"queued"` from the start, since `connect` resolves only once the client has been let in. */
+  onQueued?: (place: number) => void;
   /** Needed before Node 22, which has none of its own. */
   WebSocket?: WebSocketClass;
 }
@@ -45,6 +47,8 @@ export class CallError extends Error {
 
 type Events = {
   state: [state: State];
+  /** The world is full, and the client has this place in the queue of logins, from 1. It is 0 once it has left that queue. */
+  queued: [place: number];
   /** Every result is now true at this frontier, and its row listeners have run. */
   frame: [frontier: Frontier];
   /** After a reconnect, the stream goes on with nothing missed: no subscription has failed or is replaced. */
@@ -80,12 +84,14 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   constructor({
     token,
     storage,
+    onQueued,
     WebSocket = globalThis.WebSocket,
     ...config
   }: Options & { gateways: string[] }) {
     super();
     if (!WebSocket) throw new TypeError('there is no WebSocket here: pass the one from the "ws" package');
     if (!config.gateways.length) throw new TypeError("a client needs the address of a gateway");
+    if (onQueued) this.on("queued", onQueued);
     const given = Object.entries(config).filter(([, value]) => value !== undefined);
     const [high, low] = crypto.getRandomValues(new Uint32Array(2));
     const session = (high >>> 11) * 2 ** 32 + low || 1;
@@ -135,6 +141,11 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   /** The shards that the stream is waiting for. */
   get stalledOn(): readonly number[] {
     return this.core.stalled;
+  }
+
+  /** Its place in the queue of logins, or 0 if it is not in it. The state is "connecting" meanwhile. */
+  get queuePlace(): number {
+    return this.core.queuePlace;
   }
 
   get state(): State {
@@ -259,6 +270,9 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
         break;
       case "frame":
         this.emit("frame", this.frontier);
+        break;
+      case "queued":
+        this.emit("queued", event.place);
         break;
       case "resumed":
         this.emit("resumed");

@@ -71,8 +71,15 @@ async function welcomed<G extends Game>(client: Client<G>, gateways: string[]): 
     await new Promise((resolve, reject) => {
       const silence = `no gateway answers at ${gateways.join(" or ")}: is the cluster running, and does it allow this page's origin? If \`token\` is a function, has it given a credential?`;
       const why = () => (client.lastGoodbye ? `the gateway refuses: ${client.lastGoodbye}` : silence);
-      const timer = setTimeout(() => reject(new Refusal("unavailable", why())), FIRST_WELCOME_WITHIN_MS);
-      undo.push(() => clearTimeout(timer), client.on("stopped", reject));
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      // A wait in the queue of logins has no limit.
+      const restartTimer = (place: number) => {
+        clearTimeout(timer);
+        if (!place)
+          timer = setTimeout(() => reject(new Refusal("unavailable", why())), FIRST_WELCOME_WITHIN_MS);
+      };
+      restartTimer(0);
+      undo.push(() => clearTimeout(timer), client.on("stopped", reject), client.on("queued", restartTimer));
       undo.push(client.on("state", (state) => state === "live" && resolve(state)));
       client.goOnline();
     });

@@ -17,6 +17,7 @@ import {
   Refusal,
   type ServerMessage,
   PARTIAL_RESETS,
+  QUEUE,
   SHORT_FORMS,
   type Welcome,
 } from "./messages.js";
@@ -37,6 +38,8 @@ export class Core {
   /** What the last welcome said. */
   world?: Welcome & { schema: Schema };
   stalled: number[] = [];
+  /** Its place in the queue of logins, or 0 if it is not in it. */
+  queuePlace = 0;
   /** This connection began with a token, and has had no frame yet. */
   resuming = false;
   /** The same, but also during a move. */
@@ -120,7 +123,7 @@ export class Core {
       floors: stream.floors,
       answered: this.calls.answered,
       token: stream.token,
-      features: SHORT_FORMS | PARTIAL_RESETS | (canInflate() ? DEFLATE : 0),
+      features: SHORT_FORMS | PARTIAL_RESETS | QUEUE | (canInflate() ? DEFLATE : 0),
     };
     this.vetting = Vetting.of(hello, link.url);
     if (this.vetting) this.effects.push({ type: "send", message: this.vetting.challenge });
@@ -201,6 +204,8 @@ export class Core {
       case "stalled":
         this.stalled = message.shards;
         return void this.events.push(message);
+      case "queued":
+        return this.onQueued(message.place);
       case "redirect":
         return this.onRedirect(now, message.url);
       case "goodbye":
@@ -219,6 +224,19 @@ export class Core {
     this.sendCalls(now);
   }
 
+  /** A move that ends in the queue has failed, since the client may be without a stream for long. */
+  private onQueued(place: number): void {
+    if (this.link.isWelcomed) return;
+    if (this.link.isMoving) this.events.push({ type: "disconnected", why: "closed" });
+    this.link.isMoving = false;
+    this.setQueuePlace(place);
+  }
+
+  private setQueuePlace(place: number): void {
+    if (place !== this.queuePlace) this.events.push({ type: "queued", place });
+    this.queuePlace = place;
+  }
+
   private onFrame(frame: Frame): void {
     if (!this.world) throw new Malformed();
     if (frame.reset) this.events.push({ type: "reset", why: frame.reset });
@@ -231,6 +249,7 @@ export class Core {
   private onWelcome(now: number, welcome: Welcome): void {
     const [before, schema] = [this.world, welcome.schema ?? this.world?.schema];
     if (!schema || this.vetting) throw new Malformed();
+    this.setQueuePlace(0);
     this.world = { ...welcome, schema };
     this.stream.enter(welcome.history);
     this.stream.setCaller(welcome.caller);
@@ -358,6 +377,7 @@ export class Core {
     this.link.connection = undefined;
     this.calls.onDisconnect();
     this.decoder = new Decoder();
+    this.setQueuePlace(0);
     // An application that hears of no disconnection must be told that the stall is over.
     if (this.stalled.length && this.link.isMoving) this.events.push({ type: "stalled", shards: [] });
     this.stalled = [];

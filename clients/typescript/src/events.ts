@@ -84,5 +84,6 @@ export type Event =
   | { type: "failed"; id: number; error: Refusal }
   | { type: "answer"; number: number; answer: Answer }
   | { type: "stalled"; shards: number[] }
+  | { type: "queued"; place: number }
   | { type: "changes"; changes: Change[] }
   | { type: "violation"; error: Error };

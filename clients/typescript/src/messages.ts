@@ -6,7 +6,7 @@ import { type Key, readValue, type Value } from "./values.js";
 
 export const SUBPROTOCOL = "zonedb.v3.binary";
 /** The additions to the encoding that a client can ask for. */
-export const [SHORT_FORMS, DEFLATE, PARTIAL_RESETS] = [1, 2, 4];
+export const [SHORT_FORMS, DEFLATE, PARTIAL_RESETS, QUEUE] = [1, 2, 4, 8];
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;
@@ -121,7 +121,8 @@ export type ServerMessage =
   | { type: "stalled"; shards: number[] }
   | { type: "redirect"; url: string }
   | { type: "goodbye"; error: Refusal }
-  | { type: "piece"; bytes: Uint8Array; last: boolean };
+  | { type: "piece"; bytes: Uint8Array; last: boolean }
+  | { type: "queued"; place: number };
 
 export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
   const out = new Writer().varint(
@@ -191,6 +192,11 @@ const SERVER_MESSAGES: ((reader: Reader) => ServerMessage)[] = [
   (r) => ({ type: "redirect", url: r.text() }),
   (r) => ({ type: "goodbye", error: readRefusal(r) }),
   (r) => ({ type: "piece", bytes: r.bytes(), last: r.bool() }),
+  // A compressed piece is taken out before it comes here.
+  () => {
+    throw new Malformed();
+  },
+  (r) => ({ type: "queued", place: r.varint() }),
 ];
 
 const ANSWERS: ((reader: Reader) => Answer)[] = [

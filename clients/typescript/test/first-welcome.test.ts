@@ -25,3 +25,37 @@ test("a client that is turned away until it gives up says why", async (t) => {
   t.mock.timers.tick(60_000);
   await assert.rejects(connecting, { code: "unavailable", message: /no key/ });
 });
+
+test("a client is told its place in the queue of logins, and gives up only once it has lost that", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let dialled!: (socket: WebSocket) => void;
+  const first = new Promise<WebSocket>((resolve) => (dialled = resolve));
+  class WebSocket {
+    onopen!: () => void;
+    onclose!: () => void;
+    onmessage!: (event: { data: ArrayBuffer }) => void;
+    constructor() {
+      dialled(this);
+    }
+    send() {}
+    close() {}
+  }
+  const places: number[] = [];
+  const options = { gateways: ["ws://first"], token: "a JWT", WebSocket: WebSocket as never };
+  const connecting = connect({ ...options, onQueued: (place) => places.push(place) });
+  let hasFailed = false;
+  connecting.catch(() => (hasFailed = true));
+  const socket = await first;
+  socket.onopen();
+  for (let place = 30; place > 0; place--) {
+    socket.onmessage({ data: new Uint8Array([11, place]).buffer });
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1000);
+  }
+  assert.deepEqual([hasFailed, places.length, places[0], places[29]], [false, 30, 30, 1]);
+  socket.onclose();
+  await new Promise(setImmediate);
+  t.mock.timers.tick(15_000);
+  await assert.rejects(connecting, { code: "unavailable" });
+  assert.equal(places[30], 0);
+});

@@ -52,8 +52,8 @@ function describeEvent(event: Event): unknown[] {
       ? ["committed", number, answer.shard, answer.position, answer.value]
       : [answer.outcome, number];
   }
-  const { type, id, why, error, shards } = event as any;
-  return [type, id, why?.replace("_", ""), error?.code, shards].filter((part) => part !== undefined);
+  const { type, id, why, error, shards, place } = event as any;
+  return [type, id, why?.replace("_", ""), error?.code, shards, place].filter((part) => part !== undefined);
 }
 
 function player({ session, resend, gateways, attempts_at_once }: Scene) {

@@ -437,6 +437,7 @@ impl Planner {
                 .map(|it| GatewayLoad {
                     id: it.id,
                     clients: it.clients,
+                    logins_waiting: it.logins_waiting,
                     mirrors: it.mirrors,
                     memory: *it.memory,
                     is_stopping: it.url.is_empty(),

@@ -12,6 +12,8 @@ pub enum Dismissal {
     KeyUnconfirmed,
     /// A reason that makes no difference to the edge.
     Other(Error),
+    /// The client has no opening, and may not skip the queue of logins.
+    MustWait,
 }
 
 impl Dismissal {
@@ -26,6 +28,7 @@ impl Dismissal {
                 "this gateway cannot reach the zone that says whose this key is",
             ),
             Self::Other(error) => error,
+            Self::MustWait => Error::new(ErrorCode::Overloaded, "the world is full"),
         }
     }
 }

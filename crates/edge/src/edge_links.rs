@@ -7,7 +7,8 @@ use crate::limits::{
     Limits, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
 use crate::link::{
-    Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
+    Admission, Channel, Down, EdgeLoad, Open, Openings, Reach, Received, Route, Turns, Up, Waiting,
+    frame_bytes, units,
 };
 use crate::memory::{Holding, choose_to_drop, is_jwt};
 use std::collections::VecDeque;
@@ -62,6 +63,8 @@ pub enum Input {
     Spread(EdgeId, Vec<Share>),
     /// Whether all the other gateways to which this edge could move a client are full, so that shedding would not help.
     OthersFull(EdgeId, bool),
+    /// This edge's queue of logins has changed.
+    Waiting(EdgeId, Waiting),
     /// Whether this edge has gone unheard for a few checks. It may be dead, although it has not been given up yet.
     Silent(EdgeId, bool),
     /// The URL and the release of this edge's process.
@@ -83,6 +86,7 @@ pub struct EdgeLinks {
     may_delay: bool,
     /// The edges have been told that the gateway is full.
     is_full: bool,
+    openings: Openings,
     reach: Reach,
     weight: u16,
     edges_wait: Duration,
@@ -131,6 +135,7 @@ struct Client {
     credit: u64,
     flow: Flow,
     is_signed_in: bool,
+    lacks_opening: bool,
     /// Whom its `Welcome` has named.
     player: Option<Key>,
 }
@@ -186,6 +191,7 @@ impl EdgeLinks {
             is_ready: false,
             may_delay: false,
             is_full: false,
+            openings: Openings::default(),
             reach: Reach::default(),
             weight: Share::WHOLE,
             edges_wait: Duration::ZERO,
@@ -250,6 +256,18 @@ impl EdgeLinks {
         if std::mem::replace(&mut self.is_full, is_full) != is_full {
             self.broadcast(&Down::Full(is_full));
         }
+    }
+
+    /// Tells the edges how many newcomers the gateway has room for.
+    pub fn set_openings(&mut self, openings: Openings) {
+        if std::mem::replace(&mut self.openings, openings) != openings {
+            self.broadcast(&Down::Openings(openings));
+        }
+    }
+
+    /// Whether a client that has just said hello has come without an opening.
+    pub fn lacks_opening(&mut self, id: ConnectionId) -> bool {
+        self.clients.get(id).is_some_and(|client| client.lacks_opening)
     }
 
     /// Tells the edges how well the gateway reaches the cluster.
@@ -325,6 +343,9 @@ impl EdgeLinks {
         }
         self.time.into_iter().for_each(|time| link.channel.sender.send_control(&Down::Time(time)));
         link.channel.sender.send_control(&Down::Full(self.is_full));
+        if self.openings != Openings::default() {
+            link.channel.sender.send_control(&Down::Openings(self.openings));
+        }
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));
@@ -439,6 +460,7 @@ impl EdgeLinks {
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::OthersFull(are_full) => self.inputs.push_back(Input::OthersFull(edge, are_full)),
+            Up::Waiting(waiting) => self.inputs.push_back(Input::Waiting(edge, waiting)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
             Up::Memory(memory) => self.inputs.push_back(Input::Memory(edge, memory)),
             Up::Release(mut url, release) => {
@@ -472,6 +494,7 @@ impl EdgeLinks {
             credit,
             flow: Flow::Open,
             is_signed_in,
+            lacks_opening: open.lacks_opening,
             player: None,
         });
         self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);

@@ -7,7 +7,7 @@ use crate::limits::{
     BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, Limits, PROBE_AFTER_CHECKS, REST_CHECKS,
     STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
 };
-use crate::link::{Channel, Reach, Route, Up};
+use crate::link::{Channel, Openings, Reach, Route, Up, Waiting};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use zonedb_format::Peer;
@@ -51,6 +51,9 @@ pub struct Gateway {
     pub is_full: bool,
     /// Whether it was last told that all the others are full.
     told_others_full: bool,
+    /// Its room for newcomers, and what it was last told of the queue of logins.
+    pub openings: Openings,
+    told_waiting: Waiting,
     /// Its weight for the clients that no region claims, as it has read that from the map.
     pub weight: u16,
     pub clients: usize,
@@ -248,6 +251,8 @@ impl Gateways {
             may_delay: false,
             is_full: false,
             told_others_full: false,
+            openings: Openings::default(),
+            told_waiting: Waiting::default(),
             weight: Share::WHOLE,
             clients: 0,
             standing: Default::default(),
@@ -290,6 +295,7 @@ impl Gateways {
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.told_laden = false;
             (gateway.is_full, gateway.told_others_full) = (false, false);
+            (gateway.openings, gateway.told_waiting) = Default::default();
             gateway.unconfirmed.clear();
             gateway.standing.restart();
             if !is_only_slow {
@@ -403,6 +409,14 @@ impl Gateways {
     /// the client is welcomed.
     pub fn history_of_schema(&self) -> Option<HistoryId> {
         self.history_of_schema
+    }
+
+    pub fn announce_waiting(&mut self, waiting: Waiting) {
+        let waiting = if waiting.clients > 0 { waiting } else { Waiting::default() };
+        for gateway in self.all.values_mut().filter(|it| it.is_ready && it.told_waiting != waiting) {
+            gateway.told_waiting = waiting;
+            gateway.channel.sender.send_control(&Up::Waiting(waiting));
+        }
     }
 
     pub fn announce_laden(&mut self, is_laden: bool) {

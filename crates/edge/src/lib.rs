@@ -24,15 +24,17 @@ mod limits;
 mod link;
 mod memory;
 mod session;
+mod throttle;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
 pub use dismissal::Dismissal;
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
-pub use limits::{CLOCKS_DIFFER_BY, Limits};
+pub use limits::{CLOCKS_DIFFER_BY, LEAST_CLIENTS, Limits};
 pub use link::Admission;
-pub use link::Reach;
 #[doc(hidden)]
 pub use link::{Down, Receiver, Up, packed_frame};
+pub use link::{Openings, Reach, Waiting};
 pub use memory::{CLIENT_BYTES_MAX, Holding, choose_to_drop};
 pub use session::{household, is_first, is_move};
+pub use throttle::Throttle;

@@ -25,6 +25,8 @@ pub struct Limits {
     pub chunk_window: u32,
     /// The bytes of frames that a client's socket may have yet to take.
     pub client_credit_bytes: u64,
+    /// An edge thread with fewer clients than this never counts as full.
+    pub least_clients: usize,
 }
 
 impl Default for Limits {
@@ -39,6 +41,7 @@ impl Default for Limits {
             whole_frame_bytes: WHOLE_FRAME_BYTES_MAX,
             chunk_window: CHUNK_WINDOW,
             client_credit_bytes: CLIENT_CREDIT_BYTES,
+            least_clients: LEAST_CLIENTS,
         }
     }
 }
@@ -184,6 +187,17 @@ pub const IDLE_CHECKS: u32 = 20;
 pub const NEWCOMER_FOR: Duration = Duration::from_secs(5);
 /// How long such a client waits after each frame. It is too short for a heartbeat to come due, which would cost as much.
 pub const STORM_PAUSE: Duration = Duration::from_millis(280);
+
+/// So few clients cannot be what makes a thread late, so it keeps no newcomer waiting for their sake.
+pub const LEAST_CLIENTS: usize = 100;
+/// An edge at which frames pile up is full once most of them come this long after the client's last.
+pub const FRAMES_LATE_AFTER: Duration = Duration::from_millis(90);
+/// The most clients in one thread's queue of logins. Keeping them informed takes about a tenth of a core.
+pub const LOGINS_WAITING_MAX: usize = 10_000;
+/// A client is first told its place after this long, so that a player sees nothing of a short wait.
+pub const TELL_PLACE_AFTER: Duration = Duration::from_millis(250);
+/// The libraries give up a server that sends nothing for 2 s before its `Welcome`.
+pub const TELL_PLACE_EVERY: Duration = Duration::from_secs(1);
 
 /// An edge reports its load once in this many checks, and a gateway forgets a report after twice as many.
 pub const REPORT_LOAD_CHECKS: u32 = 20;

@@ -101,6 +101,8 @@ pub enum Message {
         sent: u64,
         /// The node is in touch with no group's leader, as on the losing side of a partition.
         is_stranded: bool,
+        /// It has no time for more players.
+        is_full: bool,
     },
     /// From a gateway's thread to any node, which passes it to the directory. It takes cluster version 2.
     GatewayGame {

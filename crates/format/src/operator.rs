@@ -416,6 +416,8 @@ pub struct Overview {
 pub struct GatewayLoad {
     pub id: GatewayId,
     pub clients: u32,
+    /// The clients in the queues of logins of all its edges.
+    pub logins_waiting: u32,
     pub mirrors: u32,
     /// That of its whole process.
     pub memory: Memory,

@@ -40,6 +40,8 @@ pub struct Config {
     pub lane_connections: usize,
     /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
     pub least_calls_a_second: u32,
+    /// With fewer clients than this, it grants openings to any number of newcomers.
+    pub least_clients: usize,
     /// A live stream that has lost this much time to the gateway is cut.
     pub late_after: Duration,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
@@ -87,6 +89,7 @@ impl Config {
             parks: true,
             lane_connections: 32,
             least_calls_a_second: 1000,
+            least_clients: zonedb_edge::LEAST_CLIENTS,
             late_after: zonedb_protocol::STREAM_LATE_AFTER,
             slice: Duration::from_micros(250),
             rest_a_closing: Duration::from_millis(4),

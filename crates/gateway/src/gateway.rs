@@ -9,6 +9,7 @@ use crate::client_id::ClientId;
 use crate::clients::Clients;
 use crate::connection::{Connection, Farewell};
 use crate::context::{Context, Services};
+use crate::door::Door;
 use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;
 use crate::hub::News;
@@ -56,6 +57,7 @@ pub struct Gateway {
     /// The size of each frame that is being written, and their sum.
     drafts: FastMap<ClientId, usize>,
     draft_bytes: usize,
+    door: Door,
     presences: Presences,
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
@@ -73,6 +75,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(config: Config, now: Moment) -> Self {
         Self {
+            door: Door::new(config.least_clients),
             cx: Context::new(config, now),
             services: None,
             clients: Clients::default(),
@@ -112,6 +115,7 @@ impl Gateway {
                 if let Some((zone, cost)) = cost_of_feed(&event) {
                     cx.scheduler.charge_zone(now, zone, cost);
                 }
+                self.door.note_feed(&event);
                 services.feeds.on_event(cx, node, event)
             }
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
@@ -119,7 +123,8 @@ impl Gateway {
             (Message::Pong { map_version, time }, _) => {
                 cx.cluster.on_pong(now, node, map_version, time, &mut cx.effects)
             }
-            (Message::CheckedUp { sent, is_stranded, .. }, _) => {
+            (Message::CheckedUp { sent, is_stranded, is_full, .. }, _) => {
+                self.door.note_node(is_full);
                 cx.cluster.on_checked_up(now, node, Moment(sent), is_stranded)
             }
             (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => {
@@ -287,12 +292,28 @@ impl Gateway {
         self.signing_record.recorded
     }
 
+    /// For tests: while this is set, it grants no openings.
+    pub fn pretend_to_be_full(&mut self, is_full: bool) {
+        self.door.is_shut = is_full;
+    }
+
+    /// A client has said hello without an opening, and the driver has checked its credential. Returns whether the driver
+    /// is to go on with `on_connect`. Otherwise the client has been sent back to its edge.
+    pub fn screen(&mut self, id: ConnectionId, admitted: &Admitted, hello: &Hello) -> bool {
+        let may_go_on = !self.is_ready() || self.door.may_skip_queue(&self.cx, admitted, hello);
+        if !may_go_on {
+            self.close(id, Farewell::HandOver(Err(Dismissal::MustWait)));
+        }
+        may_go_on
+    }
+
     /// A client has said hello, and the driver has checked its credential.
     pub fn on_connect(&mut self, now: Moment, id: ConnectionId, admitted: Admitted, hello: Hello) {
         self.cx.now = now;
         if !self.is_ready() {
             return self.close(id, unavailable(UNREADY));
         }
+        self.door.note_hello(&hello);
         if let Some(caller) =
             self.key_claims.known(&self.cx, admitted.caller, admitted.claimant, admitted.account)
         {
@@ -538,7 +559,11 @@ impl Gateway {
             Input::Memory(edge, memory) => {
                 _ = self.cx.edges.reports.entry(edge).and_modify(|it| it.memory = memory)
             }
-            Input::EdgeGone(edge) => self.cx.edges.forget(edge),
+            Input::Waiting(edge, waiting) => self.door.set_waiting(edge, waiting),
+            Input::EdgeGone(edge) => {
+                self.door.set_waiting(edge, Default::default());
+                self.cx.edges.forget(edge)
+            }
         }
     }
 
@@ -550,6 +575,7 @@ impl Gateway {
 
     /// The driver has been at work for this long, by the clock.
     pub fn on_worked(&mut self, span: Duration) {
+        self.door.note_worked(span);
         self.cx.scheduler.note_worked(self.cx.now, span);
     }
 
@@ -587,6 +613,7 @@ impl Gateway {
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
         cx.scheduler.upkeep(now, self.clients.len(), &cx.config);
+        self.door.upkeep(cx, self.clients.len());
         services.feeds.upkeep(cx, cx.scheduler.round(now));
         services.router.upkeep(cx);
         services.router.search(cx);
@@ -672,6 +699,7 @@ impl Gateway {
             edges: self.cx.edges.reports.values().filter(|_| lists_edges).cloned().collect(),
             memory: self.memory.into(),
             clients: self.clients.len() as u32,
+            logins_waiting: self.door.waiting(),
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             pace: Pace { busy, work, edges_wait: self.cx.edges.wait, node_round_trip }.into(),
             crowds: crowds.into_iter().map(crowd).collect(),
@@ -792,6 +820,7 @@ impl Gateway {
         self.cx.edges.wait = edges.edges_wait();
         self.cx.scheduler.tick.edges_busy = edges.edges_busy();
         edges.set_full(self.is_full());
+        edges.set_openings(self.door.openings);
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
@@ -872,6 +901,7 @@ impl Gateway {
             connections: self.clients.len() as u64,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u64),
             unanswered_calls: self.services.as_ref().map_or(0, |services| services.router.len() as u64),
+            full_threads: self.door.is_full().into(),
             tick: self.cx.scheduler.round(self.cx.now),
             ..self.cx.metrics.clone()
         }

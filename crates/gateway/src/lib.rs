@@ -17,6 +17,7 @@ mod config;
 mod confirmed_time;
 mod connection;
 mod context;
+mod door;
 mod edges;
 mod effects;
 mod feeds;
@@ -40,6 +41,7 @@ mod tick;
 pub mod turn;
 
 pub use config::{Config, Limits};
+pub use door::OPERATOR_CLAIM;
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use feeds::{Distance, HISTORY_BYTES_A_THREAD, HistoryBudget};
 pub use gateway::Gateway;

@@ -16,6 +16,8 @@ pub struct Metrics {
     pub history_bytes: u64,
     pub unanswered_calls: u64,
     pub stalled_connections: u64,
+    /// Those that have no room for newcomers.
+    pub full_threads: u64,
     pub tick: Duration,
     // Since the start.
     pub calls: u64,
@@ -65,7 +67,7 @@ impl AddAssign<&Self> for Metrics {
             };
         }
         add! {
-            connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
+            connections, mirrors, unanswered_calls, stalled_connections, full_threads, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams,
             queued_snapshots, history_bytes, history_cuts,

@@ -38,6 +38,8 @@ pub enum Bug {
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
     AdmissionStaysClosed,
+    /// An edge lets nobody in from its queue of logins.
+    QueueOfLoginsStaysShut,
     /// One timer in twenty is dropped when it is due, without running its handler.
     SkipOneTimerInTwenty,
     /// A row arrives in a shard without its timers.
@@ -169,7 +171,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 80] = [
+    pub const ALL: [Self; 81] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -188,6 +190,7 @@ impl Bug {
         Self::GroupStartsAllTogether,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
+        Self::QueueOfLoginsStaysShut,
         Self::SkipOneTimerInTwenty,
         Self::LoseTimersInMove,
         Self::NumberParametersByPosition,

@@ -444,6 +444,7 @@ mod tests {
         let load = GatewayLoad {
             id,
             clients: 0,
+            logins_waiting: 0,
             mirrors: 0,
             memory: Default::default(),
             is_stopping: false,

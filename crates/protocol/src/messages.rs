@@ -99,7 +99,10 @@ impl Features {
     pub const DEFLATE: Self = Self(2);
     /// A fresh section that replaces the result of a redefined query, without a reset of the others.
     pub const PARTIAL_RESETS: Self = Self(4);
-    pub const ALL: Self = Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0);
+    /// `Queued`.
+    pub const QUEUE: Self = Self(8);
+    pub const ALL: Self =
+        Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0 | Self::QUEUE.0);
 
     #[inline]
     pub fn has(self, feature: Self) -> bool {
@@ -261,6 +264,16 @@ pub enum ServerMessage {
     Piece {
         bytes: Bytes,
         last: bool,
+    },
+    /// The same for a message that has been compressed. Binary only.
+    DeflatedPiece {
+        bytes: Bytes,
+        last: bool,
+    },
+    /// The world is full, and the client waits for its `Welcome`. It is repeated every second.
+    Queued {
+        /// Its place in this server's queue of logins, from 1.
+        place: u32,
     },
 }
 

@@ -23,6 +23,8 @@ pub enum Switch {
     DiskSize(u64),
     /// Makes the wall clock read this far ahead of the machine's.
     ClockAhead(Duration),
+    /// Makes a gateway grant no openings, as if it had no room for newcomers.
+    Full(bool),
     /// Drop what is not synced, and then call [`freeze`].
     PowerLoss,
 }
@@ -50,6 +52,8 @@ impl Switch {
             ["disk_cramped", "off"] => Self::DiskCramped(false),
             ["clock_ahead", ms] => Self::ClockAhead(span(ms)?),
             ["disk_size", mib] => Self::DiskSize(mib.parse::<u64>().ok()?.saturating_mul(1 << 20)),
+            ["full", "on"] => Self::Full(true),
+            ["full", "off"] => Self::Full(false),
             ["power_loss"] => Self::PowerLoss,
             _ => return None,
         })

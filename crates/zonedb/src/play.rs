@@ -225,6 +225,7 @@ fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
         }
         Event::Stalled(shards) if shards.is_empty() => eprintln!("no longer waiting"),
         Event::Stalled(shards) => eprintln!("waiting for the shards {}", json!(shards)),
+        Event::Queued(Some(place)) => eprintln!("the world is full: at place {place} in the queue of logins"),
         Event::Stopped(error) | Event::SubscriptionFailed { error, .. } => {
             drop(end.try_send(Err(error.clone().into())))
         }

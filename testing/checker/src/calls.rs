@@ -21,7 +21,7 @@ pub struct CallStory<'h> {
     pub reported: Option<Answer>,
     /// When the client gave it up unanswered, as one that does not resend does with its connection.
     pub abandoned: Option<Moment>,
-    /// The client was slow or away at some time while it was unanswered.
+    /// The client was slow, away or in the queue of logins at some time while it was unanswered.
     pub hindered: bool,
     pub runs: &'h [Run],
     pub conclusions: &'h [Conclusion],
@@ -79,11 +79,15 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
                     story.hindered |= slow;
                 }
             }
-            Event::Received(message) => {
-                if let ServerMessage::Answer { number, answer } = message.into_owned() {
-                    calls.entry(number).or_default().answers.push((now, answer));
+            Event::Received(message) => match message.into_owned() {
+                ServerMessage::Answer { number, answer } => {
+                    calls.entry(number).or_default().answers.push((now, answer))
                 }
-            }
+                ServerMessage::Queued { .. } => {
+                    calls.values_mut().for_each(|call| call.hindered |= call.answers.is_empty())
+                }
+                _ => {}
+            },
             Event::Reported { number, answer } => {
                 let story = calls.entry(number).or_default();
                 story.reported = Some(answer);

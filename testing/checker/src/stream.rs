@@ -106,6 +106,8 @@ pub enum Sight<'s, 'h> {
     Holds(SubscriptionId, Vec<Row>),
     /// The gateway is about to end a subscription with an error.
     Failure(&'s Stream<'h>, SubscriptionId, ErrorCode),
+    /// The client has been told that it waits in the queue of logins.
+    Queued(&'s Stream<'h>, Moment),
 }
 
 /// A subscription that is waiting for its snapshot.
@@ -151,6 +153,8 @@ pub struct Stream<'h> {
     pub given_up: Vec<(Moment, Rc<Watch>)>,
     pub connected_at: Moment,
     pub away: bool,
+    /// When it was first told to wait in the queue of logins, unless it has been welcomed since.
+    pub queued_since: Option<Moment>,
     /// When its link last became good, or `None` while it is slow.
     pub fast_since: Option<Moment>,
     /// The times in which the gateway could send it no more.
@@ -200,6 +204,10 @@ impl<'h> Stream<'h> {
                         stream.has_failure_since_frame = true;
                     }
                     ServerMessage::Stalled(shards) => stream.set_stalled(now, shards),
+                    ServerMessage::Queued { .. } => {
+                        look(Sight::Queued(&stream, now));
+                        stream.queued_since.get_or_insert(now);
+                    }
                     other => stream.on_received(other),
                 },
                 Event::Skimmed(frame, changes) => stream.on_frame(now, &frame, Some(&changes), &mut look),
@@ -234,6 +242,7 @@ impl<'h> Stream<'h> {
             connected_at: Moment(0),
             link_full: Vec::new(),
             away: false,
+            queued_since: None,
             fast_since: Some(Moment(0)),
             stalled_since: None,
             has_stalled_since_frame: false,
@@ -410,6 +419,7 @@ impl<'h> Stream<'h> {
                     .for_each(|(shard, position)| self.answered.raise(shard, position));
             }
             ServerMessage::Welcome(welcome) => {
+                self.queued_since = None;
                 let history = *self.first_history.get_or_insert(welcome.history);
                 if self.claimed_history.is_some_and(|claimed| claimed != history) {
                     self.seen = Frontier::default();

@@ -89,7 +89,8 @@ impl Transcript {
         match (message, self.detail) {
             (ServerMessage::Heartbeat | ServerMessage::Piece { .. }, _) => {}
             (ServerMessage::Frame(frame), Detail::Frontiers) => self.push(now, &skim(frame)),
-            (ServerMessage::Answer { .. }, _) | (_, Detail::Frontiers | Detail::Everything) => {
+            (ServerMessage::Answer { .. } | ServerMessage::Queued { .. }, _)
+            | (_, Detail::Frontiers | Detail::Everything) => {
                 self.push(now, &Event::Received(Cow::Borrowed(message)));
             }
             (_, Detail::Calls) => {}

@@ -16,7 +16,7 @@ pub enum Promise {
     C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11, C12,
     S1, S2, S3, S4, S5, S6, S7, S8,
     R1, R2, R3, R4, R5, R6, R7,
-    L1, L2, L3,
+    L1, L2, L3, L5,
     T1, T2, T3,
     A1, A2, A3, A5,
     D1, D2, D3,

@@ -23,6 +23,10 @@ const SMALL_BACKLOG_BYTES: usize = 8 << 10;
 /// How long a thread's own edge may write to sockets before the next turn begins.
 const EDGE_SHARE: Duration = millis(3);
 
+/// In a scenario with full nodes, each period begins with a spell in which they have room.
+const FULL_NODES_EVERY: Duration = Duration::from_secs(5);
+const NODES_HAVE_ROOM_FOR: Duration = millis(1500);
+
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 /// A stream may be cut for this long after an overload has ended.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(30);
@@ -54,6 +58,7 @@ impl Sim {
         config.answers_wait = id.is_multiple_of(4);
         config.lane_connections = scenario.cpu.lane_connections;
         config.least_calls_a_second = scenario.cpu.least_calls_a_second;
+        config.least_clients = limits.least_clients;
         config.late_after = scenario.short_late_after.unwrap_or(config.late_after);
         if !scenario.has_groups {
             crate::cpu::shrink_shares(&mut config);
@@ -134,11 +139,19 @@ impl Sim {
     }
 
     fn take_gateway_news(&mut self, host: Host, thread: usize, now: Moment) {
+        let are_nodes_full = self.scenario.has_full_nodes
+            && self.storm_ends().is_some()
+            && self.now.0 % FULL_NODES_EVERY.as_micros() as u64 > NODES_HAVE_ROOM_FOR.as_micros() as u64;
         let it = self.thread(host, thread);
         let from_links = std::mem::take(&mut it.from_links);
         let GatewayThread { core, from_hub, .. } = it.gateway();
         let count = from_hub.len() + from_links.len();
-        from_hub.drain(..).for_each(|(node, news)| core.on_news(now, node, news));
+        for (node, mut news) in from_hub.drain(..) {
+            if let News::Message(Message::CheckedUp { is_full, .. }) = &mut news {
+                *is_full |= are_nodes_full;
+            }
+            core.on_news(now, node, news);
+        }
         for news in from_links {
             match news {
                 LinkNews::Message(message) if message.is_for_gateway() => {
@@ -218,7 +231,9 @@ impl turn::Driver for Driver<'_> {
                         claims,
                         edge,
                     };
-                    self.core().on_connect(now, id, admitted, *hello);
+                    if !self.gateway().links.lacks_opening(id) || self.core().screen(id, &admitted, &hello) {
+                        self.core().on_connect(now, id, admitted, *hello);
+                    }
                 }
                 input => self.core().on_edge_input(now, input),
             }

@@ -198,6 +198,7 @@ impl Sim {
         let overdue = Moment(self.now.0.saturating_sub(RETENTION_SLACK.as_micros() as u64));
         let due = self.first_rest.map_or(overdue, |first| first.max(overdue));
         let reasons = [
+            (core.queue_place().is_some(), "is in the queue of logins, and is never let in"),
             (!core.is_connected(), "is not connected"),
             (!client.has_probed, "has had no call acknowledged"),
             (!core.is_ready() || core.is_resuming(), "is waiting for a snapshot or a resume"),

@@ -82,6 +82,8 @@ pub enum Focus {
     Demotions,
     /// Often one replica lags while two machines' disks go bad, and in some seeds replicas are on the move. No seed draws this.
     Disks,
+    /// A few clients fill a gateway, and the nodes often say that they are full, so newcomers queue. No seed draws this.
+    Logins,
 }
 
 #[derive(Clone, Debug)]
@@ -138,6 +140,8 @@ pub struct Scenario {
     pub overloads_gateways: bool,
     /// Gateways cut streams that are only this late.
     pub short_late_after: Option<Duration>,
+    /// While faults strike, the nodes say that they are full for most of the time.
+    pub has_full_nodes: bool,
     pub loses_detours: bool,
     /// Its servers run two releases.
     pub upgrades: bool,
@@ -230,6 +234,7 @@ impl Scenario {
             loses_kicks: focus == Some(Focus::LostKicks),
             overloads_gateways: matches!(focus, Some(Focus::Overload | Focus::Shedding)),
             short_late_after: (focus == Some(Focus::Shedding)).then_some(millis(300)),
+            has_full_nodes: focus == Some(Focus::Logins),
             loses_detours: focus == Some(Focus::NoDetours),
             upgrades: focus == Some(Focus::Upgrade),
             has_subjects: false,
@@ -325,6 +330,10 @@ impl Scenario {
                 if dice.chance(0.3) {
                     return self.into_churning(dice);
                 }
+            }
+            Focus::Logins => {
+                self.faults.push((Kind::Overload, all_faults / 10 + 1));
+                self.edges.limits.least_clients = 0;
             }
             Focus::Overload | Focus::Shedding => {
                 self.faults.push((Kind::Overload, all_faults));

@@ -73,8 +73,10 @@ impl Sim {
             self.absences.observe(self.now, id, self.connections[id].caller, &message);
         }
         let connection = &mut self.connections[id];
-        // A heartbeat before the `Welcome` only lengthens the client's wait for that, and promises no more of them.
-        if connection.told_at.is_some() || !matches!(message, ServerMessage::Heartbeat) {
+        // A heartbeat or a place before the `Welcome` only lengthens the client's wait for that, and promises no more of them.
+        if connection.told_at.is_some()
+            || !matches!(message, ServerMessage::Heartbeat | ServerMessage::Queued { .. })
+        {
             connection.told_at = Some(self.now);
         }
         connection.unread += 1;

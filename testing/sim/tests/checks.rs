@@ -706,6 +706,27 @@ fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_l1_that_the_stall_is_cal
     }
 }
 
+#[test]
+fn l5_is_broken_if_a_resume_is_queued_or_a_queued_client_is_never_let_in() {
+    // Whether the client has a token, when it is queued, whether it is then let in, and the verdict.
+    for (has_token, at, is_let_in, is_broken) in [
+        (false, 100, true, false),
+        (false, 100, false, true),
+        (true, 100, true, true),
+        (true, 301_000, true, false),
+    ] {
+        let mut scene = Scene::new(GAME);
+        let token = Some(scene.subscribe("me")).filter(|_| has_token);
+        scene.connect(ms(at), token);
+        scene.receive(ms(at + 250), ServerMessage::Queued { place: 1 });
+        if is_let_in {
+            scene.connect(ms(at + 1000), None);
+        }
+        scene.0.setting.due = Some(ms(at + 2000));
+        assert_eq!(scene.breaks(Promise::L5), is_broken, "{has_token} {at} {is_let_in}");
+    }
+}
+
 fn request(timer: TimerRequest) -> Story {
     Story { timers: vec![(player(ME, ZONES[0]).id, timer)], ..Story::default() }
 }

@@ -396,6 +396,17 @@ fn it_finds_an_overloaded_node_that_runs_what_it_declined() {
 }
 
 #[test]
+fn newcomers_who_queue_are_let_in_in_the_end() {
+    let summary = all_pass_with(Some(Focus::Logins), &Vec::from_iter(1..=100));
+    assert!(summary.rare["edge: a newcomer is let in from the queue of logins"].0 >= 30, "{summary}");
+}
+
+#[test]
+fn it_finds_a_queue_of_logins_that_stays_shut() {
+    is_found_with(Some(Focus::Logins), Bug::QueueOfLoginsStaysShut, &["never let in"]);
+}
+
+#[test]
 fn it_finds_an_overloaded_gateway_that_never_admits_calls_again() {
     is_found(Bug::AdmissionStaysClosed, &["has had no call acknowledged"]);
 }

@@ -25,6 +25,8 @@ namespace ZoneDb
         /// <summary>For the next connection. An empty one asks for a new guest.</summary>
         public string Credential = "";
         public int[] Stalled = NoShards;
+        /// <summary>Its place in the queue of logins, or 0 if it is not in it.</summary>
+        public int QueuePlace;
         /// <summary>Whether this connection began with a token, and has had no frame yet.</summary>
         public bool IsResuming;
 
@@ -208,6 +210,7 @@ namespace ZoneDb
                     Stalled = message.Shards;
                     Tell(EventKind.Stalled, Stalled);
                     break;
+                case ServerMessageKind.Queued: OnQueued(message.Place); break;
                 case ServerMessageKind.Redirect: OnRedirect(now, message.Url); break;
             }
         }
@@ -226,6 +229,21 @@ namespace ZoneDb
             SendCalls(now);
         }
 
+        /// <summary>A move that ends in the queue has failed, since the client may be without a stream for long.</summary>
+        void OnQueued(int place)
+        {
+            if (Link.IsWelcomed) return;
+            if (Link.IsMoving) Tell(EventKind.Disconnected, Disconnect.Closed);
+            Link.IsMoving = false;
+            SetQueuePlace(place);
+        }
+
+        void SetQueuePlace(int place)
+        {
+            if (place != QueuePlace) Events.Add(Event.Of(EventKind.Queued, null, place));
+            QueuePlace = place;
+        }
+
         void OnFrame(Frame frame)
         {
             if (World == null) throw new ViolationException();
@@ -241,6 +259,7 @@ namespace ZoneDb
             var before = World ?? welcome;
             welcome.Schema = welcome.Schema ?? before.Schema;
             if (welcome.Schema == null || vetting != null) throw new ViolationException();
+            SetQueuePlace(0);
             World = welcome;
             welcomedAt = now;
             Stream.SetHistory(welcome.History);
@@ -396,6 +415,7 @@ namespace ZoneDb
             Calls.OnDisconnect();
             message.BeginConnection();
             pieces.Clear();
+            SetQueuePlace(0);
             // An application that hears of no disconnection must be told that the stall is over.
             if (Stalled.Length > 0 && Link.IsMoving) Tell(EventKind.Stalled, NoShards);
             Stalled = NoShards;

@@ -21,13 +21,13 @@ namespace ZoneDb
 
     internal enum EventKind
     {
-        Connected, Caller, Credential, Resumed, Game, Frame, Disconnected, Stopped, Reset, Replaced, Ready, Ended, Failed, Answer, Stalled, Change, Violation,
+        Connected, Caller, Credential, Resumed, Game, Frame, Disconnected, Stopped, Reset, Replaced, Ready, Ended, Failed, Answer, Stalled, Queued, Change, Violation,
     }
 
     internal struct Event
     {
         public EventKind Kind;
-        /// <summary>The id of a subscription, or the number of a call.</summary>
+        /// <summary>The id of a subscription, the number of a call, or a place in the queue of logins.</summary>
         public long Id;
         /// <summary>The reason, error, answer or shards of an event that has any. Frames and changes have none, so nothing is boxed for them.</summary>
         public object Detail;

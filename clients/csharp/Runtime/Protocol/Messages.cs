@@ -56,7 +56,7 @@ namespace ZoneDb
     internal static class ClientMessage
     {
         /// <summary>The additions that this client reads: short forms, deflated pieces and partial resets.</summary>
-        const int Features = 1 | 2 | 4;
+        const int Features = 1 | 2 | 4 | 8;
 
         public static readonly byte[] Ping = { 4 };
 
@@ -148,7 +148,7 @@ namespace ZoneDb
     }
 
     /// <summary>In the order of their numbers in the protocol.</summary>
-    internal enum ServerMessageKind { Frame, Answer, Heartbeat, Welcome, Game, SubscriptionFailed, Stalled, Redirect, Goodbye, Piece, DeflatedPiece }
+    internal enum ServerMessageKind { Frame, Answer, Heartbeat, Welcome, Game, SubscriptionFailed, Stalled, Redirect, Goodbye, Piece, DeflatedPiece, Queued }
 
     /// <summary>
     /// The last message that was decoded. One instance serves every message, so that a frame allocates nothing.
@@ -171,6 +171,7 @@ namespace ZoneDb
         public string Url;
         public ArraySegment<byte> Piece;
         public bool IsLastPiece;
+        public int Place;
 
         /// <summary>The last transaction that an answer has named.</summary>
         int answeredShard;
@@ -213,7 +214,7 @@ namespace ZoneDb
 
         void ReadFull(ServerMessageKind kind, ref Reader reader)
         {
-            if (kind > ServerMessageKind.DeflatedPiece) throw new ViolationException();
+            if (kind > ServerMessageKind.Queued) throw new ViolationException();
             Kind = kind;
             switch (Kind)
             {
@@ -241,6 +242,9 @@ namespace ZoneDb
                 case ServerMessageKind.Stalled:
                     Shards = new int[reader.Count()];
                     for (int i = 0; i < Shards.Length; i++) Shards[i] = reader.Int();
+                    break;
+                case ServerMessageKind.Queued:
+                    Place = reader.Int();
                     break;
                 case ServerMessageKind.Redirect:
                     Url = reader.Text();

@@ -34,6 +34,8 @@ pub(super) struct Hooks {
 pub(super) enum Progress {
     /// With what last went wrong.
     Trying(String),
+    /// It waits in the queue of logins.
+    Queued,
     Connected,
     Stopped(zonedb_protocol::Error),
 }
@@ -74,13 +76,13 @@ impl Builder {
         self
     }
 
-    /// How long `connect` keeps trying. Once connected, a client gives up only with [`Event::Stopped`].
+    /// How long `connect` keeps trying, not counting a wait in the queue of logins. Once connected, a client gives up only with [`Event::Stopped`].
     pub fn patience(mut self, patience: Duration) -> Self {
         self.patience = patience;
         self
     }
 
-    /// Is told of connections, resumes, resets, stalls and all else, in order.
+    /// Is told of connections, its place in the queue of logins, resumes, resets, stalls and all else, in order.
     pub fn on_event(mut self, callback: impl FnMut(&Event) + Send + 'static) -> Self {
         self.hooks.on_event = Box::new(callback);
         self
@@ -116,12 +118,18 @@ impl Builder {
         let task = tokio::spawn(Task::new(shared.clone(), dialler, self.hooks, reporter).run());
         let client = Client { shared, _task: Arc::new(AbortOnDrop(task.abort_handle())) };
         client.with_core(Core::go_online);
-        let settled = progress.wait_for(|progress| !matches!(progress, Progress::Trying(_)));
-        let _ = tokio::time::timeout(self.patience, settled).await;
-        match &*progress.borrow() {
-            Progress::Connected => Ok(client),
-            Progress::Trying(why) => Err(Error::Unreachable(why.clone())),
-            Progress::Stopped(error) => Err(Error::Refused(error.clone())),
+        loop {
+            let settled = progress.wait_for(|progress| !matches!(progress, Progress::Trying(_)));
+            let _ = tokio::time::timeout(self.patience, settled).await;
+            match &*progress.borrow() {
+                Progress::Connected => return Ok(client),
+                Progress::Trying(why) => return Err(Error::Unreachable(why.clone())),
+                Progress::Stopped(error) => return Err(Error::Refused(error.clone())),
+                Progress::Queued => {}
+            }
+            if progress.wait_for(|progress| !matches!(progress, Progress::Queued)).await.is_err() {
+                return Err(Error::Unreachable("the client's task has ended".into()));
+            }
         }
     }
 }

@@ -318,6 +318,13 @@ impl Task {
                 drop(state.answers.remove(&number).map(|waiter| waiter.send(answer)))
             }
             Event::Connected => drop(self.progress.send(Progress::Connected)),
+            Event::Queued(place) => self.progress.send_modify(|progress| match (&progress, place) {
+                (Progress::Trying(_), Some(_)) => *progress = Progress::Queued,
+                (Progress::Queued, None) => {
+                    *progress = Progress::Trying("it lost its place in the queue of logins".into())
+                }
+                _ => {}
+            }),
             Event::Stopped(error) => drop(self.progress.send(Progress::Stopped(error))),
             Event::Disconnected(Disconnect::Goodbye(error)) => {
                 drop(state);

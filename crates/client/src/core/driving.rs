@@ -125,6 +125,8 @@ impl Core {
                 self.send_calls(now);
             }
             ServerMessage::Heartbeat => {}
+            ServerMessage::Queued { place } => self.on_queued(place),
+            ServerMessage::DeflatedPiece { .. } => self.violated(now, Violation::Malformed, observer),
             ServerMessage::Welcome(welcome) => self.on_welcome(now, *welcome, observer),
             ServerMessage::Game { version, schema } => self.on_game(version, schema),
             ServerMessage::SubscriptionFailed { id, error } => self.fail_subscription(id, error),
@@ -201,6 +203,7 @@ impl Core {
         else {
             return self.violated(now, Violation::Malformed, observer);
         };
+        self.set_queue_place(None);
         let known = Known { history, game_version };
         let is_other_caller = self.caller().is_some_and(|before| before != caller);
         let before = self.world.take();
@@ -260,6 +263,23 @@ impl Core {
         let from = self.link.url().to_owned();
         self.close_all(Disconnect::Redirected);
         self.link.redirect(now, from, to, &mut self.effects);
+    }
+
+    /// A move that ends in the queue has failed, since the client may be without a stream for long.
+    fn on_queued(&mut self, place: u32) {
+        if self.link.is_welcomed() {
+            return;
+        }
+        if std::mem::take(&mut self.link.is_moving) {
+            self.events.push_back(Event::Disconnected(Disconnect::Closed));
+        }
+        self.set_queue_place(Some(place));
+    }
+
+    fn set_queue_place(&mut self, place: Option<u32>) {
+        if std::mem::replace(&mut self.queue_place, place) != place {
+            self.events.push_back(Event::Queued(place));
+        }
     }
 
     fn on_game(&mut self, version: u64, schema: Arc<Schema>) {
@@ -365,6 +385,7 @@ impl Core {
         let url = self.link.close(&mut self.effects)?;
         self.calls.on_disconnect(self.config.resend, &mut self.events);
         self.codec = ClientCodec::default();
+        self.set_queue_place(None);
         // An application that hears of no disconnection must be told that the stall is over.
         if !std::mem::take(&mut self.stalled).is_empty() && self.link.is_moving {
             self.events.push_back(Event::Stalled(Vec::new()));

@@ -41,6 +41,7 @@ pub struct Core {
     codec: ClientCodec,
     world: Option<World>,
     stalled: Vec<ShardId>,
+    queue_place: Option<u32>,
     /// This connection began with a token, and has had no frame yet.
     resuming: bool,
     /// The same, but also during a move.
@@ -79,6 +80,7 @@ impl Core {
             codec: ClientCodec::default(),
             world: None,
             stalled: Vec::new(),
+            queue_place: None,
             resuming: false,
             has_offered_token: false,
             untried_credential: None,
@@ -267,6 +269,11 @@ impl Core {
 
     pub fn stalled_on(&self) -> &[ShardId] {
         &self.stalled
+    }
+
+    /// Its place in the queue of logins, from 1, while the world is too full for it.
+    pub fn queue_place(&self) -> Option<u32> {
+        self.queue_place
     }
 
     pub fn unanswered_calls(&self) -> usize {

@@ -108,6 +108,9 @@ pub enum Event {
     },
     /// The shards that the stream is waiting for. Empty when it no longer is.
     Stalled(Vec<ShardId>),
+    /// The world is full, and the client's place in the queue of logins has changed. It is `None` once the client has left
+    /// that queue, because it has been let in or has lost its connection.
+    Queued(Option<u32>),
     /// There is a new schema.
     GameChanged,
     /// The gateway broke a promise. The client drops its results and connects again.

@@ -7,6 +7,7 @@ mod guests;
 mod histories;
 mod misfits;
 mod ordered;
+mod queue;
 mod real_links;
 mod recorder;
 mod short_forms;
@@ -492,6 +493,7 @@ fn the_shared_vectors_are_what_this_client_does() {
     scenes.extend(short_forms::scenes());
     scenes.extend(misfits::scenes());
     scenes.extend(guests::scenes());
+    scenes.extend(queue::scenes());
     let scenes: Vec<_> = scenes.into_iter().map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

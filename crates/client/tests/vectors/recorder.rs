@@ -345,6 +345,7 @@ impl Scene {
             }
             Event::Answer { number, answer } => json!([variant(answer), number]),
             Event::Stalled(shards) => json!(["stalled", shards]),
+            Event::Queued(place) => json!(["queued", place.unwrap_or(0)]),
             Event::CallerChanged => json!(["caller"]),
             Event::CredentialChanged => json!(["credential"]),
             Event::GameChanged => json!(["game"]),

@@ -293,6 +293,7 @@ impl Stage {
                 url,
                 edge_address: String::new(),
                 clients,
+                logins_waiting: 0,
                 mirrors: 0,
                 pace,
                 crowds,

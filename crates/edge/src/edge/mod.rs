@@ -1,5 +1,6 @@
 //! The edge's inputs, and the order in which it does its work.
 
+mod logins;
 mod moves;
 mod rebalancing;
 mod storm;
@@ -16,6 +17,8 @@ use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
 use crate::memory::{Holding, choose_to_drop};
 use crate::session::{Output, Session};
 use bytes::Bytes;
+use logins::Logins;
+pub use logins::Ticket;
 use rebalancing::Rebalancer;
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -90,6 +93,12 @@ pub struct Metrics {
     pub failovers: u64,
     /// The clients that it has sent to another URL.
     pub redirects: u64,
+    /// The clients in its queue of logins.
+    pub logins_waiting: u64,
+    /// The clients that have joined that queue.
+    pub logins_queued: u64,
+    /// The clients for which it had no room.
+    pub logins_refused: u64,
     /// The memory held for unanswered calls, and for records that are queued or partly received.
     pub buffered_bytes: u64,
 }
@@ -118,6 +127,7 @@ pub struct Edge {
     holding_refusals: Vec<Slot>,
     /// The sessions whose credentials are stale. Some may have closed.
     renewing: FastSet<Slot>,
+    logins: Logins,
     is_storm: bool,
     /// The sessions that a storm has paused, each with the end of its pause, in order. Some may have closed.
     paused: VecDeque<(Moment, Slot)>,
@@ -147,6 +157,7 @@ impl Edge {
         let (mut gateways, mut effects) = (Gateways::new(config.id, home, config.limits), Vec::new());
         config.home.iter().for_each(|(id, entry)| gateways.add(*id, entry.clone(), &mut effects));
         Self {
+            logins: Logins::new(config.limits.least_clients),
             config,
             now,
             sessions: Table::default(),
@@ -189,7 +200,7 @@ impl Edge {
             Ok(mut session) => {
                 session.heard = now;
                 let slot = self.sessions.insert(session);
-                self.attach_anywhere(slot);
+                self.log_in(slot);
             }
             Err(error) => self.effects.push(Effect::Close(id, ServerMessage::Goodbye(error))),
         }
@@ -206,6 +217,7 @@ impl Edge {
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.now = now;
         if let Some(slot) = self.sessions.slot_of(id) {
+            self.logins.own.note_calls(matches!(message, ClientMessage::Call(_)).into());
             let packed_for = self.gateways.history_of_schema();
             self.with(slot, |session, out| {
                 session.heard = now;
@@ -294,7 +306,11 @@ impl Edge {
     /// The edge reads its gateways' packets as they come, so that it finds the answers in them. While many frames wait it
     /// acknowledges none, so the windows bound that queue, and the gateways make fewer and longer frames.
     pub fn set_frame_backlog(&mut self, frames: usize) {
-        self.gateways.hold_acknowledgements(frames > self.config.limits.edge_window as usize / 2);
+        let has_backlog = frames > self.config.limits.edge_window as usize / 2;
+        self.gateways.hold_acknowledgements(has_backlog);
+        if has_backlog {
+            self.logins.note_backlog();
+        }
     }
 
     /// The driver has yet to transcode this many bytes of long frames, which their sockets would take.
@@ -376,6 +392,7 @@ impl Edge {
             Down::Encoded(route, frame) => {
                 if self.sessions.is_attached(from, route) || Bug::EdgePassesOnOldFrames.is_planted() {
                     self.with(route.slot, |session, out| session.on_encoded_frame(frame, out));
+                    self.logins.note_frame(self.now, route.slot);
                     self.pause_in_storm(route.slot);
                 }
             }
@@ -431,6 +448,7 @@ impl Edge {
                 self.attach_detached();
             }
             Down::Full(is_full) => gateway.is_full = is_full,
+            Down::Openings(openings) => gateway.openings = openings,
             Down::Reach(reach) => gateway.standing.reach = reach,
             Down::Weight(weight) => gateway.weight = weight,
             Down::SlowLink(is_slow) => gateway.standing.has_slow_link = is_slow,
@@ -450,6 +468,9 @@ impl Edge {
         }
         let is_short_frame =
             matches!(&message, ServerMessage::Frame(frame) if units(frame_bytes(frame)) == 1);
+        if matches!(message, ServerMessage::Frame(_)) {
+            self.logins.note_frame(self.now, route.slot);
+        }
         let is_welcome = matches!(message, ServerMessage::Welcome(_));
         if is_welcome && let Some(session) = self.sessions.get(route.slot) {
             session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
@@ -516,6 +537,7 @@ impl Edge {
     fn remove(&mut self, slot: Slot) -> Option<ConnectionId> {
         self.end_route(slot, u64::MAX, true);
         let session = self.sessions.remove(slot)?;
+        self.logins.leave(session.ticket);
         self.unanswered_bytes -= session.unanswered_bytes();
         Some(session.id)
     }
@@ -528,6 +550,7 @@ impl Edge {
         self.gateways.judge(self.now, busy_percent);
         self.stranded_since = self.gateways.is_stranded().then(|| self.stranded_since.unwrap_or(self.now));
         self.gateways.check(busy_percent, &mut self.effects);
+        self.check_logins(period);
         self.shed_memory();
         self.move_unwelcomed();
         self.end_last_tries();
@@ -753,6 +776,7 @@ impl Edge {
     pub fn metrics(&self) -> Metrics {
         Metrics {
             connections: self.sessions.len() as u64,
+            logins_waiting: self.logins.len() as u64,
             usable_gateways: self.gateways.usable().count() as u64,
             buffered_bytes: (self.buffered_bytes() + self.unanswered_bytes) as u64,
             ..self.metrics

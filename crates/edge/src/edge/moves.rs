@@ -9,7 +9,7 @@ use crate::Dismissal;
 use crate::gateways::Gateway;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Route;
-use crate::session::another_world;
+use crate::session::{Session, another_world};
 use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -74,7 +74,9 @@ impl Edge {
 
     pub(super) fn attach_detached(&mut self) {
         for slot in std::mem::take(&mut self.detached) {
-            if let Some(session) = self.sessions.get(slot).filter(|session| session.attachment.is_none()) {
+            let is_detached =
+                |it: &&mut Session| it.attachment.is_none() && !self.logins.is_waiting(it.ticket);
+            if let Some(session) = self.sessions.get(slot).filter(is_detached) {
                 session.forget_declines();
                 self.attach_anywhere(slot);
             }
@@ -258,7 +260,8 @@ impl Edge {
                 Some(gateway)
                     if self.config.redirects
                         && Some(&gateway.url) != own_url
-                        && session.may_be_redirected() =>
+                        && session.may_be_redirected()
+                        && !self.logins.would_queue(session) =>
                 {
                     let redirect = ServerMessage::Redirect { url: gateway.url.clone() };
                     // It may have come back because it cannot reach that gateway. As one that was sent here, it is
@@ -279,6 +282,11 @@ impl Edge {
                 }
                 None => self.attach_anywhere(slot),
             },
+            Err(Dismissal::MustWait) => {
+                session.undo_move();
+                session.forget_declines();
+                self.join_queue(slot);
+            }
             Err(dismissal) => {
                 session.note_declined(from);
                 session.lacks_key |= dismissal == Dismissal::KeyUnconfirmed;

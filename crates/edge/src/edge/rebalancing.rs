@@ -123,7 +123,10 @@ impl Edge {
             }
             let may_move = self.sessions.get(slot).is_some_and(|it| {
                 let is_idle = it.unanswered_bytes() == 0 && it.has_all_results() && !it.is_blocked;
-                is_idle && it.asked_to_leave.is_none() && it.connected_for(self.now) >= NEWCOMER_FOR
+                is_idle
+                    && !self.logins.would_queue(it)
+                    && it.asked_to_leave.is_none()
+                    && it.connected_for(self.now) >= NEWCOMER_FOR
             });
             if !may_move {
                 continue;

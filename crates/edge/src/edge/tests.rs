@@ -1,6 +1,7 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
 mod grey;
+mod logins;
 mod recovery;
 mod storms;
 mod worlds;
@@ -71,6 +72,13 @@ struct Rig {
     are_others_full: bool,
     /// What the gateways have sent to other edges.
     from_gateways: Vec<EdgeMessage>,
+}
+
+fn welcome(now: Moment, credential: Option<String>, schema: Option<Arc<Schema>>) -> ServerMessage {
+    let (grid, time) = (Grid { columns: 1, rows: 1, zone_mm: 64_000 }, Timestamp(now.0));
+    let welcome =
+        Welcome { caller: Key(1), credential, history: HistoryId(1), grid, time, game_version: 1, schema };
+    ServerMessage::Welcome(Box::new(welcome))
 }
 
 impl Rig {
@@ -266,16 +274,7 @@ impl Rig {
 
     fn welcome_with(&mut self, credential: Option<String>) {
         let (gateway, id, _) = *self.hellos.last().unwrap();
-        let welcome = Welcome {
-            caller: Key(1),
-            credential,
-            history: HistoryId(1),
-            grid: Grid { columns: 1, rows: 1, zone_mm: 64_000 },
-            time: Timestamp(self.now.0),
-            game_version: 1,
-            schema: self.schema.clone(),
-        };
-        self.links[gateway].tell(id, ServerMessage::Welcome(Box::new(welcome)));
+        self.links[gateway].tell(id, welcome(self.now, credential, self.schema.clone()));
         self.run(Duration::from_millis(5));
     }
 

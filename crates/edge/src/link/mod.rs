@@ -17,7 +17,8 @@ mod sender;
 
 pub use receiver::{Received, Receiver};
 pub use records::{
-    Admission, Down, EdgeLoad, EncodedFrame, Open, Reach, Route, Up, frame_bytes, packed_frame,
+    Admission, Down, EdgeLoad, EncodedFrame, Open, Openings, Reach, Route, Up, Waiting, frame_bytes,
+    packed_frame,
 };
 pub use sender::Sender;
 

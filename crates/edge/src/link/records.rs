@@ -75,6 +75,26 @@ pub enum Up {
     Unrunnable(Route, zonedb_protocol::Call),
     /// That of the edge's process, from its first thread to the first of each gateway.
     Memory(zonedb_format::memory::Memory),
+    /// The edge's queue of logins. It is empty until the edge says otherwise.
+    Waiting(Waiting),
+}
+
+/// What an edge thread says of its queue of logins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// How many are in it.
+    pub clients: u32,
+    /// Whether the edge itself has the time for more players.
+    pub has_room: bool,
+}
+
+/// What a gateway thread grants all edges together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Openings {
+    /// The newcomers that it has room for in a second, or `None` if it sets no limit.
+    pub a_second: Option<u32>,
+    /// The clients that wait for those at all edges. Each edge's share is that of its own queue.
+    pub waiting: u32,
 }
 
 impl Up {
@@ -114,6 +134,8 @@ pub struct Open {
     pub abandoned: Vec<SubscriptionId>,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
+    /// There was no opening for it. The gateway is to take it only if it may skip the queue of logins.
+    pub lacks_opening: bool,
 }
 
 /// A gateway's word that a session has been let in. The next gateway goes by it while the player's shard does not answer.
@@ -192,6 +214,8 @@ pub enum Down {
     SlowLink(bool),
     /// The gateway at which this client is to resume if this one fails.
     Standby(Route, GatewayId),
+    /// Its room for newcomers. It sets no limit until it says otherwise.
+    Openings(Openings),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

@@ -6,7 +6,7 @@
 mod calls;
 mod stream;
 
-use crate::edge::{Client, Effect};
+use crate::edge::{Client, Effect, Ticket};
 use crate::limits::{
     ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, RENEW_CREDENTIAL_AFTER,
     UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
@@ -111,6 +111,8 @@ pub struct Session {
     pub admission: Option<Admission>,
     /// Where its last gateway has said that it is to go if that one fails.
     pub standby: Option<GatewayId>,
+    /// Its place in the order of arrival, from when it comes without an opening until it gets one or is welcomed.
+    pub ticket: Option<Ticket>,
     /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
     packed_for: Option<HistoryId>,
     features: Features,
@@ -211,6 +213,7 @@ impl Session {
             lacks_key: false,
             admission: None,
             standby: None,
+            ticket: None,
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
             credential,
@@ -275,6 +278,20 @@ impl Session {
         self.stream.open_requests().next().is_none()
     }
 
+    /// Whether it has come without a credential, and so can neither resume nor be an operator.
+    pub fn is_new_guest(&self) -> bool {
+        self.credential.is_empty()
+    }
+
+    pub fn has_feature(&self, feature: Features) -> bool {
+        self.features.has(feature)
+    }
+
+    /// Its last gateway has sent it back to the queue without taking note of it, so that attachment was no move.
+    pub fn undo_move(&mut self) {
+        self.moves -= 1;
+    }
+
     /// Whether the client speaks the JSON encoding.
     pub fn speaks_json(&self) -> bool {
         self.client.always_needs_schema
@@ -298,6 +315,11 @@ impl Session {
     /// A client that came by a redirect may have come back because it cannot reach the gateway that it belongs to.
     pub fn may_be_redirected(&self) -> bool {
         !self.was_redirected || self.stream.has_had_frame()
+    }
+
+    /// Whether it could show another server that it has been playing.
+    pub fn has_token(&self) -> bool {
+        self.stream.token().is_some()
     }
 
     /// Whether the client came by a redirect. It says so only once.
@@ -390,8 +412,9 @@ impl Session {
             hello.known = None;
             unsubscribed.extend(self.foreign_subscriptions().map(|(id, _)| id));
         }
-        let open =
-            Open { address: self.client.address, hello, unsubscribed, abandoned, admission: self.admission };
+        let (address, admission, lacks_opening) =
+            (self.client.address, self.admission, self.ticket.is_some());
+        let open = Open { address, hello, unsubscribed, abandoned, admission, lacks_opening };
         out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
         self.stream.open_requests().for_each(|request| self.send(request, out));
         self.send_calls(out);
@@ -635,6 +658,8 @@ impl Session {
             ServerMessage::Welcome(_)
             | ServerMessage::Heartbeat
             | ServerMessage::Redirect { .. }
+            | ServerMessage::Queued { .. }
+            | ServerMessage::DeflatedPiece { .. }
             | ServerMessage::Piece { .. } => return Ok(()),
         }
         self.tell(message, out);
@@ -683,7 +708,7 @@ impl Session {
         self.stream.keep_floors(is_trusted);
         self.calls.keep_positions(is_trusted);
         self.player = Some(welcome.caller);
-        (self.welcomed, self.last_try) = (Some((out.now, welcome.time)), None);
+        (self.welcomed, self.last_try, self.ticket) = (Some((out.now, welcome.time)), None, None);
         welcome.credential.iter().for_each(|credential| self.credential.clone_from(credential));
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);
         self.tell(ServerMessage::Welcome(Box::new(Welcome { schema, ..welcome })), out);

@@ -190,6 +190,8 @@ pub struct GatewayReport {
     pub url: String,
     pub edge_address: String,
     pub clients: u32,
+    /// The clients in the queues of logins of all its edges.
+    pub logins_waiting: u32,
     pub mirrors: u32,
     /// The box keeps every `Message` small.
     pub pace: Box<Pace>,

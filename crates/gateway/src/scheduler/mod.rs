@@ -276,6 +276,11 @@ impl Scheduler {
             .fold(self.tick.length(), Duration::max)
     }
 
+    /// How long ordinary work that does not fit in a sweep, such as a snapshot, now waits.
+    pub fn queue_wait(&self, now: Moment) -> Duration {
+        self.classes.iter().map(|class| class.queue_wait(now)).max().unwrap_or_default()
+    }
+
     /// Gives a new connection its place in a sweep.
     pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
         self.classes[usize::from(is_guest)].sweeps[0].push(client);

@@ -2,6 +2,7 @@
 
 mod crowds;
 mod cuts;
+mod door;
 mod frame_ends;
 mod histories;
 mod isolation;

@@ -31,6 +31,7 @@ pub struct Rig {
     map_version: u64,
     /// Whether the node answers checkups.
     pub vouches: bool,
+    pub is_node_full: bool,
     /// How far the node's clock is ahead of `now`, if it is confirmed.
     pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
@@ -106,6 +107,7 @@ impl Rig {
             feed_requests: Vec::new(),
             map_version: 0,
             vouches: true,
+            is_node_full: false,
             clock_error: Some(Duration::ZERO),
             servers,
             are_redirected: false,
@@ -282,7 +284,12 @@ impl Rig {
 
     pub fn pong(&mut self) {
         if self.vouches {
-            self.hear(Message::CheckedUp { gateway: GatewayId(1), sent: self.now.0, is_stranded: false });
+            self.hear(Message::CheckedUp {
+                gateway: GatewayId(1),
+                sent: self.now.0,
+                is_stranded: false,
+                is_full: self.is_node_full,
+            });
         }
         let time = self.clock_error.map(|error| Timestamp(self.now.0) + error);
         self.hear(Message::Pong { map_version: self.map_version, time });

@@ -18,6 +18,8 @@ const IDLE_A_PEER: Duration = Duration::from_micros(125);
 const CROWDED: Range<f32> = 0.5..0.75;
 /// Busyness is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
+/// Beyond this busyness, longer rounds gain little, and a few more calls would be refused.
+const FULL: f32 = 0.92;
 /// A node that hears from hundreds of peers must not wake for each.
 const TURNS_PER_ROUND: u32 = 8;
 /// Turns may run ahead of their spacing by this many: enough for a call and all that follows from it.
@@ -46,6 +48,10 @@ impl Pace {
         let idle = USUAL_IDLE.mul_f32(crowding.max(0.0)).max(IDLE_A_PEER * self.peers as u32);
         let round = idle.min(USUAL_IDLE).max(self.shortest_round).div_f32((1.0 - self.busyness).max(0.01));
         round.min(ROUND_MAX.max(self.shortest_round * 2))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.busyness >= FULL
     }
 
     /// How long to let input gather after a turn from `began` to `now`.

@@ -82,6 +82,8 @@ pub struct Node {
     /// The ends of connections that other nodes have relayed.
     closings: Undated<Presence>,
     round: Duration,
+    /// Whether it has no time for more players. Gateways are told, and keep newcomers waiting if most nodes say so.
+    pub(crate) is_full: bool,
     last_poll: Moment,
     last_tick: Moment,
     tick_at: Moment,
@@ -118,6 +120,7 @@ impl Node {
             audience: FastMap::default(),
             closings: Undated::default(),
             round: Duration::from_millis(1),
+            is_full: false,
             last_poll: now,
             last_tick: now,
             tick_at: now,

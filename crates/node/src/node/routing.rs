@@ -37,7 +37,8 @@ impl Node {
                 }
             }
             (Message::Checkup { gateway, sent }, _) => {
-                self.context.send(from, Message::CheckedUp { gateway, sent, is_stranded: self.is_stranded() })
+                let (is_stranded, is_full) = (self.is_stranded(), self.is_full);
+                self.context.send(from, Message::CheckedUp { gateway, sent, is_stranded, is_full })
             }
             (Message::MapWanted { have }, _) => {
                 if let Some(mut update) = self.context.atlas.since(have) {

@@ -84,6 +84,7 @@ fn a_gateway_that_has_never_asked_a_node_for_anything_is_told_of_its_new_writers
         id,
         url: "ws://gateway".into(),
         clients: 1,
+        logins_waiting: 0,
         mirrors: 0,
         pace: Default::default(),
         crowds: Vec::new(),

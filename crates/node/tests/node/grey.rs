@@ -144,7 +144,12 @@ fn only_a_node_on_the_losing_side_tells_gateways_that_it_is_stranded() {
     let (gateway, sent) = (GatewayId(2), 7);
     for node in 0..3 {
         let answers = rig.ask_as(GATEWAY, node, Message::Checkup { gateway, sent });
-        assert!(answers.contains(&Message::CheckedUp { gateway, sent, is_stranded: node == 0 }));
+        assert!(answers.contains(&Message::CheckedUp {
+            gateway,
+            sent,
+            is_stranded: node == 0,
+            is_full: false
+        }));
     }
 }
 

@@ -36,6 +36,7 @@ fn gateway_report() -> Message {
         id: GatewayId(1),
         url: "ws://gateway".into(),
         clients: 1,
+        logins_waiting: 0,
         mirrors: 0,
         pace: Default::default(),
         heaviest: Vec::new(),

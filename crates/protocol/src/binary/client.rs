@@ -2,13 +2,13 @@
 
 use super::deflated::inflate;
 use super::{
-    CallBase, CommitBase, DEFLATED_PIECE, NEXT_CALL, NEXT_COMMIT, NEXT_FRAME, Pieces, SEALED, SECTIONS_MAX,
-    decode_server, encode,
+    CallBase, CommitBase, NEXT_CALL, NEXT_COMMIT, NEXT_FRAME, Pieces, SEALED, SECTIONS_MAX, decode_server,
+    encode,
 };
 use crate::{Call, ClientMessage, Frame, Ops, Section, ServerMessage, SubscriptionId};
 use bytes::{Buf, Bytes};
 use zonedb_model::Frontier;
-use zonedb_model::codec::{self, Malformed, take_bytes, take_varint};
+use zonedb_model::codec::{Malformed, take_bytes, take_varint};
 
 /// It must see every message of its connection, in order. A `Hello` begins a new connection.
 #[derive(Debug, Default)]
@@ -54,7 +54,7 @@ impl ClientCodec {
         self.unread = Some(bytes);
     }
 
-    /// The next whole message, which is never a `Piece`. A frame's ops are checked only as they are read.
+    /// The next whole message, which is never a piece. A frame's ops are checked only as they are read.
     #[inline]
     pub fn next_message(&mut self) -> Result<Option<ServerMessage>, Malformed> {
         let Some(mut bytes) = self.unread.take() else { return Ok(None) };
@@ -65,13 +65,12 @@ impl ClientCodec {
             self.unread = Some(bytes).filter(|rest| !rest.is_empty());
             return Ok(Some(answer));
         }
-        if let Some(piece) = bytes.strip_prefix(&[DEFLATED_PIECE]) {
-            let (bytes, last) = codec::decode(piece)?;
-            let whole = self.pieces.add(bytes, last)?;
-            return whole.map(|whole| self.decode_joined(&inflate(&whole)?.into())).transpose();
-        }
         match self.decode(&bytes)? {
             ServerMessage::Piece { bytes, last } => self.on_piece(&bytes, last),
+            ServerMessage::DeflatedPiece { bytes, last } => {
+                let whole = self.pieces.add(&bytes, last)?;
+                whole.map(|whole| self.decode_joined(&inflate(&whole)?.into())).transpose()
+            }
             message => Ok(Some(message)),
         }
     }
@@ -88,7 +87,7 @@ impl ClientCodec {
 
     fn decode_joined(&mut self, whole: &Bytes) -> Result<ServerMessage, Malformed> {
         match self.decode(whole)? {
-            ServerMessage::Piece { .. } => Err(Malformed),
+            ServerMessage::Piece { .. } | ServerMessage::DeflatedPiece { .. } => Err(Malformed),
             message => Ok(message),
         }
     }

@@ -5,8 +5,8 @@ use super::unambiguous::unambiguous;
 use super::whole::whole;
 use super::{Bookmark, Translator, arguments};
 use crate::{
-    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, CallName, ClientMessage, Error, ErrorCode, Hello, Known,
-    STAND_IN, ServerMessage, Subscription, SubscriptionId,
+    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, CallName, ClientMessage, Error, ErrorCode, Features, Hello,
+    Known, STAND_IN, ServerMessage, Subscription, SubscriptionId,
 };
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -54,6 +54,7 @@ struct JsonHello {
     connection: Option<u64>,
     redirected: bool,
     partial_resets: bool,
+    queue: bool,
     token: Option<String>,
     #[serde(deserialize_with = "whole")]
     answered: BTreeMap<String, Position>,
@@ -154,6 +155,7 @@ impl Translator {
         let resumed = token.iter().flat_map(|token| &token.subscriptions);
         self.subscriptions
             .extend(resumed.map(|subscription| (subscription.id, (subscription.clone(), true))));
+        let bit = |is_wanted: bool, feature: Features| if is_wanted { feature.0 } else { 0 };
         Ok(Hello {
             credential: hello.credential.unwrap_or_default(),
             session: hello.session.unwrap_or(self.session),
@@ -164,7 +166,9 @@ impl Translator {
             floors,
             answered,
             token,
-            features: if hello.partial_resets { crate::Features::PARTIAL_RESETS } else { Default::default() },
+            features: Features(
+                bit(hello.partial_resets, Features::PARTIAL_RESETS) | bit(hello.queue, Features::QUEUE),
+            ),
         })
     }
 }

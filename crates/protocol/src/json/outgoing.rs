@@ -59,7 +59,10 @@ impl Translator {
             ServerMessage::Stalled(shards) => ("stalled", json!({ "shards": shards })),
             ServerMessage::Redirect { url } => ("redirect", json!({ "url": url })),
             ServerMessage::Goodbye(error) => ("goodbye", json!({ "error": error_to_json(error) })),
-            ServerMessage::Piece { .. } => unreachable!("pieces are cut from binary messages only"),
+            ServerMessage::Queued { place } => ("queued", json!({ "place": place })),
+            ServerMessage::Piece { .. } | ServerMessage::DeflatedPiece { .. } => {
+                unreachable!("pieces are cut from binary messages only")
+            }
         };
         write(kind, body, out);
     }

@@ -207,6 +207,7 @@ pub fn from_gateway() -> Vec<ServerMessage> {
     messages.extend((1..).zip(answers).map(|(number, answer)| ServerMessage::Answer { number, answer }));
     messages.extend([
         ServerMessage::Heartbeat,
+        ServerMessage::Queued { place: 300 },
         ServerMessage::Stalled(vec![shard, ShardId(300)]),
         ServerMessage::SubscriptionFailed {
             id: SubscriptionId(5),

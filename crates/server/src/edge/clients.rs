@@ -60,6 +60,7 @@ impl Clients {
 
     /// Lets the core do a slice of work, and says when it has more. What it tells clients is written by `write`.
     pub fn poll(&mut self, now: Moment, mut to_hub: impl FnMut(Request)) -> Moment {
+        self.core.set_free_sockets(self.sockets.free_places());
         for taken in 0_usize.. {
             if taken.is_multiple_of(PREFETCH_BATCH) {
                 self.core.prefetch_callers(self.sockets.next_senders(PREFETCH_BATCH));

@@ -219,6 +219,7 @@ impl Driver {
                 self.own_edge.core.begin_shutdown(now);
             }
             Down::ClockAhead(ahead) => self.clock.ahead = ahead,
+            Down::Full(is_full) => self.core.pretend_to_be_full(is_full),
             Down::Freeze => loop {
                 std::thread::park();
             },
@@ -236,6 +237,8 @@ impl Driver {
                 self.figures.refused_sign_ins += 1;
                 self.core.on_unverified_guest(now, id);
             }
+            Ok(Some(pass))
+                if self.edges.lacks_opening(id) && !self.core.screen(id, &pass.admitted, &hello) => {}
             Ok(Some(pass)) => {
                 self.recorder.record(|| Record::SignedIn(hello.session, Identity::of(&pass.admitted)));
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {

@@ -50,6 +50,8 @@ pub enum Down {
     Stop,
     /// A test switch: see [`Switch::ClockAhead`].
     ClockAhead(Duration),
+    /// A test switch: see [`Switch::Full`].
+    Full(bool),
     /// A test switch: do nothing ever again, and keep every socket open.
     Freeze,
 }
@@ -164,6 +166,7 @@ impl Links {
                 [&mut self.net, &mut self.edges.net].into_iter().for_each(|net| net.inject(fault))
             }
             Switch::ClockAhead(ahead) => workers.broadcast(|| Down::ClockAhead(ahead)),
+            Switch::Full(is_full) => workers.broadcast(|| Down::Full(is_full)),
             Switch::PowerLoss => {
                 workers.broadcast(|| Down::Freeze);
                 workers.flush();

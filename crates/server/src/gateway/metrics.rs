@@ -32,6 +32,9 @@ impl Figures {
         self.unready = self.unready.or(other.unready);
         self.core += &other.core;
         self.edge.redirects += other.edge.redirects;
+        self.edge.logins_waiting += other.edge.logins_waiting;
+        self.edge.logins_queued += other.edge.logins_queued;
+        self.edge.logins_refused += other.edge.logins_refused;
         self.sockets += other.sockets;
         self.edge_stages += &other.edge_stages;
         self.turns += &other.turns;
@@ -86,6 +89,8 @@ impl Metrics {
             ("gateway_handshakes", "Sockets that have not yet sent a whole HTTP request", listener.handshakes as f64),
             ("gateway_buffered_bytes", "Held for sockets that are slow either way", sockets.held_bytes as f64),
             ("gateway_connections", "Clients that have signed in", core.connections as f64),
+            ("gateway_full_threads", "Threads that have no room for newcomers", core.full_threads as f64),
+            ("edge_logins_waiting", "Clients of this process's own port that are in the queue of logins", all.edge.logins_waiting as f64),
             ("gateway_stalled_connections", "Clients whose stream waits for a shard", core.stalled_connections as f64),
             ("gateway_mirrors", "Shards that are mirrored here, added up over the threads", core.mirrors as f64),
             ("gateway_queued_pictures", "Pictures that wait for their turn to be asked for", core.queued_snapshots as f64),
@@ -122,6 +127,8 @@ impl Metrics {
             ("gateway_refused_sign_ins_total", "Credentials refused", all.refused_sign_ins),
             ("gateway_refused_connections_total", "Connections that the game's onAdmit hook refused", core.refused_connections),
             ("gateway_kicks_total", "Connections that a kick ended", core.kicks),
+            ("edge_logins_queued_total", "Clients that have joined the queue of logins", all.edge.logins_queued),
+            ("edge_logins_refused_total", "Clients turned away because that queue was full", all.edge.logins_refused),
             ("link_writes_total", "Writes to the sockets of other servers and operators", net.writes),
             ("edge_link_writes_total", "Writes on links between edges and gateways", edges.writes),
             ("edge_link_sent_bytes_total", "Sent on those links", edges.sent_bytes),

@@ -579,6 +579,7 @@ impl Driver {
             Switch::DiskSize(bytes) => self.medium.set_size(self.folder.path(), bytes),
             Switch::DiskCramped(cramped) => self.medium.set_cramped(cramped),
             Switch::ClockAhead(ahead) => self.clock.ahead = ahead,
+            Switch::Full(_) => tracing::debug!("a node grants no openings"),
             Switch::PowerLoss => {
                 // The watchdog must lose its power too.
                 let _net = self.net.lock();

@@ -247,6 +247,11 @@ impl Sockets {
         self.handshakes.load(Relaxed)
     }
 
+    /// How many more sockets this thread may have.
+    pub fn free_places(&self) -> usize {
+        self.connections_max.saturating_sub(self.connections.count())
+    }
+
     pub fn counts(&self) -> Counts {
         Counts { open: self.connections.count(), ..self.counts }
     }

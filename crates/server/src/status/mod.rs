@@ -49,6 +49,8 @@ pub struct Summary {
     cut_links: Vec<String>,
     /// Why too few gateways are running, if that is so.
     lack_of_gateways: Option<String>,
+    /// The clients in the queues of logins, as the gateway that hears most of them reports it.
+    logins_waiting: Option<u32>,
     directory: Quorum,
     /// If the game has shared tables.
     shared: Option<SharedShard>,
@@ -169,6 +171,12 @@ impl Summary {
             wait_for_clock: status.wait_for_clock(),
             cut_links: status.cut_links(),
             lack_of_gateways: status.lack_of_gateways(),
+            logins_waiting: status
+                .overview
+                .iter()
+                .flat_map(|it| &it.gateways)
+                .map(|it| it.logins_waiting)
+                .max(),
             directory: quorum(status, Group::Directory),
             shared: map.shared_shard().map(|shard| SharedShard {
                 shard,
@@ -218,6 +226,11 @@ impl Summary {
         parts.extend(self.lack_of_gateways.iter().map(|why| format!("GATEWAYS MISSING: {why}.")));
         parts.extend(self.memory.text());
         parts.extend(self.memory.shortages());
+        parts.extend(self.logins_waiting.filter(|count| *count > 0).map(|count| {
+            format!(
+                "The world is FULL, with {count} in the queue of logins. Add servers to let them in sooner."
+            )
+        }));
         let mut hottest: Vec<_> = self.zones.iter().collect();
         hottest.sort_by_key(|zone| Reverse((zone.load, zone.lag)));
         let zone = |it: &Zone| {

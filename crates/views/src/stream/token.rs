@@ -156,6 +156,11 @@ pub struct OpenedToken<'a> {
 }
 
 impl OpenedToken<'_> {
+    /// No transaction of its frontier is later than this, and the latest is mostly within a second of it.
+    pub fn horizon(&self) -> Stamp {
+        self.state.horizons.latest()
+    }
+
     /// Whether it was sealed for this subscription, with this query and these arguments.
     pub fn is_for(&self, subscription: &Subscription) -> bool {
         self.state.queries.iter().any(|it| it.is_for(subscription, self.keys))

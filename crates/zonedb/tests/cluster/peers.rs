@@ -125,6 +125,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
             id: GatewayId(round),
             url,
             clients: 1,
+            logins_waiting: 0,
             mirrors: 1,
             crowds: vec![zonedb_format::map::Crowd { zone: shard, clients: 1, work: Default::default() }],
         }),

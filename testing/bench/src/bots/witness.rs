@@ -81,6 +81,10 @@ impl Bot<'_> {
             }
             Event::Stopped(error) => shared.incident(now, format!("turned away for good: {error}")),
             Event::Violation(violation) => self.violated(violation, shared),
+            Event::Queued(None) if self.core.is_connected() => {
+                shared.incident(now, "let in from the queue of logins")
+            }
+            Event::Queued(None) => shared.incident(now, "left the queue of logins without being let in"),
             Event::Stalled(shards) if !shards.is_empty() => shared.incident(now, "stream stalled on a shard"),
             _ => {}
         }

@@ -19,6 +19,7 @@
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `query_bindings` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `access` | what clients could do with their roles, and after a kick | A1 to A3, A5 |
+//! | `logins` | who waited in the queue of logins | L5 |
 //! | `progress` | what was late or never came | L1 to L3, ST1 |
 
 mod access;
@@ -31,6 +32,7 @@ mod exchanges;
 mod flaws;
 mod hooks;
 mod joining;
+mod logins;
 mod logs;
 mod migrations;
 mod post;
@@ -147,11 +149,13 @@ impl History {
         let stream = Stream::walk(self, client, |sight| match sight {
             Sight::Step(step) => check_step(step, &mut caches, verdict),
             Sight::Failure(stream, id, code) => streams::s6_no_cut_by_failure(stream, id, code, verdict),
+            Sight::Queued(stream, now) => logins::l5_resumes_go_first(stream, now, verdict),
             Sight::Holds(id, rows) => results::r1_true_in_cache(&caches, id, &rows, verdict),
         });
         streams::s5_own_writes_are_passed(&stream, verdict);
         progress::l1_converges(&stream, verdict);
         progress::l1_stalls_end(&stream, verdict);
+        logins::l5_admitted_in_the_end(&stream, verdict);
     }
 }
 

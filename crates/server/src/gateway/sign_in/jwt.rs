@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::{Map, Number, Value};
 use std::time::Duration;
 use zonedb_format::registry::Account;
+use zonedb_gateway::OPERATOR_CLAIM;
 use zonedb_model::{Timestamp, access};
 use zonedb_protocol::Error;
 
@@ -22,9 +23,6 @@ use zonedb_protocol::Error;
 const LEEWAY_SECONDS: f64 = 30.0;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
-
-/// True in a token by which an operator acts as a player. That is no issuer's user, so it claims no key for one.
-pub const OPERATOR_CLAIM: &str = "zonedb_operator";
 
 pub struct Verifier {
     key_set: Option<KeySet>,
@@ -147,6 +145,7 @@ impl Verifier {
         for (id, key, provided) in candidates {
             if let Some(claims) = decode(token, header.alg, key)? {
                 self.check_audience(&claims)?;
+                // An operator who acts as a player is no issuer's user, and so claims no key for one.
                 let is_operators = shared && claims.others.get(OPERATOR_CLAIM) == Some(&Value::Bool(true));
                 let account = self.check_issuer(&claims, provided)?.filter(|_| !is_operators);
                 return Ok(Verified { claims, key: id, account });

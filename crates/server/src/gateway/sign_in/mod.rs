@@ -15,8 +15,9 @@ mod provider_tests;
 mod roles;
 mod subjects;
 
-pub use jwt::{OPERATOR_CLAIM, Validity};
+pub use jwt::Validity;
 pub use subjects::{account_fingerprint, is_oversized_number, key_of_subject};
+pub use zonedb_gateway::OPERATOR_CLAIM;
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};

@@ -7,6 +7,7 @@ mod clients;
 mod failures;
 mod grey;
 mod hostile;
+mod logins;
 mod rebalancing;
 
 use crate::harness::stage::walk;

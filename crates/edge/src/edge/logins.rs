@@ -1,0 +1,225 @@
+//! The queue of logins, in which newcomers wait while the cluster is full.
+//!
+//! Each gateway grants a rate of *openings*, and the edges share those by the lengths of their queues. A client that comes
+//! while there is an opening takes it. Any other gets a *ticket*, which is its place in the order of arrival.
+//!
+//! Only a gateway can check a credential or a token. So a client with a ticket is still shown to one, which takes it if
+//! it is an operator or has just been playing, and otherwise sends it back to wait. A client that has been welcomed
+//! never needs an opening, wherever it moves. See `journal/queue-of-logins.md`.
+
+use super::Edge;
+use super::table::Slot;
+use crate::edge::Effect;
+use crate::gateways::Gateways;
+use crate::limits::{FRAMES_LATE_AFTER, LOGINS_WAITING_MAX, TELL_PLACE_AFTER, TELL_PLACE_EVERY};
+use crate::link::{Openings, Waiting};
+use crate::session::Session;
+use crate::throttle::Throttle;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Moment, rare};
+use zonedb_protocol::{Error, ErrorCode, Features, ServerMessage};
+
+/// Openings that nobody takes are kept for this long.
+const OPENINGS_LAST: Duration = Duration::from_millis(100);
+/// The time between frames is measured for one client in this many.
+const SAMPLED_ONE_IN: Slot = 16;
+/// The edge counts as saturated once frames have piled up in this many checks in a row.
+const SATURATED_CHECKS: u32 = 3;
+
+/// Counts the clients that have come when there was no opening.
+pub type Ticket = u64;
+
+pub struct Logins {
+    /// Each waiting client, and when it is next to be told its place.
+    queue: BTreeMap<Ticket, (Slot, Moment)>,
+    last_ticket: Ticket,
+    /// The openings that are left, or `None` while nothing limits them.
+    openings: Option<f64>,
+    /// How many more sockets the thread may have, if the driver has said.
+    free_sockets: Option<usize>,
+    /// The room that the edge itself has.
+    pub own: Throttle,
+    frames: FramePace,
+}
+
+/// Whether the edge is too slow for its clients' frames. A saturated edge only gets them less often, which does no harm
+/// at first.
+#[derive(Default)]
+struct FramePace {
+    /// When each sampled client last had a frame.
+    last: Vec<Moment>,
+    /// The recent frames of those clients, and how many of them came late.
+    all: f32,
+    late: f32,
+    has_backlog: bool,
+    backlog_checks: u32,
+}
+
+impl FramePace {
+    /// Call it at each check.
+    fn take_verdict(&mut self) -> bool {
+        let has_backlog = std::mem::take(&mut self.has_backlog);
+        self.backlog_checks = if has_backlog { self.backlog_checks.saturating_add(1) } else { 0 };
+        let is_late = self.backlog_checks >= SATURATED_CHECKS && 2.0 * self.late > self.all;
+        (self.all, self.late) = (self.all / 2.0, self.late / 2.0);
+        is_late
+    }
+}
+
+impl Logins {
+    pub fn new(least_clients: usize) -> Self {
+        let (queue, last_ticket, openings, free_sockets, frames) = Default::default();
+        Self { queue, last_ticket, openings, free_sockets, own: Throttle::new(least_clients), frames }
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Whether a client that has been let in might have to wait again if it were sent to another server.
+    pub fn would_queue(&self, session: &Session) -> bool {
+        self.openings.is_some() && !session.has_token()
+    }
+
+    pub fn is_waiting(&self, ticket: Option<Ticket>) -> bool {
+        ticket.is_some_and(|ticket| self.queue.contains_key(&ticket))
+    }
+
+    pub fn leave(&mut self, ticket: Option<Ticket>) {
+        ticket.inspect(|ticket| _ = self.queue.remove(ticket));
+    }
+
+    /// Frames are piling up for want of the edge's time.
+    pub fn note_backlog(&mut self) {
+        self.frames.has_backlog = true;
+    }
+
+    #[inline]
+    pub fn note_frame(&mut self, now: Moment, slot: Slot) {
+        if slot.is_multiple_of(SAMPLED_ONE_IN) {
+            let (frames, index) = (&mut self.frames, (slot / SAMPLED_ONE_IN) as usize);
+            frames.last.resize(frames.last.len().max(index + 1), now);
+            frames.all += 1.0;
+            frames.late +=
+                f32::from(now - std::mem::replace(&mut frames.last[index], now) > FRAMES_LATE_AFTER);
+        }
+    }
+
+    fn take_opening(&mut self) -> bool {
+        let is_left = self.openings.is_none_or(|left| left >= 1.0);
+        if is_left {
+            self.openings.iter_mut().for_each(|left| *left -= 1.0);
+            self.own.note_login();
+        }
+        is_left
+    }
+
+    /// Adds the openings of one `period`.
+    fn earn(&mut self, period: Duration, granted: Openings) {
+        if granted.a_second.is_none() && self.own.is_free() && self.queue.is_empty() {
+            self.openings = None;
+            return;
+        }
+        // Every queue then takes the same time to pass.
+        let waiting = self.queue.len().max(1) as f64;
+        let share = waiting / waiting.max(granted.waiting.into());
+        let rate = self.own.rate().min(granted.a_second.map_or(f64::MAX, |all| f64::from(all) * share));
+        let earned = self.openings.unwrap_or(0.0) + rate * period.as_secs_f64();
+        let most = if rate > 0.0 { 1.0 + rate * OPENINGS_LAST.as_secs_f64() } else { earned.fract() };
+        self.openings = Some(earned.min(most));
+    }
+}
+
+impl Edge {
+    /// Says how many more sockets this thread may have. The queue leaves as many as it takes, for players who resume.
+    pub fn set_free_sockets(&mut self, count: usize) {
+        self.logins.free_sockets = Some(count);
+    }
+
+    /// Takes a client that has just said hello.
+    pub(super) fn log_in(&mut self, slot: Slot) {
+        if self.logins.queue.is_empty() && self.logins.take_opening() {
+            return self.attach_anywhere(slot);
+        }
+        self.logins.last_ticket += 1;
+        let session = self.sessions.get(slot).expect("it has just come");
+        session.ticket = Some(self.logins.last_ticket);
+        if session.is_new_guest() { self.join_queue(slot) } else { self.attach_anywhere(slot) }
+    }
+
+    /// Makes a client wait that has a ticket and no gateway.
+    pub(super) fn join_queue(&mut self, slot: Slot) {
+        let Some(ticket) = self.sessions.get(slot).and_then(|session| session.ticket) else {
+            return self.attach_anywhere(slot);
+        };
+        if self.logins.len() >= LOGINS_WAITING_MAX.min(self.logins.free_sockets.unwrap_or(usize::MAX)) {
+            rare!("edge: the queue of logins is full");
+            self.metrics.logins_refused += 1;
+            let why = "the world is full, and so is this server's queue of logins: try again later";
+            return self.close(slot, ServerMessage::Goodbye(Error::new(ErrorCode::Overloaded, why)));
+        }
+        rare!("edge: a newcomer joins the queue of logins");
+        self.metrics.logins_queued += 1;
+        self.logins.queue.insert(ticket, (slot, self.now + TELL_PLACE_AFTER));
+    }
+
+    /// Call it at each check, with the time since the last.
+    pub(super) fn check_logins(&mut self, period: Duration) {
+        let is_late = self.logins.frames.take_verdict();
+        self.logins.own.sample(self.now, self.sessions.len() - self.logins.len(), is_late);
+        self.logins.earn(period, granted(&self.gateways));
+        while !self.logins.queue.is_empty()
+            && self.is_ready()
+            && !Bug::QueueOfLoginsStaysShut.is_planted()
+            && self.logins.take_opening()
+        {
+            rare!("edge: a newcomer is let in from the queue of logins");
+            let (_, (slot, _)) = self.logins.queue.pop_first().expect("it is not empty");
+            self.sessions.get(slot).expect("a closed client leaves the queue").ticket = None;
+            self.attach_anywhere(slot);
+        }
+        self.tell_places();
+        let has_room = self.logins.own.rate() > 0.0;
+        self.gateways.announce_waiting(Waiting { clients: self.logins.len() as u32, has_room });
+    }
+
+    /// A binary client that cannot read its place gets a heartbeat, so that it goes on waiting. JSON begins with a `Welcome`.
+    fn tell_places(&mut self) {
+        for (place, (slot, due)) in (1..).zip(self.logins.queue.values_mut()) {
+            if *due > self.now {
+                continue;
+            }
+            *due = self.now + TELL_PLACE_EVERY;
+            let session = self.sessions.get(*slot).expect("a closed client leaves the queue");
+            let message = match session.has_feature(Features::QUEUE) {
+                true => Some(ServerMessage::Queued { place }),
+                false => (!session.speaks_json()).then_some(ServerMessage::Heartbeat),
+            };
+            self.effects
+                .extend(message.filter(|_| !session.is_blocked).map(|it| Effect::Tell(session.id, it)));
+        }
+    }
+}
+
+/// What the gateways grant all edges together.
+///
+/// A newcomer ends up at the gateway of its zone, whichever takes it first, so the room of a few gateways is no room for
+/// it. But a few that have none are slow or crowded, which the directory mends. So all count as having as much as the
+/// fullest process, once a third of them are left out, and at least one of several.
+fn granted(gateways: &Gateways) -> Openings {
+    let serving = || gateways.iter().filter(|(_, it)| it.keeps_region() && it.weight > 0);
+    let waiting = serving().map(|(_, it)| it.openings.waiting).max().unwrap_or(0);
+    if serving().all(|(_, it)| it.openings.a_second.is_none()) {
+        return Openings { a_second: None, waiting };
+    }
+    let mut threads =
+        Vec::from_iter(serving().map(|(id, it)| (id.process(), it.openings.a_second.unwrap_or(u32::MAX))));
+    threads.sort_unstable();
+    let median = |threads: &[(_, u32)]| threads[(threads.len() - 1) / 2].1;
+    let mut processes = Vec::from_iter(threads.chunk_by(|a, b| a.0 == b.0).map(median));
+    processes.sort_unstable();
+    let each = processes[(processes.len() / 3).max(1).min(processes.len() - 1)];
+    Openings { a_second: (each < u32::MAX).then(|| each.saturating_mul(threads.len() as u32)), waiting }
+}

@@ -1,0 +1,279 @@
+//! The queue of logins, with gateways whose openings the test sets.
+
+use super::*;
+use crate::limits::LOGINS_WAITING_MAX;
+use crate::{Dismissal, Openings, Waiting};
+use std::collections::BTreeMap;
+use zonedb_protocol::Features;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The gateways let a client with this credential skip the queue.
+const PRIVILEGED: &str = "privileged";
+
+/// One edge, and gateways that welcome whoever has an opening. A client's session has the number of its connection.
+struct World {
+    now: Moment,
+    edge: Edge,
+    links: Vec<EdgeLinks>,
+    /// The sessions that have been welcomed, in order, each with its gateway and that one's name for it.
+    welcomed: Vec<(u64, usize, ConnectionId)>,
+    /// What each client has been told before any `Welcome`, and when.
+    told: BTreeMap<u64, Vec<(Moment, ServerMessage)>>,
+    calls: usize,
+    waiting: Waiting,
+}
+
+impl World {
+    fn new(gateways: usize) -> Self {
+        let (now, limits) = (Moment(0), Limits::default());
+        let entry = |id| GatewayEntry { url: format!("ws://{id}"), edge_address: "gateway".into() };
+        let config = Config { id: EDGE, seeds: 1, home: None, redirects: false, limits };
+        let mut links =
+            Vec::from_iter((0..gateways).map(|id| EdgeLinks::new(GatewayId(id as u64), entry(id), limits)));
+        links.iter_mut().for_each(|links| links.set_state(None, true));
+        let (welcomed, told, calls, waiting) = Default::default();
+        let mut world = Self { now, edge: Edge::new(config, now), links, welcomed, told, calls, waiting };
+        world.run(SECOND / 5);
+        world
+    }
+
+    fn full(gateways: usize) -> Self {
+        let mut world = Self::new(gateways);
+        world.grant(&vec![Some(0); gateways], 0);
+        world
+    }
+
+    fn grant(&mut self, rates: &[Option<u32>], waiting: u32) {
+        self.links
+            .iter_mut()
+            .zip(rates)
+            .for_each(|(it, &a_second)| it.set_openings(Openings { a_second, waiting }));
+        self.run(CHECK_EVERY + Duration::from_millis(2));
+    }
+
+    fn connect(&mut self, id: u64, credential: &str, features: Features, speaks_json: bool) {
+        let (floors, answered) = Default::default();
+        let (credential, session) = (credential.into(), SessionId(id));
+        let hello = Hello {
+            credential,
+            session,
+            connection: 1,
+            redirected: false,
+            known: None,
+            floors,
+            answered,
+            token: None,
+            features,
+        };
+        let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: speaks_json };
+        self.edge.on_connect(self.now, ConnectionId(id), client, hello);
+    }
+
+    /// Every other one is a new guest.
+    fn crowd(&mut self, ids: std::ops::Range<u64>) {
+        ids.for_each(|id| self.connect(id, if id % 2 == 0 { "" } else { "a player" }, Features::ALL, false));
+        self.run(Duration::from_millis(5));
+    }
+
+    fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() {
+            self.now = self.now + Duration::from_millis(1);
+            self.edge.poll(self.now);
+            for effect in self.edge.effects() {
+                match effect {
+                    Effect::Send(_, message) => {
+                        self.links.iter_mut().for_each(|it| it.on_message(message.clone()))
+                    }
+                    Effect::Tell(id, message) | Effect::Close(id, message)
+                        if self.welcomed.iter().all(|it| it.0 != id.0) =>
+                    {
+                        self.told.entry(id.0).or_default().push((self.now, message))
+                    }
+                    _ => {}
+                }
+            }
+            (0..self.links.len()).for_each(|gateway| self.run_gateway(gateway));
+        }
+    }
+
+    fn run_gateway(&mut self, gateway: usize) {
+        let links = &mut self.links[gateway];
+        links.read();
+        while let Some(input) = links.next_input() {
+            match input {
+                Input::Hello(id, _, _, hello)
+                    if links.lacks_opening(id) && hello.credential != PRIVILEGED =>
+                {
+                    links.hand_over(id, Err(Dismissal::MustWait), 0, false)
+                }
+                Input::Hello(id, _, _, hello) => {
+                    assert_eq!(
+                        crate::is_first(hello.connection),
+                        self.welcomed.iter().all(|it| it.0 != hello.session.0)
+                    );
+                    self.welcomed.push((hello.session.0, gateway, id));
+                    links.tell(id, welcome(self.now, None, None));
+                }
+                Input::Message(id, ClientMessage::Call(_)) => {
+                    self.calls += usize::from(self.welcomed.iter().any(|it| it.2 == id))
+                }
+                Input::Waiting(_, waiting) => self.waiting = waiting,
+                _ => {}
+            }
+        }
+        links.poll(self.now);
+        links.outgoing().for_each(|(_, message)| self.edge.on_message(self.now, message));
+    }
+
+    fn call(&mut self, id: u64, number: u64) {
+        let (name, args, born) = Default::default();
+        let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
+        self.edge.on_client(self.now, ConnectionId(id), ClientMessage::Call(call));
+    }
+
+    fn sessions(&self) -> Vec<u64> {
+        self.welcomed.iter().map(|it| it.0).collect()
+    }
+
+    fn last_told(&self, id: u64) -> Option<&ServerMessage> {
+        Some(&self.told.get(&id)?.last()?.1)
+    }
+}
+
+#[test]
+fn newcomers_wait_while_there_is_no_room_and_then_come_in_order_at_the_granted_rate() {
+    let mut world = World::full(1);
+    world.crowd(0..100);
+    world.edge.on_disconnect(ConnectionId(3));
+    world.run(2 * SECOND);
+    assert_eq!((world.sessions(), world.waiting), (vec![], Waiting { clients: 99, has_room: true }));
+    assert_eq!(
+        [2, 4, 99].map(|id| world.last_told(id).cloned()),
+        [3, 4, 99].map(|place| Some(ServerMessage::Queued { place }))
+    );
+
+    world.grant(&[Some(20)], 0);
+    world.crowd(100..102);
+    world.run(2 * SECOND);
+    assert!((38..=43).contains(&world.welcomed.len()), "{}", world.welcomed.len());
+    world.grant(&[None], 0);
+    world.run(SECOND);
+    assert_eq!(world.sessions(), Vec::from_iter((0..102).filter(|id| *id != 3)));
+    assert_eq!((world.waiting.clients, world.edge.metrics().logins_waiting), (0, 0));
+}
+
+#[test]
+fn with_room_nobody_waits() {
+    let mut world = World::new(2);
+    world.crowd(0..200);
+    assert_eq!((world.welcomed.len(), world.edge.metrics().logins_queued), (200, 0));
+}
+
+#[test]
+fn a_client_that_a_gateway_takes_without_an_opening_passes_the_queue_and_so_does_its_every_move() {
+    let mut world = World::full(2);
+    world.crowd(0..50);
+    world.connect(50, PRIVILEGED, Features::ALL, false);
+    world.run(Duration::from_millis(3));
+    assert_eq!(world.sessions(), [50]);
+
+    world.grant(&[Some(10), Some(10)], 50);
+    world.grant(&[Some(0), Some(0)], 50);
+    let (session, gateway, _) = *world.welcomed.iter().find(|it| it.0 != 50).expect("one has had an opening");
+    world.edge.on_link_down(world.now, GatewayId(gateway as u64).process());
+    world.run(SECOND);
+    assert_eq!(world.sessions().iter().filter(|it| **it == session).count(), 2);
+}
+
+#[test]
+fn each_kind_of_client_is_kept_waiting_with_messages_that_it_can_read() {
+    let mut world = World::full(1);
+    let kinds = [(Features::ALL, false), (Features(7), false), (Features::QUEUE, true), (Features(0), true)];
+    (0..).zip(kinds).for_each(|(id, (features, is_json))| world.connect(id, "a player", features, is_json));
+    let came = world.now;
+    world.run(10 * SECOND);
+    let expected =
+        [ServerMessage::Queued { place: 1 }, ServerMessage::Heartbeat, ServerMessage::Queued { place: 3 }];
+    for (id, expected) in (0..).zip(expected) {
+        assert!(world.told[&id].iter().all(|(_, message)| *message == expected));
+        let times = Vec::from_iter(
+            [came].into_iter().chain(world.told[&id].iter().map(|it| it.0)).chain([world.now]),
+        );
+        assert!(times.windows(2).all(|pair| pair[1] - pair[0] < SECOND * 6 / 5));
+    }
+    assert_eq!(world.last_told(3), None);
+}
+
+#[test]
+fn the_calls_of_a_waiting_client_go_on_once_it_is_let_in() {
+    let mut world = World::full(1);
+    world.connect(1, "a player", Features::ALL, false);
+    for number in 1..=2 {
+        world.call(1, number);
+        world.run(SECOND);
+    }
+    assert_eq!(world.calls, 0);
+    world.grant(&[None], 0);
+    assert_eq!(world.calls, 2);
+}
+
+#[test]
+fn the_queue_is_bounded_and_leaves_sockets_for_those_who_resume() {
+    let is_turned_away = |world: &World, id| matches!(world.last_told(id), Some(ServerMessage::Goodbye(it)) if it.code == ErrorCode::Overloaded);
+    for (free_sockets, most) in [(10, 10), (usize::MAX, LOGINS_WAITING_MAX as u64)] {
+        let mut world = World::full(1);
+        world.edge.set_free_sockets(free_sockets);
+        (0..=most).for_each(|id| world.connect(id, "", Features::ALL, false));
+        world.connect(most + 1, PRIVILEGED, Features::ALL, false);
+        world.run(Duration::from_millis(5));
+        assert!(is_turned_away(&world, most) && !is_turned_away(&world, most - 1));
+        assert_eq!((world.sessions(), world.edge.metrics().logins_refused), (vec![most + 1], 1));
+    }
+}
+
+#[test]
+fn a_few_full_gateways_keep_nobody_out_and_a_few_with_room_let_nobody_in() {
+    for (gateways, full, is_open) in
+        [(2, 1, true), (2, 2, false), (3, 1, true), (3, 2, false), (9, 3, true), (9, 4, false)]
+    {
+        let mut world = World::new(gateways);
+        world.grant(&Vec::from_iter((0..gateways).map(|it| (it < full).then_some(0))), 0);
+        world.crowd(0..10);
+        world.run(SECOND);
+        assert_eq!(world.welcomed.len(), if is_open { 10 } else { 0 }, "{full} of {gateways}");
+    }
+}
+
+#[test]
+fn an_edge_takes_the_share_of_the_openings_that_it_has_of_the_waiting() {
+    let mut world = World::full(2);
+    world.crowd(0..1000);
+    world.grant(&[Some(100), Some(100)], 4000);
+    world.run(SECOND);
+    assert!((45..=55).contains(&world.welcomed.len()), "{}", world.welcomed.len());
+}
+
+#[test]
+fn an_edge_that_is_too_slow_for_its_frames_keeps_newcomers_waiting() {
+    for (frames_apart, is_full) in [(70, false), (120, true)] {
+        let mut world = World::new(1);
+        world.crowd(0..120);
+        for round in 0..10 {
+            world.call(1, round + 1);
+            for (_, _, id) in world.welcomed.clone() {
+                world.links[0].tell(id, ServerMessage::Frame(Frame::default()));
+            }
+            for _ in 0..frames_apart / 10 {
+                world.edge.set_frame_backlog(usize::MAX);
+                world.edge.set_frame_backlog(0);
+                world.run(Duration::from_millis(10));
+            }
+            if round == 8 {
+                world.crowd(120..121);
+            }
+        }
+        assert_eq!((world.edge.metrics().logins_waiting, world.waiting.has_room), (is_full.into(), false));
+        world.run(SECOND);
+        assert_eq!(world.welcomed.len(), 121);
+    }
+}

@@ -1,0 +1,139 @@
+//! How many newcomers a gateway has room for, and who may come in without waiting.
+//!
+//! Edges hold the queue of logins. A gateway only grants them a rate of openings, which falls to nothing while it, or most
+//! nodes, cannot keep up with those who are playing. See `journal/queue-of-logins.md`.
+
+use crate::context::Context;
+use crate::effects::Admitted;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_edge::{Openings, Throttle, Waiting};
+use zonedb_format::feed::FeedEvent;
+use zonedb_model::{EdgeId, Moment, Stamp};
+use zonedb_protocol::Hello;
+use zonedb_views::stream::Sealer;
+
+/// It is true in a JWT by which an operator acts as a player. Such a client never waits in the queue, nor does one with a role
+/// of this name.
+pub const OPERATOR_CLAIM: &str = "zonedb_operator";
+/// A token shows that its client has just been playing if its last transaction is no older than this.
+const RESUME_WITHIN: Duration = Duration::from_secs(300);
+/// A round is late once it takes this many times the longest tick. A call then still reaches its watchers in 150 ms.
+const LATE_ROUND: f64 = 1.25;
+/// With a longer wait for snapshots the thread has work enough, and further ones would hold up those who resume.
+const LATE_SNAPSHOTS: Duration = Duration::from_millis(250);
+/// A thread that is late while at work for less of its time has been paused by its host, which no queue would mend.
+const BUSY_SHARE: f64 = 0.5;
+/// The nodes are full if more than half of this many have said so. They are asked in turn.
+const NODE_ANSWERS: u32 = 6;
+
+pub struct Door {
+    throttle: Throttle,
+    /// The calls that it has been told of.
+    calls: u64,
+    waiting: BTreeMap<EdgeId, Waiting>,
+    /// The time at work since the last upkeep, when that was, and a moving average of its share.
+    worked: Duration,
+    last_upkeep: Moment,
+    busy: f64,
+    /// One bit for each of the nodes' last answers, which is set if that node was full.
+    full_nodes: u8,
+    /// The latest that any feed has brought. The age of a token is measured by it.
+    latest: Stamp,
+    /// A test has asked for no openings.
+    pub is_shut: bool,
+    /// What the edges are told.
+    pub openings: Openings,
+}
+
+impl Door {
+    pub fn new(least_clients: usize) -> Self {
+        let (calls, waiting, worked, last_upkeep, busy, full_nodes, latest, openings) = Default::default();
+        let throttle = Throttle::new(least_clients);
+        Self {
+            throttle,
+            calls,
+            waiting,
+            worked,
+            last_upkeep,
+            busy,
+            full_nodes,
+            latest,
+            is_shut: false,
+            openings,
+        }
+    }
+
+    pub fn note_worked(&mut self, span: Duration) {
+        self.worked += span;
+    }
+
+    #[inline]
+    pub fn note_feed(&mut self, event: &FeedEvent) {
+        if let FeedEvent::Batch { batch, .. } = event {
+            self.latest = self.latest.max(batch.stamp);
+        }
+    }
+
+    pub fn note_node(&mut self, is_full: bool) {
+        self.full_nodes = (self.full_nodes << 1 | u8::from(is_full)) % (1 << NODE_ANSWERS);
+    }
+
+    /// Counts a client that has come, unless its edge has only moved it.
+    pub fn note_hello(&mut self, hello: &Hello) {
+        if !zonedb_edge::is_move(hello.connection) {
+            self.throttle.note_login();
+        }
+    }
+
+    pub fn set_waiting(&mut self, edge: EdgeId, waiting: Waiting) {
+        match waiting.clients {
+            0 => self.waiting.remove(&edge),
+            _ => self.waiting.insert(edge, waiting),
+        };
+    }
+
+    /// The clients in the queues of all edges.
+    pub fn waiting(&self) -> u32 {
+        self.waiting.values().fold(0, |all, it| all.saturating_add(it.clients))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.openings.a_second == Some(0)
+    }
+
+    pub fn upkeep(&mut self, cx: &Context, clients: usize) {
+        let period =
+            (cx.now - std::mem::replace(&mut self.last_upkeep, cx.now)).max(Duration::from_millis(1));
+        self.busy += (std::mem::take(&mut self.worked).div_duration_f64(period).min(1.0) - self.busy) / 3.0;
+        let is_behind = cx.scheduler.round(cx.now) > cx.config.longest_tick.mul_f64(LATE_ROUND)
+            || cx.scheduler.queue_wait(cx.now) > LATE_SNAPSHOTS;
+        let is_full = is_behind && self.busy >= BUSY_SHARE || 2 * self.full_nodes.count_ones() > NODE_ANSWERS;
+        self.throttle.note_calls(cx.metrics.calls - std::mem::replace(&mut self.calls, cx.metrics.calls));
+        self.throttle.sample(cx.now, clients, is_full);
+        // An edge that is full itself could not use a share.
+        let sharing = self.waiting.values().filter(|it| it.has_room);
+        let waiting = sharing.fold(0, |all: u32, it| all.saturating_add(it.clients));
+        let is_limited = waiting > 0 || !self.throttle.is_free();
+        let a_second = if self.is_shut { Some(0) } else { is_limited.then(|| self.throttle.rate() as u32) };
+        self.openings = Openings { a_second, waiting };
+    }
+
+    /// Whether a client is an operator, or has a token that a gateway has lately sealed for its player.
+    pub fn may_skip_queue(&self, cx: &Context, admitted: &Admitted, hello: &Hello) -> bool {
+        let is_operator = admitted.claims.has_role(OPERATOR_CLAIM)
+            || admitted.claims.values.iter().any(|(name, json)| name == OPERATOR_CLAIM && json == "true");
+        let Some(token) = hello.token.as_ref().filter(|_| !is_operator) else { return is_operator };
+        let mut callers =
+            std::iter::once(admitted.caller).chain(admitted.claimant.and_then(|it| it.second_key));
+        callers.any(|caller| {
+            let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
+            keys.find_map(|keys| {
+                Sealer { keys, history: cx.history(), caller }.open(&token.frontier, &token.seal)
+            })
+            .is_some_and(|token| {
+                Duration::from_micros(self.latest.0.saturating_sub(token.horizon().0)) <= RESUME_WITHIN
+            })
+        })
+    }
+}

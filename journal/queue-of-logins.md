@@ -1,0 +1,27 @@
+# The queue of logins
+
+## The problem
+
+A cluster took every client that came. Beyond its capacity all players' frames were late, and calls were refused by lateness, which hit those who had been playing as hard as the newcomers.
+
+## The decision
+
+Gateways grant a rate of openings, edges hold the queue, and a gateway judges each claim to skip it.
+
+| Question | Chosen | Not chosen, by reasoning |
+|---|---|---|
+| Where clients wait | At the edge, which a gateway's own port has too | At the gateway, a failover would lose the place, and a full gateway would hold the waiting |
+| What room is | Whether the thread keeps its tick. The rate grows and falls as in TCP | A number of players is wrong for every other game and machine. Busy time says little: nodes and ticks spend what is spare, and a thread under a quota looks idle until it is late |
+| Whose room counts | That of the fullest process, once a third are left out | With the sum of all grants, one idle thread keeps the doors open. A newcomer ends up at the gateway of its zone, which is known only after its `Welcome` and its first calls. With the least grant, one slow host shuts the world |
+| How nodes count | Each says in its checkup whether it is full, and most must | The time of answers also grows for one hot or stopped zone |
+| Who may skip | Whoever a gateway finds to be an operator, or to have its own recent token | An edge has no secrets. Believing any token would let a newcomer jump the queue, and so would believing an old one |
+| The place | That in the thread's own queue, with openings shared by the queues' lengths | An estimate for the whole world can rise while a player watches it |
+
+A client without an opening is shown to a gateway at once. That costs one check of its credential, and a bad credential never takes a place.
+A waiting client is told something once a second, and not every 450 ms like a player, since each write costs what a frame does.
+A token's age is measured in logical timestamps, against the latest that the gateway has mirrored, because those need not follow the wall clock.
+
+## What is left
+
+- A place does not survive a reconnect, and a JWT that expires in the queue costs it too. A sealed ticket in the `Hello` would mend both.
+- A client whose zones have had no transaction for five minutes, or that has no subscription, counts as a newcomer when it reconnects.
