@@ -97,6 +97,20 @@ A slow gateway began to lose zones after 5 to 16 s. That is later than the rules
 In two of the three runs, slow gateways got their shares back while they were still slow, and began to lose them again. A process on a quota looks fast once it is relieved, so only such a trial can tell.
 The doubling rest bounds how often that happens. Smaller rises might make it cheaper, and have not been tried.
 
+## In the simulator
+
+The simulator had at most three gateways and a handful of clients, so no seed could have found the collapse. `--focus slow-hosts` has eight gateways, two edges, 48 zones and 96 clients.
+All of a gateway's work takes 280 times as long, so each client stands for a crowd. For 18 s three hosts are three times slower still, and stall for 0.4 s in every 3 s. These are seeds 1 and 2, from then to the end.
+
+| Rules | Moves a client | All mirrors at the end | Frames in the last 6 s |
+|---|--:|--:|--:|
+| Today's | 1.4, 1.5 | 116, 119 | 1,853, 1,867 |
+| Only shedding planted | 1.7, 1.9 | 124, 115 | 1,810, 1,841 |
+| Only emptying planted | 34, 37 | 344, 346 | 60, 56 |
+
+That is what real processes showed: shedding alone does little harm, and a collapse outlasts its cause. So both rules are one planted bug, and the run fails beyond 3 moves a client or 1.6 times the mirrors.
+The planted emptying is harsher than the old rule, which excused a thread that used much processor time. With work 400 times as long it collapses before any host is slow, and with 200 it did so in one seed of two.
+
 ## Three regressions
 
 An independent tester (a model) found these on real processes.

@@ -164,6 +164,8 @@ pub enum Bug {
     NeverSearchForRows,
     /// A client that has moved to another gateway always waits for a new verdict of `onAdmit`.
     IgnoreEarlierAdmission,
+    /// Edges empty each gateway that is slower than the others, and late gateways shed single clients from their regions.
+    MoveClientsOffSlowGateways,
 }
 
 thread_local! {
@@ -171,7 +173,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 81] = [
+    pub const ALL: [Self; 82] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -253,6 +255,7 @@ impl Bug {
         Self::ResetWithoutWaitingForSharedShard,
         Self::NeverSearchForRows,
         Self::IgnoreEarlierAdmission,
+        Self::MoveClientsOffSlowGateways,
     ];
 
     #[inline(always)]

@@ -48,14 +48,18 @@ impl Cpu {
 }
 
 /// Gives most gateways such short slices and small entitlements that a few rows take several turns, and that
-/// ordinary clients count as heavy. Some also get the tick of a full gateway, or tiny budgets for their mirrors. The gateway's
-/// random id decides which.
+/// ordinary clients count as heavy. Some also get the tick of a full gateway. The gateway's random id decides which.
 pub fn shrink_shares(config: &mut zonedb_gateway::Config) {
     let pick = |shift: u32| (config.id.0 >> shift) as usize % 3;
     config.slice = [Duration::from_nanos(100), Duration::from_micros(2), config.slice][pick(4)];
     config.entitlement = [Duration::from_nanos(20), Duration::from_micros(1), config.entitlement][pick(8)];
     config.tick_a_connection = [Duration::ZERO, millis(20), config.tick_a_connection][pick(16)];
     config.draft_bytes = [0, 200, config.draft_bytes][pick(12)];
+}
+
+/// Gives most gateways tiny budgets for their mirrors, likewise by their ids.
+pub fn shrink_budgets(config: &mut zonedb_gateway::Config) {
+    let pick = |shift: u32| (config.id.0 >> shift) as usize % 3;
     config.history = HistoryBudget::new([0, 100_000, config.history.bytes][pick(20)]);
     (config.far_mirrors, config.snapshots_a_node) =
         [(0, 1), (2, 2), (config.far_mirrors, config.snapshots_a_node)][pick(24)];

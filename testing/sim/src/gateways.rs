@@ -60,7 +60,12 @@ impl Sim {
         config.least_calls_a_second = scenario.cpu.least_calls_a_second;
         config.least_clients = limits.least_clients;
         config.late_after = scenario.short_late_after.unwrap_or(config.late_after);
-        if !scenario.has_groups {
+        if scenario.has_slow_hosts {
+            crate::slow_hosts::SlowHosts::configure(&mut config);
+        } else {
+            crate::cpu::shrink_budgets(&mut config);
+        }
+        if !(scenario.has_groups || scenario.has_slow_hosts) {
             crate::cpu::shrink_shares(&mut config);
         }
         let thread = |thread| {

@@ -51,6 +51,7 @@ mod scenario;
 mod servers;
 mod sharing;
 mod sim;
+mod slow_hosts;
 mod sockets;
 mod stops;
 mod strikes;

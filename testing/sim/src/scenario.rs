@@ -15,6 +15,7 @@ use crate::episodes::{Episode, JUMP, LONG_OUTAGE};
 use crate::faults::Kind;
 use crate::game::Edition;
 use crate::revisions::{GROWING, SEQUENCES};
+use crate::slow_hosts::SlowHosts;
 use std::time::Duration;
 use zonedb_model::{Grid, Key, ShardId};
 use zonedb_node::Limits;
@@ -70,6 +71,8 @@ pub enum Focus {
     Shedding,
     /// Dozens of players walk about a few wide zones, and watch only their surroundings. So gateways serve them in groups. No seed draws this.
     Crowds,
+    /// Eight busy gateways share a world with regions, and three of their hosts slow down. No seed draws this.
+    SlowHosts,
     /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
     NoDetours,
     /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
@@ -142,6 +145,7 @@ pub struct Scenario {
     pub short_late_after: Option<Duration>,
     /// While faults strike, the nodes say that they are full for most of the time.
     pub has_full_nodes: bool,
+    pub has_slow_hosts: bool,
     pub loses_detours: bool,
     /// Its servers run two releases.
     pub upgrades: bool,
@@ -235,6 +239,7 @@ impl Scenario {
             overloads_gateways: matches!(focus, Some(Focus::Overload | Focus::Shedding)),
             short_late_after: (focus == Some(Focus::Shedding)).then_some(millis(300)),
             has_full_nodes: focus == Some(Focus::Logins),
+            has_slow_hosts: false,
             loses_detours: focus == Some(Focus::NoDetours),
             upgrades: focus == Some(Focus::Upgrade),
             has_subjects: false,
@@ -363,6 +368,7 @@ impl Scenario {
             }
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Clocks => return self.into_clock_faults(dice),
+            Focus::SlowHosts => return SlowHosts::scenario(self),
             Focus::LongOutage => return self.into_long_outage(),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),

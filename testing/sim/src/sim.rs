@@ -17,6 +17,7 @@ use crate::report::Options;
 use crate::restore::{RESTORER, Staging};
 use crate::scenario::Scenario;
 use crate::servers::Server;
+use crate::slow_hosts::SlowHosts;
 use crate::sockets::Connection;
 use crate::twins::Twin;
 use rustc_hash::FxHasher;
@@ -30,7 +31,7 @@ use zonedb_model::{Moment, Timestamp};
 /// The true wall clock at `Moment(0)`.
 pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
 pub const NEVER: Moment = Moment(u64::MAX);
-const ROUND_EVERY: Duration = millis(100);
+pub const ROUND_EVERY: Duration = millis(100);
 /// A driver takes what has come in this long before it polls its core.
 const TURN: Duration = Duration::from_micros(200);
 /// A run that takes more events than this is going round in circles.
@@ -93,6 +94,7 @@ pub struct Sim {
     pub outages: Outages,
     pub parting: Option<Parting>,
     pub absences: Absences,
+    pub slow_hosts: SlowHosts,
     /// The version of the newest game that any gateway has had, even one that has since stopped.
     pub newest_game: u64,
     /// The end of the latest fault that has made a gateway or an edge too slow for its work.
@@ -192,6 +194,7 @@ impl Sim {
             outages: Outages::default(),
             parting: None,
             absences: Absences::default(),
+            slow_hosts: SlowHosts::default(),
             newest_game: 1,
             overloaded_until: None,
             faults: 0,
@@ -341,6 +344,7 @@ impl Sim {
                 self.look_after_upgrade();
                 self.look_after_harm();
                 self.look_after_clocks();
+                SlowHosts::tend(self);
                 self.check_silences();
                 self.advance_phase();
             }

@@ -147,6 +147,16 @@ fn clients_that_are_always_moved_between_gateways_pass() {
     }
 }
 
+/// A seed takes ten seconds, so there are few.
+#[test]
+fn slow_hosts_make_a_busy_cluster_collapse_only_if_edges_and_gateways_move_clients_off_them() {
+    let (focus, seeds) = (Some(Focus::SlowHosts), [1, 2, 3]);
+    all_pass_with(focus, &seeds);
+    let options = Options { planted: Some(Bug::MoveClientsOffSlowGateways), focus, ..Options::default() };
+    let summary = run_seeds(&seeds, threads(), options, |_| ControlFlow::Continue(()));
+    assert!(summary.failures.values().any(|why| why.contains("collapsed")), "{:#?}", summary.failures);
+}
+
 /// stress-6.
 #[test]
 fn gateways_that_shed_and_reset_late_streams_keep_every_promise() {

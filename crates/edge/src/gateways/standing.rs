@@ -12,6 +12,7 @@ use crate::link::Reach;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_health::{Backoff, Delays, Norm};
+use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, Moment, rare};
 
 /// A silent gateway's later packets are not timed.
@@ -99,6 +100,8 @@ impl Gateways {
         let slowest_link = slow_links.max_by_key(|(_, it)| it.slow_link_checks).map(|(id, _)| *id);
         let fails = |id: GatewayId| {
             slowest_link == Some(id.process())
+                || Bug::MoveClientsOffSlowGateways.is_planted()
+                    && processes.get(&id.process()).is_some_and(|it| usual_wait.is_exceeded_by(it.wait))
                 || processes.get(&id.process()).is_some_and(|it| usual_stranding.is_exceeded_by(it.stranding))
         };
         for (id, Gateway { standing, .. }) in &mut self.all {

@@ -17,6 +17,7 @@ use crate::context::{Context, Services};
 use crate::feeds::Feeds;
 use crate::scheduler::Blocker;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, rare};
 use zonedb_protocol::Reset;
 use zonedb_views::stream::Backlog;
@@ -84,7 +85,7 @@ impl Connection {
             self.stream.reset(Reset::Expired);
             (self.lateness.excused, self.lateness.phase) = (Duration::MAX, Phase::Reset);
             self.state.want_turn();
-        } else if !cx.has_regions()
+        } else if (!cx.has_regions() || Bug::MoveClientsOffSlowGateways.is_planted())
             && !self.standing.is_heavy
             && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest)
         {

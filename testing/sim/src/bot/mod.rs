@@ -333,6 +333,9 @@ impl Bot {
 }
 
 fn query(scenario: &Scenario, dice: &mut Dice) -> (&'static str, Cells) {
+    if scenario.has_slow_hosts {
+        return ("view", Cells::numbered([Value::Float(144.0)]));
+    }
     let kinds = ["player", "npc", "item", "chat"].into_iter().filter(|_| dice.chance(0.6));
     let kinds = Value::List(kinds.map(|kind| Value::Text(kind.into())).collect());
     let filters = [
