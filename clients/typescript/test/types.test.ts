@@ -96,3 +96,7 @@ test("the guide to migrations is typed, and its bindings have only the new names
     1,
   );
 });
+
+test("the game with rooms that the shard's tests run fits its types", () => {
+  typeCheck("../../crates/shard/tests/shard");
+});

@@ -308,6 +308,10 @@ pub enum Cause {
     Tick(TickRun),
     /// Rows are migrated that no run has written since a publish, or those of a dropped table are deleted.
     Migration,
+    /// The `onEvict` hook has moved or deleted this row, whose room does not exist.
+    Evict(RowId),
+    /// Rows without such a hook are deleted, because their rooms do not exist.
+    Stranded,
 }
 
 /// A game's message to a row.

@@ -332,6 +332,9 @@ pub enum AroundLoad {
     /// To repeat nothing that an exported world has done: no call that was born before now, and no tick in the period that
     /// is given for it. Without a list, that is each tick's present period. A tick that has a last run here keeps that.
     TakeOver(Option<Vec<(String, Timestamp)>>),
+    /// The outcome's value lists those of these rooms whose contents the shard would now delete or evict. It lists none
+    /// while the game is paused.
+    FindMissingRooms(Vec<RowId>),
 }
 
 /// What the rows of one part of a load had in the world that they were exported from. It commits with them.

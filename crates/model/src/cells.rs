@@ -144,11 +144,12 @@ impl<'a> CellsRef<'a> {
     fn place_without_point(self) -> Place {
         match self.get(ColumnId::PLACE) {
             Some(Value::Row(owner)) => Place::With(owner),
+            Some(Value::InRoom(room, point)) => Place::In(room, point),
             _ => Place::Home,
         }
     }
 
-    /// The place, if that is a point.
+    /// The place, if that is a point of the open world.
     #[inline(always)]
     pub fn point(self) -> Option<Point> {
         let xy = u64::from_le_bytes(*self.0.get(self.point_offset()?..)?.first_chunk()?);

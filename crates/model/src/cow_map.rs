@@ -3,7 +3,7 @@
 //! A small map is one plain table, which a clone copies. A large one shares its table with its clones. While it does, each
 //! entry that changes is copied to an overlay. Once the clones are gone, each write moves a few entries back.
 
-use crate::{FastMap, FastSet};
+use crate::{FastMap, FastSet, shrink_if_sparse};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::hash_map::Entry;
@@ -135,7 +135,9 @@ impl<K: Copy + Eq + Hash, V: Clone> CowMap<K, V> {
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.table_for(*key).remove(key)
+        let table = self.table_for(*key);
+        shrink_if_sparse(table);
+        table.remove(key)
     }
 
     /// Sets or removes a value, and returns the one before.

@@ -91,6 +91,18 @@ impl Rect {
     pub fn nearest(&self, point: Point) -> Point {
         Point { x: point.x.clamp(self.min.x, self.max.x - 1), y: point.y.clamp(self.min.y, self.max.y - 1) }
     }
+
+    /// Its nearest point whose coordinates are multiples of `precision_mm`. Halves go up. The rectangle must begin at the
+    /// origin, and contain `point`.
+    #[inline]
+    pub fn round(self, point: Point, precision_mm: i32) -> Point {
+        let round = |exact: i32, end: i32| {
+            let down = exact - exact % precision_mm;
+            let up = down + precision_mm;
+            if exact - down < up - exact || up >= end { down } else { up }
+        };
+        Point { x: round(point.x, self.max.x), y: round(point.y, self.max.y) }
+    }
 }
 
 /// How the world is cut into square zones. It is fixed when the cluster is founded.
@@ -136,17 +148,10 @@ impl Grid {
         inside.then(|| self.shard((point.x / self.zone_mm) as u16, (point.y / self.zone_mm) as u16))
     }
 
-    /// The nearest point of the world whose coordinates are multiples of `precision_mm`, which may be in another zone.
-    /// Halves go up. The point must be in the world.
+    /// See [`Rect::round`]. The result may be in another zone.
     #[inline]
     pub fn round(&self, point: Point, precision_mm: i32) -> Point {
-        let round = |exact: i32, end: i32| {
-            let down = exact - exact % precision_mm;
-            let up = down + precision_mm;
-            if exact - down < up - exact || up >= end { down } else { up }
-        };
-        let end = self.world().max;
-        Point { x: round(point.x, end.x), y: round(point.y, end.y) }
+        self.world().round(point, precision_mm)
     }
 
     /// The same within the point's zone. A coordinate for which the zone has no such multiple stays as it is.
@@ -160,19 +165,8 @@ impl Grid {
         Point { x: round(point.x), y: round(point.y) }
     }
 
-    /// The shards whose zones overlap `area`, in order.
-    pub fn shards_in(&self, area: Rect) -> impl Iterator<Item = ShardId> + use<> {
-        let grid = *self;
-        let span = |min: i32, max: i32, count: u16| {
-            let (min, max) = (min.max(0), max.min(i32::from(count) * grid.zone_mm));
-            if min < max { (min / grid.zone_mm) as u16..((max - 1) / grid.zone_mm) as u16 + 1 } else { 0..0 }
-        };
-        let columns = span(area.min.x, area.max.x, grid.columns);
-        span(area.min.y, area.max.y, grid.rows)
-            .flat_map(move |y| columns.clone().map(move |x| grid.shard(x, y)))
-    }
-
-    /// Where rows of this key are created, and which knows roughly where they are now.
+    /// Where rows of this key are created, and which knows roughly where they are now. A chosen key is hashed, and a minted
+    /// key's home is the zone that minted it.
     pub fn home(&self, key: Key) -> ShardId {
         let spread = if key.is_minted() {
             key.0 % ShardId::LIMIT as u64

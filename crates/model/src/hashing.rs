@@ -7,12 +7,21 @@
 use foldhash::SharedSeed;
 use foldhash::fast::FoldHasher;
 use std::collections::{HashMap, HashSet};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::OnceLock;
 
 /// A map whose order depends only on what was done to it and on the process's seed.
 pub type FastMap<K, V> = HashMap<K, V, Seeded>;
 pub type FastSet<K> = HashSet<K, Seeded>;
+
+/// Gives back the memory of a large map that has lost most of its entries. That moves fewer of them than its growth did.
+#[inline]
+pub fn shrink_if_sparse<K: Eq + Hash, V>(map: &mut FastMap<K, V>) {
+    const SMALL: usize = 512;
+    if map.capacity() > SMALL + 8 * map.len() {
+        map.shrink_to(2 * map.len());
+    }
+}
 
 static SEED: OnceLock<Seed> = OnceLock::new();
 

@@ -2,7 +2,7 @@
 
 use crate::access::Claims;
 use crate::schema::Game;
-use crate::{Cells, ColumnId, Grid, Key, Point, Row, RowId, ShardId, TableId, Timestamp, Value};
+use crate::{Cells, ColumnId, Grid, Key, Location, Row, RowId, ShardId, TableId, Timestamp, Value};
 use std::time::Duration;
 
 /// What has become of a handler's name, which an earlier version of the game may have given to a timer.
@@ -135,6 +135,8 @@ pub enum Entry<'a> {
     Failed(&'a str, &'a str),
     Connect,
     Disconnect,
+    /// On a row whose room does not exist. It must move or delete that row.
+    Evict,
     /// Decides whether a connection may go on. It only reads.
     Admit,
     /// A tick. Its one argument is the milliseconds that its run stands for.
@@ -219,10 +221,12 @@ pub trait Host {
 
     /// `None` if the row is not in this shard.
     fn get(&self, id: RowId) -> Option<Cells>;
-    /// These four give this shard's rows in the order of their ids.
+    /// These five give this shard's rows in the order of their ids.
     fn all(&self, table: TableId, paging: Paging) -> Vec<Row>;
     fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row>;
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row>;
+    fn in_room(&self, table: TableId, room: RowId, paging: Paging) -> Vec<Row>;
+    /// A circle lies in its centre's room, or in the open world, and has no rows of any other.
+    fn within(&self, table: TableId, centre: Location, radius_mm: i32, paging: Paging) -> Vec<Row>;
     /// Rows whose indexed `column` is from `min` to `max`, both included.
     fn between(
         &self,
@@ -238,7 +242,7 @@ pub trait Host {
     fn nearby(
         &mut self,
         table: TableId,
-        centre: Point,
+        centre: Location,
         radius_mm: i32,
         limit: usize,
     ) -> Result<Vec<Row>, String>;
@@ -269,7 +273,7 @@ pub trait Host {
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;
     fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String>;
-    /// The rows that it owns, and its timers, go too.
+    /// The rows that it owns, and its timers, go too. A room's contents follow in later transactions.
     fn delete(&mut self, id: RowId) -> Result<(), String>;
     /// Sends an event to those who watch its place, wherever that is. The runtime has checked the types.
     fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String>;

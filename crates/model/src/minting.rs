@@ -87,7 +87,7 @@ impl Source {
     }
 }
 
-/// Visits each minted key that a row names: its own, its owner's, and those in its columns at any depth.
+/// Visits each minted key that a row names: its own, its owner's or its room's, and those in its columns at any depth.
 pub fn each_key(table: &Table, key: Option<Key>, cells: &Cells, mut visit: impl FnMut(Key)) {
     let mut visit = |key: Key| {
         if is_loadable(&key) {
@@ -115,7 +115,7 @@ pub fn keys_in_fields(fields: &[Field], cells: &Cells, visit: &mut dyn FnMut(Key
 fn keys_in_value(kind: &Type, value: &Value, visit: &mut dyn FnMut(Key)) {
     match (kind, value) {
         (Type::Key, Value::Int(key)) => visit(Key(*key as u64)),
-        (_, Value::Row(owner)) => visit(owner.key()),
+        (_, Value::Row(row) | Value::InRoom(row, _)) => visit(row.key()),
         (Type::List(kind), Value::List(items)) => {
             items.iter().for_each(|item| keys_in_value(kind, item, visit))
         }

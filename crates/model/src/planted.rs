@@ -100,6 +100,12 @@ pub enum Bug {
     LimitCompletingSteps,
     /// Logic runs on a large owner before its rows have followed it.
     ShowOwnerBeforeItsRows,
+    /// A row that arrives in a room which does not exist stays there.
+    IgnoreLateArrivalsInRooms,
+    /// A row that was stranded has its turn although it is in a room that exists by then.
+    EmptyLivingRooms,
+    /// A room is created again before it has been emptied.
+    ReuseRoomWithContents,
     /// A stream does not read the shard that a large owner's rows have yet to leave.
     ForgetSourceOfLargeOwner,
     /// The rows that a late pass has run in a period are run in it again by the next pass.
@@ -173,7 +179,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 82] = [
+    pub const ALL: [Self; 85] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -223,6 +229,9 @@ impl Bug {
         Self::EndTickAtException,
         Self::LimitCompletingSteps,
         Self::ShowOwnerBeforeItsRows,
+        Self::IgnoreLateArrivalsInRooms,
+        Self::EmptyLivingRooms,
+        Self::ReuseRoomWithContents,
         Self::ForgetSourceOfLargeOwner,
         Self::TickAgainAfterLatePass,
         Self::ForgetEarlierPeriods,

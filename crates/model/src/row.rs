@@ -1,6 +1,6 @@
-//! A row, and what decides which shard holds it.
+//! A row, and the shard that creates it in a load.
 
-use crate::{Cells, ColumnSet, Grid, Key, Point, RowId, ShardId, TableId, Value};
+use crate::{Cells, ColumnSet, Grid, Holder, Key, RowId, ShardId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,16 +25,6 @@ impl Row {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Place {
-    /// In the zone of this point.
-    At(Point),
-    /// Wherever this owner is. An owner is never itself owned.
-    With(RowId),
-    /// In its key's home. Such a row has no column 0.
-    Home,
-}
-
 /// A row that is to be loaded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewRow {
@@ -51,10 +41,10 @@ impl NewRow {
         if self.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
             return Err("its key is too large");
         }
-        let without_key = match self.cells.place() {
-            Place::At(point) => grid.shard_at(point).ok_or("its position is outside the world")?,
-            Place::Home => ShardId((number % grid.zone_count() as u64) as u16),
-            Place::With(owner) => grid.home(owner.key()),
+        let without_key = match grid.holder(self.cells.place()).ok_or("its position is outside the world")? {
+            Holder::Zone(zone) => zone,
+            Holder::Home => ShardId((number % grid.zone_count() as u64) as u16),
+            Holder::Owner(owner) => grid.home(owner.key()),
         };
         Ok(self.key.map_or(without_key, |key| grid.home(key)))
     }

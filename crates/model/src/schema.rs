@@ -133,7 +133,8 @@ pub enum Type {
     Bytes,
     Key,
     Point,
-    /// A `Value::Point` if `position`, or a `Value::Row` of the table `owner`.
+    /// A `Value::Point` if `position`, or a `Value::Row` of the table `owner`. A position may also be a `Value::InRoom`,
+    /// where [`Schema::check_in_room`] allows that.
     Place {
         position: bool,
         owner: Option<TableId>,
@@ -157,6 +158,7 @@ impl Type {
             (Self::Float, Value::Int(int)) => int.unsigned_abs() < Key::LIMIT,
             (Self::Key, Value::Int(key)) => (0..Key::LIMIT as i64).contains(key),
             (Self::Point | Self::Place { position: true, .. }, Value::Point(point)) => sane(point),
+            (Self::Place { position: true, .. }, Value::InRoom(_, point)) => sane(point),
             (Self::Place { owner, .. }, Value::Row(id)) => *owner == Some(id.table()),
             (Self::List(item), Value::List(items)) => items.iter().all(|value| item.admits(value)),
             (Self::Struct(declared), Value::Struct(cells)) => compound::admits(&declared.fields, cells),

@@ -23,6 +23,8 @@ pub enum Value {
     Struct(Cells),
     /// An enum's variant, and that variant's fields.
     Variant(VariantId, Cells),
+    /// A room, and a point in it.
+    InRoom(RowId, Point),
 }
 
 const NULL: u8 = 0;
@@ -39,6 +41,7 @@ const STRUCT: u8 = 10;
 const VARIANT: u8 = 11;
 /// A row's mark, which is a varint, and then the cell's value. See [`crate::schema::Evolution`].
 pub(crate) const MARKED: u8 = 12;
+const IN_ROOM: u8 = 13;
 /// This tag and those above it are themselves the numbers 0 to 127.
 const SMALL: u8 = 0x80;
 
@@ -86,6 +89,9 @@ impl Value {
                 out.extend_from_slice(&point.x.to_le_bytes());
                 out.extend_from_slice(&point.y.to_le_bytes());
             }
+            Self::InRoom(room, point) => {
+                tagged(IN_ROOM, (*room).into(), [point.x.to_le_bytes(), point.y.to_le_bytes()].as_flattened())
+            }
             Self::List(items) => {
                 tagged(LIST, items.len() as u64, &[]);
                 for item in items {
@@ -110,7 +116,7 @@ impl Value {
             FLOAT => Self::Float(f64::from_bits(take_word(bytes)?)),
             TEXT => Self::Text(String::from_utf8_lossy(take_counted(bytes)?).into_owned()),
             BYTES => Self::Bytes(take_counted(bytes)?.to_vec()),
-            POINT => take_word(bytes).map(|xy| Self::Point(Point { x: xy as i32, y: (xy >> 32) as i32 }))?,
+            POINT => Self::Point(take_point(bytes)?),
             ROW => Self::Row(take_varint(bytes)?.into()),
             _ => Self::unpack_nested(tag, bytes)?,
         })
@@ -123,6 +129,7 @@ impl Value {
             LIST => {
                 Self::List((0..take_varint(bytes)?).map(|_| Self::unpack(bytes)).collect::<Result<_, _>>()?)
             }
+            IN_ROOM => Self::InRoom(take_varint(bytes)?.into(), take_point(bytes)?),
             MARKED => take_varint(bytes).and_then(|_| Self::unpack(bytes))?,
             STRUCT => Self::Struct(CellsRef::take(bytes)?.to_cells()),
             _ => Self::Variant(VariantId(take_varint(bytes)? as u16), CellsRef::take(bytes)?.to_cells()),
@@ -162,6 +169,9 @@ fn skip_nested(tag: u8, bytes: &mut &[u8], depth: u32) -> Result<(), Malformed> 
         take_varint(bytes)?;
         return if bytes.first() == Some(&MARKED) { Err(Malformed) } else { skip(bytes, depth) };
     }
+    if tag == IN_ROOM {
+        return take_varint(bytes).and_then(|_| take_word(bytes)).map(drop);
+    }
     let depth = depth.checked_sub(1).ok_or(Malformed)?;
     let count = match tag {
         LIST => take_varint(bytes)?,
@@ -183,6 +193,11 @@ fn take_word(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     let (word, rest) = bytes.split_first_chunk().ok_or(Malformed)?;
     *bytes = rest;
     Ok(u64::from_le_bytes(*word))
+}
+
+#[inline]
+fn take_point(bytes: &mut &[u8]) -> Result<Point, Malformed> {
+    take_word(bytes).map(|xy| Point { x: xy as i32, y: (xy >> 32) as i32 })
 }
 
 #[inline]
@@ -226,6 +241,7 @@ mod tests {
             vec![MARKED, 1, MARKED, 1, NULL],
             vec![LIST, 1, MARKED, 1, NULL],
             vec![VARIANT, 0x80, 0x80, 4, 0],
+            vec![IN_ROOM, 1, 0, 0, 0, 0, 0, 0, 0],
         ] {
             assert_eq!(Value::unpack(&mut &bad[..]), Err(Malformed));
             assert_eq!(take_packed(&mut &bad[..]), Err(Malformed));

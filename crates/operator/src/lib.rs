@@ -13,6 +13,7 @@ mod job_file;
 mod keys;
 mod load;
 mod load_job;
+mod load_rooms;
 mod migrations;
 mod moving;
 mod orders;

@@ -46,6 +46,7 @@ impl Operator {
     /// Returns how many rows were loaded.
     ///
     /// It sends the rows as they come, so after an error some of them are there. [`Operator::check_load`] checks them all first.
+    /// The rooms that they are in must exist already.
     /// A row with a chosen key is made in that key's home, so it may still be on its way to its zone when this returns.
     pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
         let map = self.latest_map().await?;

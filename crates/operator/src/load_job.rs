@@ -5,6 +5,7 @@
 use crate::job_cuts::Cuts;
 use crate::keys::IncomingKeys;
 use crate::load::{Cutter, Purpose, too_many_rows};
+use crate::load_rooms::NamedRooms;
 use crate::{Error, JobFile, Operator, Result};
 use ring::digest::{self, SHA256};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +63,7 @@ pub struct CheckedLoad {
     is_known_by_file: bool,
     spool: Spool,
     keys: IncomingKeys,
+    rooms: NamedRooms,
 }
 
 /// The parts of a load, in a temporary file that has no name and that only its owner can read.
@@ -110,7 +112,7 @@ impl Operator {
                 online.extend(row.key.map(|key| RowId::new(row.table, key)));
             }
         });
-        let (spool, keys, timers, count) = read(&map, id, rows)?;
+        let (spool, keys, rooms, timers, count) = read(&map, id, rows)?;
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
         let records = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
@@ -126,6 +128,7 @@ impl Operator {
             is_known_by_file: false,
             spool,
             keys,
+            rooms,
         };
         match (self.ask_about_job(&load, AroundLoad::CheckJob).await, name.zip(file)) {
             (Err(error @ Error::JobHasOtherRows(_)), Some((name, file))) => {
@@ -140,8 +143,10 @@ impl Operator {
             (checked, _) => checked?,
         }
         self.check_keys(&load.map, &load.keys).await?;
-        load.missing =
-            self.send_parts(&load.map, load.spool.parts(), Purpose::Try, |_| Carried::default()).await?;
+        load.missing = self.send_load(&load, Purpose::Try, |_| Carried::default()).await?;
+        if load.missing > 0 {
+            self.check_rooms(&load.map, &load.rooms).await?;
+        }
         if let Some([_, migrations]) = load.file.filter(|_| load.is_known_by_file && load.missing > 0)
             && !self.holds(&load, migrations).await?
         {
@@ -196,7 +201,23 @@ impl Operator {
                 game_version: load.map.game_version,
             }
         };
-        self.send_parts(&load.map, load.spool.parts(), purpose, carried_by).await.map(drop)
+        self.send_load(load, purpose, carried_by).await.map(drop)
+    }
+
+    /// Returns the sum of the counts of rows that the shards answer with.
+    async fn send_load(
+        &self,
+        load: &CheckedLoad,
+        purpose: Purpose,
+        carried_by: impl Fn(&Load) -> Carried,
+    ) -> Result<u64> {
+        let mut count = 0;
+        for &round in load.rooms.rounds() {
+            let narrow = |(shard, part)| Some((shard, load.rooms.narrow(round, part)?));
+            let parts = load.spool.parts().filter_map(|part| part.map(narrow).transpose());
+            count += self.send_parts(&load.map, parts, purpose, &carried_by).await?;
+        }
+        Ok(count)
     }
 
     /// A zone agrees to any digest for a job that it does not hold.
@@ -238,15 +259,15 @@ fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
     ShardId((job.id % map.world.grid.zone_count() as u64) as u16)
 }
 
-/// Returns the parts, the keys that the rows name, their timers, and the number of rows.
+/// Returns the parts, the keys and the rooms that the rows name, their timers, and the number of rows.
 fn read(
     map: &Map,
     job: u64,
     rows: impl Iterator<Item = (u64, ParsedRow)>,
-) -> Result<(Spool, IncomingKeys, Timers, u64)> {
+) -> Result<(Spool, IncomingKeys, NamedRooms, Timers, u64)> {
     let (mut cutter, mut spool) = (Cutter::new(map, job), Spool::new()?);
     let (mut keys, mut ids, mut count) = (IncomingKeys::default(), FastSet::default(), 0);
-    let mut all_timers = Timers::default();
+    let (mut all_timers, mut rooms) = (Timers::default(), FastSet::default());
     let mut take = |row: ParsedRow| {
         count += 1;
         let FileRow { row, source, timers, timers_keys, .. } =
@@ -254,6 +275,7 @@ fn read(
         let (table, key) = (row.table, row.key);
         keys.add_row(map, table, key, &row.cells, source.as_ref());
         keys.add_named(map, &timers_keys, source.as_ref());
+        rooms.extend(row.cells.place().room());
         cutter.push(row, &timers)?.into_iter().try_for_each(|part| spool.push(part))?;
         if !timers.is_empty() {
             let why = "a row that has timers needs its key".into();
@@ -279,7 +301,7 @@ fn read(
     faults.finish().map_err(Error::Failed)?;
     cutter.finish()?.into_iter().try_for_each(|part| spool.push(part))?;
     spool.file.flush().map_err(no_spool)?;
-    Ok((spool, keys, all_timers, count))
+    Ok((spool, keys, NamedRooms::new(rooms, &ids), all_timers, count))
 }
 
 impl Spool {

@@ -150,6 +150,11 @@ declare module "zonedb" {
     readonly now: number;
     /** From 0 up to 1. `Math.random()` gives it too. */
     random(): number;
+    /**
+     * A key that can be chosen, drawn from 2^52 of them. Its home is any zone, while a key that `insert` generates
+     * has its home in the zone that made it. To create the row, `ask` a request of that key.
+     */
+    randomKey(): Key;
     /** The zone that this transaction runs in, with its column and row in the world's grid. */
     readonly zone: Bounds & { readonly column: number; readonly row: number };
     /** The whole world. No row may have a position outside it. */

@@ -89,6 +89,15 @@ class Type {
     needOnce(this.spec.precision_mm, ".precision");
     return new Type({ ...this.spec, precision_mm: metres * 1000 });
   }
+  orIn(...rooms) {
+    need(this.spec.kind.place?.position, "only a t.position() or t.positionOrOwner() can have an .orIn()");
+    need(
+      rooms.length > 0 && rooms.every((room) => room instanceof Room),
+      ".orIn() takes one or more tables that room(...) has declared",
+    );
+    needOnce(this.spec.rooms, ".orIn");
+    return new Type({ ...this.spec, rooms: rooms.map(numberOf) });
+  }
 }
 
 /** A copy that JSON can hold: each Uint8Array in it becomes an array. */
@@ -286,6 +295,21 @@ class Table extends Declaration {
   }
 }
 
+class Room extends Table {
+  size(width, height) {
+    need(
+      [width, height].every((metres) => typeof metres === "number" && metres >= 0.001 && metres <= 1e6),
+      ".size() takes a width and a height in metres, above 0",
+    );
+    needOnce(this.size_mm, ".size");
+    return amended(this, ".size", { size_mm: { x: Math.round(width * 1000), y: Math.round(height * 1000) } });
+  }
+  /** A place in a room has that room's table, which the log then shows by its name. */
+  toJSON() {
+    return this.exportedAs;
+  }
+}
+
 /** Queries read it as they read a table. Nothing else that takes a table takes an event. */
 class Event extends Declaration {
   without(...names) {
@@ -382,6 +406,7 @@ class Request extends Declaration {
 }
 
 limitArguments(Table.prototype, ".", { visibleAcross: 1, was: 1 });
+limitArguments(Room.prototype, ".", { size: 2 });
 limitArguments(Call.prototype, ".", { addressedTo: 1 });
 limitArguments(Handler.prototype, ".", { returned: 1, ordered: 0 });
 limitArguments(Request.prototype, ".", { returned: 1, replied: 1 });
@@ -400,6 +425,7 @@ export const keyOf = taking(1, "keyOf", (text) => {
 });
 
 export const table = taking(1, "table", (columns) => new Table({ table: columnsOf(columns) }));
+export const room = taking(1, "room", (columns) => new Room({ table: columnsOf(columns) }));
 export const shared = taking(1, "shared", (columns) => {
   const fields = columnsOf(columns);
   need(
@@ -431,6 +457,7 @@ const hook = (name, kind, needsExport) =>
 export const onConnect = hook("onConnect", "connect", isStrict);
 export const onDisconnect = hook("onDisconnect", "disconnect", isStrict);
 export const onAdmit = hook("onAdmit", "admit", true);
+export const onEvict = hook("onEvict", "evict", true);
 export const claims = (...names) => new Declaration({ claims: namesOf(names, 'claims("name")') });
 
 function interval(ms) {
@@ -653,10 +680,13 @@ export function __describe(exports) {
   for (const [name, value] of Object.entries(exports)) {
     const compound = value instanceof Type && (value.spec.kind.struct ?? value.spec.kind.enum);
     if (compound) typeNames.set(compound, name);
+    if (value instanceof Room) value.exportedAs = name;
   }
-  const describe = ([name, { number, spec, reach, is_shared, former_name, onReply, undo }]) => {
+  const describe = ([name, value]) => {
+    const { number, spec, reach, is_shared, former_name, onReply, undo } = value;
+    const room_size = value instanceof Room ? (value.size_mm ?? { x: 0, y: 0 }) : undefined;
     const parts = [onReply && "replied", undo && "returned"].filter(Boolean);
-    return { name, number, spec, reach, is_shared, former_name, parts };
+    return { name, number, spec, reach, is_shared, former_name, parts, room_size };
   };
   return JSON.stringify(found.map(describe), (_, value) =>
     typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value,

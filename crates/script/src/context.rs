@@ -27,7 +27,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Entry, Host, Paging, without_numbers};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
+use zonedb_model::{Cells, Key, Location, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
 const ROW_STEPS: i64 = 50;
@@ -69,6 +69,7 @@ static METHODS: &[Native] = &[
     native("delete", 2, |run, args| delete(run.for_writing()?, args)),
     native("all", 2, all),
     native("ownedBy", 3, owned_by),
+    native("inRoom", 4, in_room),
     native("within", 4, within),
     native("nearby", 4, nearby),
     native("find", 4, |run, args| between(run, args, 2)),
@@ -80,6 +81,7 @@ static METHODS: &[Native] = &[
     native("setInterval", 5, |run, args| set_interval(run.for_writing()?, args)),
     native("ask", 4, |run, args| ask(run.for_writing()?, args)),
     native("random", 0, random),
+    native("randomKey", 0, random_key),
     native("reject", 1, reject),
     native("log", ANY, log),
     native("hasRole", 1, access::has_role),
@@ -467,11 +469,24 @@ fn owned_by(run: &Run, args: &Args) -> JsResult<Owned> {
     run.rows(table, rows)
 }
 
+fn in_room(run: &Run, args: &Args) -> JsResult<Owned> {
+    let table = run.table_to_read(args)?;
+    let Some(room) = run.convert.room_table(&args.at(1)).filter(|room| table.shape.rooms.contains(room))
+    else {
+        return run
+            .convert
+            .fail("ctx.inRoom takes a table, a room(...) that its .orIn() names, and that room's key");
+    };
+    let (key, paging) = (run.convert.key(&args.at(2))?, run.paging(table, &args.at(3))?);
+    let rows = run.host().in_room(table.table.id, RowId::new(room, key), paging);
+    run.rows(table, rows)
+}
+
 /// The table, centre and radius that are the arguments of the function `name`.
-fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTable, Point, i32)> {
+fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTable, Location, i32)> {
     let table = run.table_to_read(args)?;
     let radius = args.at(2).as_number().and_then(Point::millimetres).filter(|radius| *radius >= 0);
-    let Some((centre, radius)) = run.convert.point(&args.at(1))?.zip(radius) else {
+    let Some((centre, radius)) = run.convert.location(&table.shape, &args.at(1))?.zip(radius) else {
         let usage = "a table, a point with x, y and nothing else, and a radius in metres";
         return run.convert.fail(&format!("ctx.{name} takes {usage}"));
     };
@@ -590,6 +605,11 @@ fn world(run: &Run, _: &Args) -> JsResult<Owned> {
 
 fn random(run: &Run, _: &Args) -> JsResult<Owned> {
     Ok(run.convert.raw.number((run.host().random() >> 11) as f64 / (1u64 << 53) as f64))
+}
+
+fn random_key(run: &Run, _: &Args) -> JsResult<Owned> {
+    let key = Key(run.host().random() % Key::FIRST_MINTED);
+    run.key(Some(key))
 }
 
 fn text(run: &Run, value: &Js) -> String {

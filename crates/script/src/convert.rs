@@ -2,6 +2,7 @@
 //! column's number.
 
 mod compound;
+mod rooms;
 
 use crate::copies::{self, Scratch};
 use crate::failure::Failure;
@@ -12,7 +13,7 @@ use rquickjs::{Exception, qjs};
 use std::cell::Cell;
 use zonedb_model::logic::Edition;
 use zonedb_model::schema::{Enum, Field, Type};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, TableId, Value};
 
 const INTEGER_LIMIT: f64 = Key::LIMIT as f64;
 /// How much of a value an error quotes.
@@ -35,6 +36,8 @@ pub(crate) struct Shape {
     defaults: Cells,
     /// The fields that it may not leave out.
     required: ColumnSet,
+    /// For a table: the tables of the rooms that its rows can be in.
+    pub rooms: Vec<TableId>,
     _specimens: Vec<Owned>,
 }
 
@@ -56,6 +59,7 @@ impl Shape {
             is_variant: false,
             defaults: Cells::new(fields.iter().filter_map(|it| Some((it.id, it.default.clone()?)))),
             required: set_of(fields.iter().filter(|field| !field.optional && field.default.is_none())),
+            rooms: Vec::new(),
             _specimens: specimens(&raw, key.into_iter().chain(names))?,
         })
     }
@@ -104,7 +108,9 @@ impl Shape {
     }
 
     fn rule(&self, field: &Field) -> String {
-        format!("`{}` of `{}` must be {}", field.name, self.title, expected(&field.kind))
+        let has_rooms = !self.rooms.is_empty() && field.id == ColumnId::PLACE;
+        let in_room = if has_rooms { "{ in: key, table, x, y } or " } else { "" };
+        format!("`{}` of `{}` must be {in_room}{}", field.name, self.title, expected(&field.kind))
     }
 }
 
@@ -127,6 +133,8 @@ pub(crate) struct Converter {
     fields: Scratch<(ColumnId, Value)>,
     pub raw: Raw,
     pub names: Names,
+    /// The tables of rooms, each with its export.
+    rooms: Vec<(TableId, Js)>,
     /// The class of `{}`, and the identity of its prototype.
     plain: (qjs::JSClassID, Option<usize>),
     edition: Edition,
@@ -139,6 +147,8 @@ pub(crate) struct Names {
     y: Name,
     z: Name,
     owner: Name,
+    room: Name,
+    table: Name,
     tag: Name,
     pub min: Name,
     pub max: Name,
@@ -148,13 +158,15 @@ pub(crate) struct Names {
 }
 
 impl Converter {
-    pub fn new(cx: &Cx, edition: Edition) -> JsResult<Self> {
+    pub fn new(cx: &Cx, edition: Edition, rooms: Vec<(TableId, Js)>) -> JsResult<Self> {
         let raw = Raw::of(cx);
         let names = Names {
             x: raw.intern("x")?,
             y: raw.intern("y")?,
             z: raw.intern("z")?,
             owner: raw.intern("owner")?,
+            room: raw.intern("in")?,
+            table: raw.intern("table")?,
             tag: raw.intern(Enum::TAG)?,
             min: raw.intern("min")?,
             max: raw.intern("max")?,
@@ -162,7 +174,8 @@ impl Converter {
             column: raw.intern("column")?,
             row: raw.intern("row")?,
         };
-        let (empty, mut kept) = (raw.object()?, specimens(&raw, [names.x, names.y])?);
+        let (empty, mut kept) =
+            (raw.object()?, specimens(&raw, [names.x, names.y, names.room, names.table])?);
         kept.extend(specimens(&raw, [names.owner])?);
         kept.extend(specimens(&raw, [names.min, names.max, names.centre, names.column, names.row])?);
         kept.push(raw.bytes(&[])?);
@@ -178,6 +191,7 @@ impl Converter {
             fields: Scratch::default(),
             raw,
             names,
+            rooms,
         })
     }
 
@@ -227,6 +241,7 @@ impl Converter {
                 self.object_of_numbers(&[(self.names.x, x), (self.names.y, y)])
             }
             Value::Row(owner) => self.object_of_numbers(&[(self.names.owner, owner.key().0 as f64)]),
+            Value::InRoom(room, point) => self.in_room_to_js(room, point),
             Value::List(ref items) => raw.array(items.iter().map(|item| self.to_js(item))),
             Value::Struct(_) | Value::Variant(..) => {
                 self.fail("a struct or an enum was given in place of another type")
@@ -369,6 +384,11 @@ impl Converter {
         };
         match read.filter(|read| field.admits(read)) {
             Some(read) => Ok(read),
+            None if matches!(field.kind, Type::Place { position: true, .. })
+                && let Some(place) = self.in_room(shape, value)? =>
+            {
+                Ok(place)
+            }
             None => self.refuse(shape.rule(field), value),
         }
     }
@@ -430,7 +450,13 @@ impl Converter {
         Ok(is_valid.then_some(Value::List(items)))
     }
 
-    pub fn point(&self, value: &Js) -> JsResult<Option<Point>> {
+    fn point(&self, value: &Js) -> JsResult<Option<Point>> {
+        self.point_with(value, &[self.names.x, self.names.y])
+    }
+
+    /// The same, for an object that may have all these properties.
+    #[inline]
+    fn point_with(&self, value: &Js, names: &[Name]) -> JsResult<Option<Point>> {
         if !value.is_object() {
             return Ok(None);
         }
@@ -439,7 +465,7 @@ impl Converter {
         let point = number(x)?.zip(number(y)?).and_then(|(x, y)| Point::from_metres(x, y));
         // A vector class may have `z` as a getter, which is not among an object's own keys.
         let is_flat = || JsResult::Ok(self.raw.get(value, z)?.is_undefined());
-        Ok(if point.is_some() && is_flat()? && self.has_only(value, &[x, y])? { point } else { None })
+        Ok(if point.is_some() && is_flat()? && self.has_only(value, names)? { point } else { None })
     }
 
     /// Whether every other property is undefined, so that reading only `names` drops nothing.

@@ -6,8 +6,9 @@ use crate::signatures::{Role, Signatures};
 use crate::{evolution, migrate, queries};
 use serde::Deserialize;
 use serde_json::Value as Json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::access::{Requirement, Rules};
+use zonedb_model::rooms::{Contents, Rooms};
 use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
 use zonedb_model::ticks::{Interval, Schedule, TickDef};
 use zonedb_model::{ColumnId, ColumnSet, FastMap, FastSet, Point, TableId, Value};
@@ -24,7 +25,10 @@ pub(crate) struct Declared {
     pub connect: Option<String>,
     pub disconnect: Option<String>,
     pub admit: Option<String>,
+    /// The name of each table's `onEvict` hook.
+    pub evictions: Vec<(TableId, String)>,
     access: Rules,
+    rooms: Rooms,
     /// Those of the earlier games, with this game's added.
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
@@ -67,6 +71,8 @@ struct Export {
     spec: Spec,
     /// For a table that is visible across borders: how far, in millimetres.
     reach: Option<i32>,
+    /// For a table of rooms: their width and height, which are 0 if it has no `.size()`.
+    room_size: Option<Point>,
     /// For a table: what its `.was()` says.
     former_name: Option<String>,
     #[serde(default)]
@@ -89,6 +95,7 @@ enum Spec {
     Connect(Number),
     Disconnect(Number),
     Admit(Number),
+    Evict(Number),
     Claims(Vec<String>),
     Tick(TickSpec),
     Migration { table: Number, keeps: Vec<String> },
@@ -118,6 +125,8 @@ pub(crate) struct FieldSpec {
     #[serde(default)]
     has_item_options: bool,
     precision_mm: Option<i32>,
+    /// What its `.orIn()` names.
+    rooms: Option<Vec<Number>>,
     pub was: Option<String>,
 }
 
@@ -203,6 +212,9 @@ pub(crate) fn read(
     if declared.access != *Rules::NONE {
         declared.schema.extensions.push(Extension::Access(declared.access.clone()));
     }
+    if declared.rooms != Rooms::default() {
+        declared.schema.extensions.push(Extension::Rooms(std::mem::take(&mut declared.rooms)));
+    }
     crate::shared::check(&declared.schema)?;
     Ok(declared)
 }
@@ -227,6 +239,16 @@ impl Declared {
                 schema.extensions.extend(export.reach.map(|mm| Extension::VisibleAcross(table.id, mm)));
                 let precisions = specs.iter().filter_map(|spec| spec.precision_mm);
                 schema.extensions.extend(precisions.map(|mm| Extension::Precision(table.id, mm)));
+                self.rooms.sizes.extend(export.room_size.map(|size| (id, size)));
+                if let Some(rooms) = specs.iter().find_map(|spec| spec.rooms.as_ref()) {
+                    let rooms: BTreeSet<_> =
+                        rooms.iter().map(|room| reading.ids.get(*room)).collect::<Result<_, _>>()?;
+                    self.rooms.contents.push(Contents {
+                        table: id,
+                        rooms: Vec::from_iter(rooms),
+                        has_evict_hook: false,
+                    });
+                }
                 schema.tables.push(table);
                 schema.tables.sort_by_key(|table| table.id);
             }
@@ -256,6 +278,11 @@ impl Declared {
             }
             Spec::Migration { table, keeps } => {
                 self.migrations.insert((reading.ids.get(*table)?, name), keeps.clone());
+            }
+            Spec::Evict(table) => {
+                let table = reading.ids.get(*table)?;
+                crate::rooms::add_hook(&mut self.rooms, table)?;
+                self.evictions.push((table, name));
             }
             Spec::Claims(names) => self.access.claims.extend_from_slice(names),
             Spec::Tick(spec) => {

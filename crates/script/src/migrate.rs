@@ -30,7 +30,7 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
             Some(next) => table_may_follow(table, next, reset, evolution.renamed)?,
         }
     }
-    Ok(())
+    crate::rooms::may_follow(old, new)
 }
 
 fn stale(name: &str) -> String {

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Edition, Entry, HandlerName, Host, Logic, RunError, RunErrorKind};
 use zonedb_model::schema::{Field, Table};
-use zonedb_model::{Cells, ColumnId, ColumnSet, FastMap, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, FastMap, TableId, Value};
 
 /// How long a run has after its time limit to stop by itself, which lets the rejection name its line.
 const GRACE: Duration = Duration::from_millis(10);
@@ -51,6 +51,7 @@ pub(crate) struct Bindings {
     connect: Option<Routine>,
     disconnect: Option<Routine>,
     admit: Option<Routine>,
+    evictions: FastMap<TableId, Routine>,
     /// The names of the claims that the game declares.
     pub claims: Vec<String>,
     /// Thrown to end a run that has been rejected. Made once, since a new error records the stack.
@@ -174,7 +175,7 @@ impl Logic for Runtime {
                 Ok(Value::Struct(run.migrated(table, id.key(), args)?.unwrap_or_else(|| args.clone())))
             });
         }
-        let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
+        let Some(routine) = bindings.routine(entry, host)? else { return Ok(Value::Null) };
         let began_with = |removed: Option<ColumnId>| removed.is_some_and(|mark| args.get(mark).is_none());
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
             (Entry::Replied(name, _), ..) if began_with(routine.removed.replied) => {
@@ -283,6 +284,7 @@ impl Bindings {
         let table = |table: &Table| {
             let key = (!table.is_event()).then_some(table.key_name.as_str());
             let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
+            shape.rooms = schema.rooms_for(table.id).to_vec();
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
             exact.for_each(|exact| shape.set_default(exact.column, Some(exact.value.clone())));
             let evolution = schema.evolution(table.id);
@@ -312,8 +314,14 @@ impl Bindings {
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
+        let rooms = tables.iter().filter(|bound| schema.is_room(bound.table.id));
+        let evictions = declared.evictions.iter().map(|(table, name)| Ok((*table, routine(name, &[])?)));
         Ok(Self {
-            convert: Converter::new(cx, engine.edition())?,
+            convert: Converter::new(
+                cx,
+                engine.edition(),
+                rooms.map(|it| (it.table.id, it.export.clone())).collect(),
+            )?,
             budget: engine.budget.clone(),
             table_indexes: tables
                 .iter()
@@ -328,6 +336,7 @@ impl Bindings {
             connect: hook(&declared.connect)?,
             disconnect: hook(&declared.disconnect)?,
             admit: hook(&declared.admit)?,
+            evictions: evictions.collect::<JsResult<_>>()?,
             claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
             edition: engine.edition(),
@@ -341,7 +350,7 @@ impl Bindings {
     }
 
     /// `None` for a hook that the game does without.
-    fn routine(&self, entry: Entry) -> Result<Option<&Routine>, String> {
+    fn routine(&self, entry: Entry, host: &dyn Host) -> Result<Option<&Routine>, String> {
         match entry {
             Entry::Call(name) => {
                 self.calls.get(name).map(Some).ok_or_else(|| format!("the game has no call `{name}`"))
@@ -361,6 +370,7 @@ impl Bindings {
             Entry::Connect => Ok(self.connect.as_ref()),
             Entry::Disconnect => Ok(self.disconnect.as_ref()),
             Entry::Admit => Ok(self.admit.as_ref()),
+            Entry::Evict => Ok(self.evictions.get(&host.row().table())),
         }
     }
 }

@@ -45,6 +45,7 @@ pub(crate) fn check(declared: &Declared, previous: &Schema) -> Result<(), String
     for tick in schema.ticks() {
         judge(&tick.name, check_schedule(schema, tick.schedule))?;
     }
+    crate::rooms::check(schema)?;
     schema.presence.map_or(Ok(()), |table| has_rows(schema, table))
 }
 

@@ -26,6 +26,7 @@ mod dedup;
 mod migrations;
 mod moves;
 mod presence;
+mod rooms;
 
 mod messaging;
 mod timers;

@@ -347,6 +347,9 @@ pub const LOADS_REMEMBERED: usize = 1024;
 /// One tick runs this many chores of each kind, so that calls get their turn.
 pub const CHORES_PER_TICK: usize = 128;
 
+/// The most rows of deleted rooms that one transaction deletes.
+pub const STRANDED_ROWS_PER_TRANSACTION: usize = 256;
+
 /// A follower prefetches this many rows. More would push each other out of the cache.
 pub const EXPECTED_MAX: usize = 256;
 

@@ -10,7 +10,7 @@
 use super::{Extension, Field, FormerName, Schema, Table, Traces, former_names};
 use crate::family::Origin;
 use crate::query::QueryDef;
-use crate::{Cells, CellsRef, ColumnId, ColumnSet, TableId, Value};
+use crate::{Cells, CellsRef, ColumnId, ColumnSet, Place, TableId, Value};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 
@@ -264,6 +264,9 @@ impl Schema {
         let mark = cells.view().marks().next();
         if mark != evolution.map(|evolution| (evolution.carrier, evolution.revisions.len())) {
             return Err("a publish has changed the table since the row was read: try again".into());
+        }
+        if let Place::In(room, point) = cells.place() {
+            self.check_in_room(table, room, point)?;
         }
         match mark {
             Some((carrier, _)) if table.column(carrier).is_none() => {

@@ -6,6 +6,7 @@
 use super::{CallDef, Evolution, Schema};
 use crate::TableId;
 use crate::access;
+use crate::rooms::Rooms;
 use crate::ticks::TickDef;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,8 @@ pub enum Extension {
     Precision(TableId, i32),
     /// How publishes have changed a table.
     Evolution(Box<Evolution>),
+    /// The tables that are rooms, and those that can be in them.
+    Rooms(Rooms),
 }
 
 impl Extension {

@@ -260,5 +260,6 @@ fn function_of(entry: Entry<'_>) -> &str {
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",
+        Entry::Evict => "onEvict()",
     }
 }

@@ -98,23 +98,26 @@ fn field_from_json(schema: &Schema, field: &Field, json: &Json) -> Option<Value>
 }
 
 fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
-    // A point and an owner each have two members. A third, such as a `z`, would be lost.
-    if !kind.is_compound() && json.as_object().is_some_and(|members| members.len() != 2) {
+    // A point and an owner each have two members, and a place in a room has four. Another, such as a `z`, would be lost.
+    let is_in_room = matches!(kind, Type::Place { .. }) && json.get("in").is_some();
+    let members = if is_in_room { 4 } else { 2 };
+    if !kind.is_compound() && json.as_object().is_some_and(|given| given.len() != members) {
         return None;
     }
+    let point = || Point::from_metres(json["x"].as_f64()?, json["y"].as_f64()?);
+    let row = |key: &Json| {
+        let key = key_from_json(key).filter(|key| key.0 < Key::LIMIT)?;
+        Some(RowId::new(schema.table_named(json["table"].as_str()?)?.id, key))
+    };
     Some(match kind {
         Type::Bool => Value::Bool(json.as_bool()?),
         Type::Int { .. } | Type::Key => Value::Int(integer(json)?),
         Type::Float => Value::Float(json.as_f64()?),
         Type::Text => Value::Text(json.as_str()?.to_owned()),
         Type::Bytes => Value::Bytes(BASE64_STANDARD.decode(json.as_str()?).ok()?),
-        Type::Place { .. } if json.get("table").is_some() => {
-            let key = key_from_json(&json["key"]).filter(|key| key.0 < Key::LIMIT)?;
-            Value::Row(RowId::new(schema.table_named(json["table"].as_str()?)?.id, key))
-        }
-        Type::Point | Type::Place { .. } => {
-            Value::Point(Point::from_metres(json["x"].as_f64()?, json["y"].as_f64()?)?)
-        }
+        Type::Place { .. } if is_in_room => Value::InRoom(row(&json["in"])?, point()?),
+        Type::Place { .. } if json.get("table").is_some() => Value::Row(row(&json["key"])?),
+        Type::Point | Type::Place { .. } => Value::Point(point()?),
         Type::List(item) => {
             let items = json.as_array()?.iter().map(|json| value_from_json(schema, item, json));
             Value::List(items.collect::<Option<_>>()?)

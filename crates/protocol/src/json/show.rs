@@ -115,6 +115,14 @@ impl Serialize for ShownValue<'_> {
                 }
                 object.end()
             }
+            Value::InRoom(room, point) => {
+                let mut object = serializer.serialize_map(None)?;
+                object.serialize_entry("table", table_name(schema, *room))?;
+                object.serialize_entry("in", &room.key())?;
+                object.serialize_entry("x", &point.metres().0)?;
+                object.serialize_entry("y", &point.metres().1)?;
+                object.end()
+            }
             Value::Row(id) => {
                 let mut object = serializer.serialize_map(None)?;
                 object.serialize_entry("table", table_name(schema, *id))?;

@@ -39,9 +39,11 @@ impl BoundRevisions {
         let bind = |migration: &Migration| {
             let (name, keeps) = (&table.name, declared.migrations.get(&(table.id, migration.name.clone())));
             let run = || engine.exports.get::<_, JsObject>(&*migration.name)?.get("run");
+            let mut after = Shape::new(&engine.cx, name, Some(&migration.key_name), &migration.after)?;
+            after.rooms = declared.schema.rooms_for(table.id).to_vec();
             Ok(BoundMigration {
                 before: Shape::new(&engine.cx, name, Some(&migration.key_name), &migration.before)?,
-                after: Shape::new(&engine.cx, name, Some(&migration.key_name), &migration.after)?,
+                after,
                 run: keeps.is_some().then(run).transpose()?,
                 keeps: keeps
                     .into_iter()

@@ -19,6 +19,7 @@ mod no_state;
 mod ordered;
 mod placeholders;
 mod requests;
+mod rooms;
 mod secrets;
 mod shared;
 mod signatures;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::logic::{Host, Paging};
 use zonedb_model::{
-    Cells, ColumnId, Grid, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value,
+    Cells, ColumnId, Grid, Key, Location, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value,
 };
 
 #[derive(Clone, Default)]
@@ -77,15 +77,21 @@ impl Host for Zone {
         self.select(table, paging, |cells| cells.place() == Place::With(owner))
     }
 
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
-        let near = |at: Point| at.distance_squared(centre) <= (radius_mm as u64).pow(2);
-        self.select(table, paging, |cells| matches!(cells.place(), Place::At(at) if near(at)))
+    fn within(&self, table: TableId, centre: Location, radius_mm: i32, paging: Paging) -> Vec<Row> {
+        let near = |at: Point| at.distance_squared(centre.point) <= (radius_mm as u64).pow(2);
+        self.select(table, paging, |it| {
+            it.place().location().is_some_and(|at| at.room == centre.room && near(at.point))
+        })
+    }
+
+    fn in_room(&self, table: TableId, room: RowId, paging: Paging) -> Vec<Row> {
+        self.select(table, paging, |cells| cells.place().room() == Some(room))
     }
 
     fn nearby(
         &mut self,
         table: TableId,
-        centre: Point,
+        centre: Location,
         radius_mm: i32,
         limit: usize,
     ) -> Result<Vec<Row>, String> {

@@ -80,6 +80,10 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
             take_over(&mut tx, schema, ticks.as_deref());
             Ok(Value::Null)
         }
+        AroundLoad::FindMissingRooms(ref rooms) => {
+            let is_missing = |room: &RowId| !tx.writer.is_paused && !tx.state.rows.contains_key(room);
+            Ok(Value::List(rooms.iter().copied().filter(is_missing).map(Value::Row).collect()))
+        }
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
         }
@@ -205,7 +209,9 @@ fn plan_load(
         }
         schema.check_row(table, &row.cells).map_err(|error| format!("a row of {}: {error}", table.name))?;
         match row.key {
-            Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
+            Some(key) if key.is_minted() || schema.is_room(row.table) => {
+                draft.insert_exported(row.table, key, row.cells.clone())?
+            }
             key => _ = draft.insert(row.table, key, row.cells.clone())?,
         }
     }

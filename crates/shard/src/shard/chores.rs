@@ -6,6 +6,7 @@ use crate::messaging::{deliveries, parked};
 use crate::moves::{arrivals, large_owners};
 use crate::presence::gateways::Gateways;
 use crate::presence::leases::check_leases;
+use crate::rooms;
 use crate::shard::delays;
 use crate::state::State;
 use crate::state::sizes::owner_of;
@@ -37,6 +38,7 @@ pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timest
         timer,
         delayed,
         sweep,
+        writer.rooms.as_ref().filter(|_| !writer.is_paused).and_then(|rooms| rooms.next_deadline(wall)),
         ticks.next_deadline(wall, writer.is_paused),
         leases,
         parked,
@@ -57,6 +59,7 @@ pub fn tick(
 ) {
     match writer.waits.wake_next(context.wall) {
         Some(Step::Disconnect(row)) => writer.lease_watch.check_soon(row),
+        Some(Step::Evict(row)) => writer.rooms.iter_mut().for_each(|rooms| rooms.try_again(row)),
         Some(Step::Timer(row, handler)) => writer.agenda.wake(state, row, &handler),
         Some(Step::Message(row, _)) if writer.detours.has_way(state, row) => {
             writer.detours.ready.entry(row).or_default();
@@ -68,6 +71,7 @@ pub fn tick(
     }
     // Leases come first, since a timer may send a row that has just arrived on its way again.
     check_leases(state, writer, context, gateways);
+    rooms::clear(state, writer, context);
     parked::tend(state, writer, context);
     review_timers(state, writer, context.wall);
     if !writer.ticks_go_first {

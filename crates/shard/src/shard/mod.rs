@@ -32,6 +32,7 @@ use crate::writer::lease_watch::LeaseWatch;
 use crate::writer::lines::Lines;
 use crate::writer::move_budgets::MoveBudgets;
 use crate::writer::payers::{Bill, Payers};
+use crate::writer::rooms::Rooms;
 use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
@@ -306,6 +307,7 @@ impl Shard {
             last_turns: Default::default(),
             borders: None,
             unmigrated: None,
+            rooms: None,
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
             table_changes: TableChanges::of(&self.state),
@@ -366,6 +368,7 @@ impl Shard {
             writer.end_all_rests(state);
             writer.borders = Borders::for_game(writer.borders.take(), state, schema);
             writer.unmigrated = Unmigrated::for_game(state, schema);
+            writer.rooms = Rooms::for_game(state, schema);
         }
     }
 

@@ -10,7 +10,7 @@ use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::row_metadata::Pointer;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Place, Position, RowId, Seq, ShardId, TableId, Timestamp};
+use zonedb_model::{Frontier, Holder, Place, Position, RowId, Seq, ShardId, TableId, Timestamp};
 
 impl State {
     /// The envelope in which a key's row metadata has left this shard, until that has been acknowledged.
@@ -31,10 +31,10 @@ impl State {
     /// The row to which an event with this place must be sent, or `None` if this shard can log it.
     /// A watcher reads only the shards that its query touches, so an event is logged where a row with the same place would be.
     pub fn addressee_of_event(&self, place: Place) -> Option<RowId> {
-        let row = match place {
-            Place::At(point) => RowId::of_zone(self.grid.shard_at(point)?),
-            Place::With(owner) => owner,
-            Place::Home => return None,
+        let row = match self.grid.holder(place)? {
+            Holder::Zone(zone) => RowId::of_zone(zone),
+            Holder::Owner(owner) => owner,
+            Holder::Home => return None,
         };
         self.route(row).filter(|_| !Bug::LogEventWhereEmitted.is_planted()).map(|_| row)
     }

@@ -110,7 +110,7 @@ impl Scene {
     pub fn is_completing(&self, entry: Entry) -> bool {
         let is_completing = match entry {
             Entry::Replied(..) | Entry::Failed(..) | Entry::Returned(..) => true,
-            Entry::Connect | Entry::Disconnect => true,
+            Entry::Connect | Entry::Disconnect | Entry::Evict => true,
             // A timer has no sender.
             Entry::Handler(_) => self.sender.is_none(),
             Entry::Call(_)

@@ -31,8 +31,8 @@ use zonedb_model::logic::{Edition, Host, Paging};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
-    Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp,
-    Value,
+    Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Location, Place, Row, RowId, ShardId, TableId,
+    Timestamp, Value,
 };
 
 pub struct Draft<'a> {
@@ -152,7 +152,7 @@ impl<'a> Draft<'a> {
         })
     }
 
-    fn name(&self, id: RowId) -> String {
+    pub(super) fn name(&self, id: RowId) -> String {
         if id.is_zone() {
             return "the zone".into();
         }
@@ -174,7 +174,7 @@ impl<'a> Draft<'a> {
     }
 
     fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
-        self.check_place(cells.place())?;
+        self.check_place(id.table(), cells.place())?;
         let cells = self.round_position(id, cells);
         let is_revised = self.backlog(id.table()).is_some();
         let cells = if is_revised { self.marked(id, cells)? } else { cells };
@@ -214,23 +214,22 @@ impl<'a> Draft<'a> {
     fn round_position(&self, id: RowId, mut cells: Cells) -> Cells {
         let round =
             if self.writer.edition < Edition::Release04 { Grid::round_within_zone } else { Grid::round };
-        if let Some(precision_mm) = self.schema.precision_mm(id.table())
-            && let Some(point) = cells.view().point()
-            && let rounded = round(&self.state.grid, point, precision_mm)
-            && rounded != point
-            && self.cells(id).is_none_or(|old| old.view().point() != Some(point))
-        {
+        let Some(precision_mm) = self.schema.precision_mm(id.table()) else { return cells };
+        let Some(point) = cells.view().point() else { return self.round_in_room(id, cells, precision_mm) };
+        let rounded = round(&self.state.grid, point, precision_mm);
+        if rounded != point && self.cells(id).is_none_or(|old| old.view().point() != Some(point)) {
             cells.set_point(rounded);
         }
         cells
     }
 
-    fn check_place(&self, place: Place) -> Result<(), String> {
+    fn check_place(&self, table: TableId, place: Place) -> Result<(), String> {
         match place {
             Place::At(point) if !self.state.grid.world().contains(point) => {
                 let ((x, y), (width, height)) = (point.metres(), self.state.grid.world().max.metres());
                 Err(format!("({x}, {y}) is outside the world, which is {width} by {height} metres"))
             }
+            Place::In(room, point) => self.schema.check_in_room(self.table(table)?, room, point),
             Place::With(owner) if self.table(owner.table())?.owner().is_some() => {
                 Err(format!("{} cannot own rows, because it can be owned itself", self.name(owner)))
             }
@@ -259,7 +258,8 @@ impl<'a> Draft<'a> {
         self.spend(args, replaced, "a handler's arguments")
     }
 
-    /// For a load: creates a row with a key that some world has minted. The load must move the counter past it.
+    /// For a load: creates a row with a key that some world has minted, or a room whose contents may be there already.
+    /// The load must move the counter past a minted key.
     pub fn insert_exported(&mut self, table: TableId, key: Key, cells: Cells) -> Result<(), String> {
         if key.0 >= Key::LOADED_LIMIT {
             return Err(format!("the key {key} is too large"));
@@ -517,14 +517,18 @@ impl Host for Draft<'_> {
         self.rows_of_owner(table, owner, paging)
     }
 
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
+    fn in_room(&self, table: TableId, room: RowId, paging: Paging) -> Vec<Row> {
+        self.rows_in_room(table, room, paging)
+    }
+
+    fn within(&self, table: TableId, centre: Location, radius_mm: i32, paging: Paging) -> Vec<Row> {
         self.rows_in_circle(table, Circle { centre, radius_mm }, paging)
     }
 
     fn nearby(
         &mut self,
         table: TableId,
-        centre: Point,
+        centre: Location,
         radius_mm: i32,
         limit: usize,
     ) -> Result<Vec<Row>, String> {
@@ -542,15 +546,16 @@ impl Host for Draft<'_> {
                 f64::from(reach_mm) / 1000.0
             ));
         }
-        let circle = (table, centre, radius_mm);
-        let copies = borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches);
+        let circle = (table, centre.point, radius_mm);
+        let copies = match centre.room {
+            Some(_) => Vec::new(),
+            None => borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches),
+        };
         let mut rows = self.rows_in_circle(table, Circle { centre, radius_mm }, Paging::ALL);
         rows.extend(self.withheld_in_circle(table, Circle { centre, radius_mm }));
         rows.extend(copies.into_iter().filter(|copy| !self.effects.writes.contains_key(&copy.id)));
         rows.sort_by_cached_key(|row| {
-            let distance =
-                if let Place::At(at) = row.cells.place() { at.distance_squared(centre) } else { 0 };
-            (distance, row.id)
+            (row.cells.place().location().map_or(0, |at| at.point.distance_squared(centre.point)), row.id)
         });
         rows.truncate(limit);
         Ok(rows)
@@ -633,6 +638,7 @@ impl Host for Draft<'_> {
             ));
         }
         self.check_chosen(id)?;
+        self.check_vacant(id)?;
         if let Some(deleted) = self.state.rows.get(&id) {
             // The net change is an update, and an update never takes a column away.
             let lacking = deleted.view().columns() & !cells.view().columns();
@@ -689,7 +695,7 @@ impl Host for Draft<'_> {
 
     fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
         self.check_addressee(event)?;
-        self.check_place(cells.place())?;
+        self.check_place(event, cells.place())?;
         let index = self.effects.events.len();
         if index + self.events_sent >= EVENTS_PER_TRANSACTION {
             return Err(self.over_limit("emit", EVENTS_PER_TRANSACTION, "events"));

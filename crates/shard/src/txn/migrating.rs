@@ -68,7 +68,7 @@ impl Transaction<'_> {
     /// Fails if the plan changes or deletes rows that are behind, and lists those in `to_migrate`.
     ///
     /// A row whose migration fails may be deleted. It may not be replaced, since that update would look like its migration.
-    #[inline]
+    #[inline(always)]
     pub(super) fn check_migrated(&mut self, plan: &Plan) -> Result<(), (Obstacle, &'static str)> {
         let Some(unmigrated) = self.writer.unmigrated.as_ref().filter(|it| it.has_rows()) else {
             return Ok(());

@@ -23,6 +23,7 @@ mod overlay;
 pub mod plan;
 mod pruning;
 mod revisions;
+mod rooms;
 mod run;
 mod searching;
 mod sending;

@@ -6,6 +6,7 @@
 use crate::state::State;
 use crate::state::sort_key::SortKey;
 use crate::writer::index::{Index, owner_and_table, square_of};
+use crate::writer::rooms::{RoomSquare, room_and_table, room_square_of};
 use std::collections::BTreeMap;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::Field;
@@ -24,6 +25,8 @@ pub struct WrittenRows {
     by_owner: Option<Index<(RowId, TableId)>>,
     by_square: BTreeMap<TableId, Index<(i32, i32)>>,
     by_column: BTreeMap<(TableId, ColumnId), (Field, Index<SortKey>)>,
+    by_room: Option<Index<(RowId, TableId)>>,
+    by_room_square: Option<Index<RoomSquare>>,
 }
 
 /// Names a search whose index has its rows in the order of their ids.
@@ -31,6 +34,7 @@ pub struct WrittenRows {
 pub enum Listing {
     Table(TableId),
     Owner(RowId, TableId),
+    Room(RowId, TableId),
     Column(TableId, ColumnId, SortKey),
 }
 
@@ -57,6 +61,15 @@ impl WrittenRows {
         self.by_square.entry(table).or_insert_with(build)
     }
 
+    pub fn by_room(&mut self, writes: &Writes) -> &Index<(RowId, TableId)> {
+        self.by_room.get_or_insert_with(|| Index::build(living(writes, None), room_and_table))
+    }
+
+    pub fn by_room_square(&mut self, state: &State, writes: &Writes) -> &Index<RoomSquare> {
+        let build = || Index::build(living(writes, None), |id, cells| room_square_of(state, id, cells));
+        self.by_room_square.get_or_insert_with(build)
+    }
+
     pub fn by_column(&mut self, writes: &Writes, table: TableId, field: &Field) -> &Index<SortKey> {
         let key = |_, cells: &Cells| Some(SortKey::of(&field.read(cells)));
         let build = || (field.clone(), Index::build(living(writes, Some(table)), key));
@@ -75,6 +88,14 @@ impl WrittenRows {
         }
         if let Some(index) = self.by_square.get_mut(&id.table()) {
             let key = |cells| square_of(state, cells);
+            index.update(id, old.and_then(key), new.and_then(key));
+        }
+        if let Some(index) = &mut self.by_room {
+            let key = |cells| room_and_table(id, cells);
+            index.update(id, old.and_then(key), new.and_then(key));
+        }
+        if let Some(index) = &mut self.by_room_square {
+            let key = |cells| room_square_of(state, id, cells);
             index.update(id, old.and_then(key), new.and_then(key));
         }
         for (_, (field, index)) in self.by_column.iter_mut().filter(|((table, _), _)| *table == id.table()) {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use zonedb_format::leg::{Leg, Waiting};
 use zonedb_format::shard::mail::{DeferredTask, Envelope, Origin};
 use zonedb_format::shard::parked::weight;
-use zonedb_model::{CallId, Cells, Place, Row, RowId, Seq, ShardId, TableId};
+use zonedb_model::{CallId, Cells, Holder, Row, RowId, Seq, ShardId, TableId};
 
 #[derive(Default)]
 pub struct Plan {
@@ -159,10 +159,10 @@ impl Transaction<'_> {
 
     pub fn destination(&self, effects: &Effects, id: RowId, cells: &Cells) -> ShardId {
         let grid = self.state.grid;
-        match cells.place() {
-            Place::At(point) => grid.shard_at(point).expect("the draft checked the point"),
-            Place::Home => self.state.home(id.key()),
-            Place::With(owner) => match effects.writes.get(&owner) {
+        match grid.holder(cells.place()).expect("the draft checked the point") {
+            Holder::Zone(zone) => zone,
+            Holder::Home => self.state.home(id.key()),
+            Holder::Owner(owner) => match effects.writes.get(&owner) {
                 Some(Some(cells)) => self.destination(effects, owner, cells),
                 Some(None) => grid.home(owner.key()),
                 None => self.state.first_hop(owner, self.wall),

@@ -6,7 +6,7 @@ use crate::txn::overlay::{Listing, WrittenRows};
 use std::ops::RangeInclusive;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::Field;
-use zonedb_model::{Cells, Place, Point, Rect, Row, RowId, TableId};
+use zonedb_model::{Cells, Location, Point, Rect, Row, RowId, TableId};
 
 impl Draft<'_> {
     /// Merges the `stored` rows that an index has named, in order, with those that `written` names.
@@ -52,6 +52,15 @@ impl Draft<'_> {
         })
     }
 
+    pub(super) fn rows_in_room(&self, table: TableId, room: RowId, paging: Paging) -> Vec<Row> {
+        let Some(rooms) = &self.writer.rooms else { return Vec::new() };
+        let (writes, mut stretches, key) = (&self.effects.writes, self.stretches.borrow_mut(), (room, table));
+        let from = |paging| rooms.contents.in_order(key..=key, paging);
+        self.merge(stretches.unwritten(Listing::Room(room, table), writes, paging, from), paging, |written| {
+            self.page(written.by_room(writes).in_order(key..=key, paging), paging)
+        })
+    }
+
     pub(super) fn rows_in_range(
         &self,
         table: TableId,
@@ -75,9 +84,11 @@ impl Draft<'_> {
 
     pub(super) fn rows_in_circle(&self, table: TableId, circle: Circle, paging: Paging) -> Vec<Row> {
         self.merge(self.stored_in_circle(table, circle), paging, |written| {
-            let near = written
-                .by_square(self.state, &self.effects.writes, table)
-                .around(self.state, circle.bounds());
+            let (state, writes, bounds) = (self.state, &self.effects.writes, circle.bounds());
+            let near = match circle.centre.room {
+                Some(room) => written.by_room_square(state, writes).around(state, (room, table), bounds),
+                None => written.by_square(state, writes, table).around(state, bounds),
+            };
             self.page(near.into_iter().filter(|id| self.cells(*id).is_some_and(|it| circle.has(it))), paging)
         })
     }
@@ -92,28 +103,35 @@ impl Draft<'_> {
 
     /// The stored rows in a circle that the run has not written, in order.
     fn stored_in_circle(&self, table: TableId, circle: Circle) -> impl Iterator<Item = RowId> {
-        let near = self.writer.indexes.around(self.state, table, circle.bounds()).into_iter();
-        near.filter(move |id| circle.has(&self.state.rows[id]) && !self.effects.writes.contains_key(id))
+        let near = match (circle.centre.room, &self.writer.rooms) {
+            (None, _) => self.writer.indexes.around(self.state, table, circle.bounds()),
+            (Some(room), Some(rooms)) => rooms.squares.around(self.state, (room, table), circle.bounds()),
+            (Some(_), None) => Vec::new(),
+        };
+        near.into_iter()
+            .filter(move |id| circle.has(&self.state.rows[id]) && !self.effects.writes.contains_key(id))
     }
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Circle {
-    pub centre: Point,
+    pub centre: Location,
     pub radius_mm: i32,
 }
 
 impl Circle {
     fn bounds(self) -> Rect {
-        let Self { centre, radius_mm } = self;
+        let Self { centre: Location { point: centre, .. }, radius_mm } = self;
         let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
         Rect { min: corner(radius_mm.saturating_neg()), max: corner(radius_mm) }
     }
 
     fn has(self, cells: &Cells) -> bool {
-        let (Place::At(point), Ok(radius)) = (cells.place(), u64::try_from(self.radius_mm)) else {
-            return false;
+        let point = match self.centre.room {
+            None => cells.view().point(),
+            room => cells.place().location().filter(|at| at.room == room).map(|at| at.point),
         };
-        point.distance_squared(self.centre) <= radius * radius
+        let (Some(point), Ok(radius)) = (point, u64::try_from(self.radius_mm)) else { return false };
+        point.distance_squared(self.centre.point) <= radius * radius
     }
 }

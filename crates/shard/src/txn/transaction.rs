@@ -106,6 +106,9 @@ impl<'a> Transaction<'a> {
         if let Some(unmigrated) = &mut self.writer.unmigrated {
             unmigrated.observe(id, new.as_ref());
         }
+        if let Some(rooms) = &mut self.writer.rooms {
+            rooms.observe(self.state, &mut self.writer.waits, id, [old.as_ref(), new.as_ref()]);
+        }
         self.writer.tail.keep(Undo::Row(id, old.clone()));
         old
     }

@@ -154,6 +154,7 @@ fn recount(totals: &mut FastMap<RowId, usize>, owner: RowId, removed: usize, add
     *total = *total + added - removed;
     if *total == 0 {
         totals.remove(&owner);
+        zonedb_model::shrink_if_sparse(totals);
     }
 }
 
@@ -161,7 +162,7 @@ pub fn square_of(state: &State, cells: &Cells) -> Option<(i32, i32)> {
     if let Place::At(point) = cells.place() { Some(square(state, point)) } else { None }
 }
 
-fn square(state: &State, point: Point) -> (i32, i32) {
+pub fn square(state: &State, point: Point) -> (i32, i32) {
     let side = (state.grid.zone_mm / SQUARES_PER_SIDE).max(1);
     (point.y / side, point.x / side)
 }
@@ -190,7 +191,12 @@ impl<K: Ord> Index<K> {
         Self(rows.filter_map(|(id, cells)| Some((key(id, cells)?, id))).collect())
     }
 
-    fn range(&self, min: K, max: K) -> impl Iterator<Item = RowId> {
+    /// The entries from this one on.
+    pub fn from(&self, key: K, id: RowId) -> impl Iterator<Item = &(K, RowId)> {
+        self.0.range((key, id)..)
+    }
+
+    pub fn range(&self, min: K, max: K) -> impl Iterator<Item = RowId> {
         self.0.range((min, RowId::default())..).take_while(move |(key, _)| *key <= max).map(|(_, id)| *id)
     }
 

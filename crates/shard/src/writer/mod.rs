@@ -15,6 +15,7 @@ pub mod lines;
 pub mod move_budgets;
 pub mod payers;
 pub mod quotas;
+pub mod rooms;
 pub mod stays;
 pub mod table_changes;
 pub mod tail;
@@ -63,7 +64,7 @@ pub struct Writer {
     pub timers_go_first: bool,
     /// The same, for the game's ticks.
     pub ticks_go_first: bool,
-    /// The version of the game that `borders`, `unmigrated` and the schedule of ticks were made for.
+    /// The version of the game that `borders`, `unmigrated`, `rooms` and the schedule of ticks were made for.
     pub followed_game: u64,
     pub edition: Edition,
     /// See [`zonedb_model::logic::Logic::is_paused`].
@@ -72,6 +73,7 @@ pub struct Writer {
     pub last_turns: last_turns::LastTurns,
     pub borders: Option<Box<Borders>>,
     pub unmigrated: Option<Box<Unmigrated>>,
+    pub rooms: Option<Box<rooms::Rooms>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
     pub table_changes: TableChanges,
@@ -106,6 +108,7 @@ impl Writer {
     pub fn end_short_rests(&mut self, state: &State) {
         self.detours.end_rests();
         self.agenda.end_short_rests(state);
+        self.rooms.iter_mut().for_each(|rooms| rooms.end_short_rests());
     }
 
     /// Has every step that waits tried again at once.

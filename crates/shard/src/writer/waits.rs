@@ -23,6 +23,7 @@ pub enum Step {
     Disconnect(RowId),
     Timer(RowId, String),
     Message(RowId, RowMessageId),
+    Evict(RowId),
 }
 
 /// How a step rests until its next try.
@@ -77,7 +78,7 @@ impl Step {
     }
 
     pub fn row(&self) -> RowId {
-        let (Self::Disconnect(row) | Self::Timer(row, _) | Self::Message(row, _)) = self;
+        let (Self::Disconnect(row) | Self::Timer(row, _) | Self::Message(row, _) | Self::Evict(row)) = self;
         *row
     }
 }

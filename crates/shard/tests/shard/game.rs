@@ -121,7 +121,7 @@ impl Logic for Game {
                 }
             }
             Entry::Call("raze") => {
-                let centre = first.as_point().unwrap_or_default();
+                let centre = first.as_point().unwrap_or_default().into();
                 for row in [PLAYER, ITEM].map(|table| host.within(table, centre, 1, Paging::ALL)).concat() {
                     host.delete(row.id)?;
                 }
@@ -149,7 +149,7 @@ impl Logic for Game {
             Entry::Call("near") => {
                 return Ok(keys(host.within(
                     PLAYER,
-                    first.as_point().unwrap_or(Point::default()),
+                    first.as_point().unwrap_or(Point::default()).into(),
                     second as i32,
                     Paging::ALL,
                 )));

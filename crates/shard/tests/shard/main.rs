@@ -24,6 +24,8 @@ mod pursuit;
 mod ranges;
 mod reconciliation;
 mod registry;
+mod room_memory;
+mod rooms;
 mod row_transfers;
 mod shortfalls;
 mod sizes;

@@ -168,6 +168,7 @@ fn check_places(mut world: World) -> Result<(), TestCaseError> {
         let belongs = match cells.place() {
             Place::At(point) => GRID.shard_at(point).unwrap(),
             Place::With(owner) => world.holder(owner).unwrap_or(GRID.home(owner.key())),
+            Place::In(room, _) => GRID.home(room.key()),
             Place::Home => GRID.home(id.key()),
         };
         prop_assert_eq!((shard, world.holder(id)), (belongs, Some(belongs)));

@@ -192,13 +192,13 @@ impl Mirror {
             (Some(Place::Home), _) => {
                 self.listed.iter_mut().for_each(|listed| _ = listed.remove(&(table, id)))
             }
-            (None, _) => {}
+            (Some(Place::In(..)) | None, _) => {}
         }
         match to {
             Some(Place::At(point)) => buckets.insert(Placed { id, point, since }, note_slot),
             Some(Place::With(owner)) => _ = self.owned.insert((owner, table, id)),
             Some(Place::Home) => self.listed.iter_mut().for_each(|listed| _ = listed.insert((table, id))),
-            None => {}
+            Some(Place::In(..)) | None => {}
         }
     }
 }

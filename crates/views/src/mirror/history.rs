@@ -131,7 +131,7 @@ impl Spot {
         match cells.map(Cells::place) {
             Some(Place::At(point)) => Self(u64::from(point.x as u32) | u64::from(point.y as u32) << 32),
             Some(Place::With(owner)) => Self::with(owner),
-            Some(Place::Home) | None => Self::NOWHERE,
+            Some(Place::Home | Place::In(..)) | None => Self::NOWHERE,
         }
     }
 

@@ -85,6 +85,7 @@ impl Extent {
             Place::At(_) => Some(Self::Positioned),
             Place::With(owner) => Some(Self::OwnedBy(owner)),
             Place::Home => Some(Self::Unplaced),
+            Place::In(..) => None,
         }
     }
 }

@@ -119,6 +119,8 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
         }
         Cause::Connect(row) => json!({ "kind": "connect", "row": row_id(schema, *row) }),
         Cause::Disconnect(row) => json!({ "kind": "disconnect", "row": row_id(schema, *row) }),
+        Cause::Evict(row) => json!({ "kind": "evict", "row": row_id(schema, *row) }),
+        Cause::Stranded => json!({ "kind": "stranded" }),
         Cause::Cascade { owner } => json!({ "kind": "cascade", "owner": row_id(schema, *owner) }),
         Cause::ZoneStart { name } => json!({ "kind": "zone_start", "name": name }),
         Cause::Tick(run) => {

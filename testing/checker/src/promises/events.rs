@@ -24,6 +24,7 @@ pub fn s8_events(transaction: &Transaction, verdict: &mut Verdict) {
                     || grid.home(owner.key()) == timeline.shard
                         && !super::logs::lives_elsewhere(transaction, owner)
             }
+            Place::In(room, _) => grid.home(room.key()) == timeline.shard,
             Place::Home => false,
         };
         if !is_here {

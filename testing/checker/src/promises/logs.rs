@@ -286,6 +286,9 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
         Some(Place::At(point)) if transaction.history.setting.grid.shard_at(point) != Some(shard) => {
             Err((id, "a row was put in a shard other than that of its position"))
         }
+        Some(Place::In(room, _)) if transaction.history.setting.home(room) != shard => {
+            Err((id, "a row was put in a shard other than that of its room"))
+        }
         _ => Ok(()),
     }
 }

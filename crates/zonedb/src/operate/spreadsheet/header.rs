@@ -110,7 +110,9 @@ fn parts(kind: &Type) -> Vec<Target> {
     let point = || vec![bare("x", Type::Float), bare("y", Type::Float)];
     match kind {
         Type::Point => point(),
-        Type::Place { .. } => [point(), vec![bare("table", Type::Text), bare("key", Type::Key)]].concat(),
+        Type::Place { .. } => {
+            [point(), vec![bare("table", Type::Text), bare("key", Type::Key), bare("in", Type::Key)]].concat()
+        }
         Type::Struct(declared) => declared.fields.iter().map(of_field).collect(),
         _ => Vec::new(),
     }

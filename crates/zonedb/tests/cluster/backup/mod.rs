@@ -12,6 +12,7 @@ mod mishaps;
 mod moving;
 mod operating;
 mod relatives;
+mod rooms;
 mod undoing;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};

@@ -1,0 +1,102 @@
+//! What a game may declare about its rooms, and how a publish may change that.
+
+use zonedb_model::rooms::{Contents, Rooms};
+use zonedb_model::schema::{Schema, Type};
+use zonedb_model::{ColumnId, Point, TableId};
+
+/// Records a table's `onEvict` hook, once the table has been read.
+pub(crate) fn add_hook(rooms: &mut Rooms, table: TableId) -> Result<(), String> {
+    match rooms.contents.iter_mut().find(|contents| contents.table == table) {
+        Some(Contents { has_evict_hook: true, .. }) => Err("a table has at most one onEvict".into()),
+        Some(contents) => {
+            contents.has_evict_hook = true;
+            Ok(())
+        }
+        None => Err("it would never run, because its table's position has no .orIn()".into()),
+    }
+}
+
+/// Refuses whatever a shard could not keep whole, and whatever would delete a player by mistake.
+pub(crate) fn check(schema: &Schema) -> Result<(), String> {
+    let Some(rooms) = schema.rooms() else { return Ok(()) };
+    let table = |id: TableId| &schema.tables[usize::from(id.0)];
+    let refuse = |id: TableId, why: &str| Err(format!("`{}`: {why}", table(id).name));
+    for &(id, Point { x, y }) in &rooms.sizes {
+        if table(id).column(ColumnId::PLACE).is_some() || table(id).is_event() || schema.is_shared(id) {
+            return refuse(
+                id,
+                "a room never moves, so it has no t.position() or t.owner(): use t.point() or t.key()",
+            );
+        }
+        if ![x, y].iter().all(|side| (1..=Point::LIMIT_MM).contains(side)) {
+            return refuse(
+                id,
+                "a room needs a width and a height in metres, as in room({ ... }).size(200, 200)",
+            );
+        }
+    }
+    for &Contents { table: id, ref rooms, has_evict_hook } in &rooms.contents {
+        let name = &table(id).name;
+        if !table(id)
+            .column(ColumnId::PLACE)
+            .is_some_and(|it| matches!(it.kind, Type::Place { position: true, .. }))
+        {
+            return refuse(id, "only a t.position() or t.positionOrOwner() can have an .orIn()");
+        }
+        if rooms.is_empty() || !rooms.iter().all(|room| schema.is_room(*room)) {
+            return refuse(id, ".orIn() takes one or more tables that room(...) has declared");
+        }
+        if has_evict_hook && table(id).is_event() {
+            return refuse(id, "an event is never stored, so it has no onEvict");
+        }
+        let is_for_players = schema.presence == Some(id)
+            || schema.calls.iter().any(|call| call.table == id && call.key.is_none());
+        if is_for_players && !has_evict_hook {
+            return refuse(
+                id,
+                &format!(
+                    "its rows are players, who would be deleted along with a room: export an \
+                     onEvict({name}, (ctx) => ...) that moves the row out, or deletes it"
+                ),
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Every stored place must stay valid, so rooms may only grow, and a table may only be allowed into more of them.
+pub(crate) fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
+    let name = |id: TableId| new.table(id).filter(|_| !new.is_dropped(id)).map(|table| &table.name);
+    for contents in old.rooms().into_iter().flat_map(|rooms| &rooms.contents) {
+        let Some(table) = name(contents.table) else { continue };
+        for &room in &contents.rooms {
+            let (was, room_name) = (old.room_bounds(room), &old.tables[usize::from(room.0)].name);
+            let is = new.room_bounds(room).filter(|_| new.rooms_for(contents.table).contains(&room));
+            let Some((was, is)) = was.zip(is) else {
+                return Err(format!(
+                    "a `{table}` may still be in a `{room_name}`: keep that room, and keep it in the .orIn()"
+                ));
+            };
+            if was.within(is) != was {
+                let (width, height) = was.max.metres();
+                return Err(format!(
+                    "a `{room_name}` cannot shrink, since a `{table}` may be anywhere in it: keep its size at \
+                     {width} by {height} metres or more"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Queries and clients know nothing of rooms yet, so no world may have any. `journal/rooms.md` lists what they lack.
+pub(crate) fn check_released(schema: &Schema) -> Result<(), String> {
+    match schema.rooms().and_then(|rooms| schema.table(rooms.sizes.first()?.0)) {
+        Some(room) => Err(format!(
+            "`{}`: this release cannot run a game with rooms, because queries and clients do not show what is in \
+             them yet: declare it with table(...), and remove each .orIn()",
+            room.name
+        )),
+        None => Ok(()),
+    }
+}
