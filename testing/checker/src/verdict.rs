@@ -21,6 +21,7 @@ pub enum Promise {
     A1, A2, A3, A5,
     D1, D2, D3,
     M1,
+    W1, W2,
     ST1,
 }
 

@@ -5,6 +5,7 @@
 
 use crate::hoarding::HoardTally;
 use crate::network::node_id;
+use crate::rooms::RoomTally;
 use crate::scenario::Scenario;
 use crate::sharing::PriceTally;
 use crate::sim::Sim;
@@ -35,6 +36,7 @@ pub struct Auditor {
     pub ticks: TickTally,
     pub hoards: HoardTally,
     pub prices: PriceTally,
+    pub rooms: RoomTally,
     shared_shard: ShardId,
 }
 
@@ -60,6 +62,7 @@ impl Auditor {
             ticks: TickTally::default(),
             hoards: HoardTally::default(),
             prices: PriceTally::default(),
+            rooms: RoomTally::default(),
             shared_shard: scenario.grid.shared_shard(),
         }
     }
@@ -132,6 +135,7 @@ impl Auditor {
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
             self.ticks.record(shard, &story);
             self.hoards.record(&story);
+            self.rooms.record(shard, &txn, &story);
             self.prices.record(shard, self.shared_shard, &txn, &story);
             self.under_way +=
                 story.sent.len() as i64 - i64::from(matches!(story.cause, Cause::Message { .. }));

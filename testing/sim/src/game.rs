@@ -31,6 +31,8 @@ pub enum Edition {
     Admitting,
     /// The extended game with `migrating.ts`, whose tables change at each publish.
     Migrating,
+    /// The extended game with `rooms.ts`.
+    Rooms,
 }
 
 const HOOKS: &str = "
@@ -74,6 +76,11 @@ impl Edition {
             LazyLock::new(|| crate::migrating::compile_sequence(&extended()));
         if self == Self::Migrating {
             return &MIGRATING[(version as usize).clamp(1, MIGRATING.len()) - 1];
+        }
+        static ROOMS: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&extended()).map(crate::rooms::compile));
+        if self == Self::Rooms {
+            return &ROOMS[usize::from(version.is_multiple_of(2))];
         }
         if self == Self::Sharing {
             return &SHARING[usize::from(version.is_multiple_of(2))];

@@ -46,6 +46,7 @@ mod report;
 mod rest;
 mod restore;
 mod revisions;
+mod rooms;
 mod salvage;
 mod scenario;
 mod servers;

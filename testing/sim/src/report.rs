@@ -113,7 +113,7 @@ fn judge(sim: &mut Sim) -> Report {
     let setting = Setting {
         games: versions.map(|version| (version, scenario.edition.game(version).clone())).collect(),
         clock_error: scenario.clock_error,
-        carried_rows: (scenario.edition == Edition::Hoarding)
+        carried_rows: matches!(scenario.edition, Edition::Hoarding | Edition::Rooms)
             .then_some(scenario.limits.shard.carried_bytes / 512),
         outages: std::mem::take(&mut sim.outages.record),
         patience: scenario.is_timed.then_some(PATIENCE),

@@ -170,6 +170,7 @@ impl Sim {
         self.ticks_have_finished()?;
         self.hoards_are_whole()?;
         self.rows_are_migrated()?;
+        self.auditor.rooms.check()?;
         if matches!(self.phase, Phase::Healed { since } if !self.backup_has_passed(since)) {
             return Err("the backup has no moment since the faults ended".into());
         }

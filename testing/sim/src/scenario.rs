@@ -87,6 +87,8 @@ pub enum Focus {
     Disks,
     /// A few clients fill a gateway, and the nodes often say that they are full, so newcomers queue. No seed draws this.
     Logins,
+    /// Players enter rooms that are made and deleted all the time, and the world is backed up and restored. No seed draws this.
+    Rooms,
 }
 
 #[derive(Clone, Debug)]
@@ -187,6 +189,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Migrations) => Edition::Migrating,
+            Some(Focus::Rooms) => Edition::Rooms,
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Clocks) if dice.chance(0.4) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
@@ -280,7 +283,7 @@ impl Scenario {
             ambushes: 0.0,
             ambushes_commits: false,
             is_unattended: false,
-            has_backup: matches!(focus, Some(Focus::Backup | Focus::Migrations)),
+            has_backup: matches!(focus, Some(Focus::Backup | Focus::Migrations | Focus::Rooms)),
             episode: None,
         };
         match dice.roll(0..100) {
@@ -366,6 +369,9 @@ impl Scenario {
                     limits.carried_bytes = 0;
                 }
             }
+            // The players' items and the rats' tails then follow their owners in steps.
+            Focus::Rooms if dice.chance(0.25) => self.limits.shard.carried_bytes = 0,
+            Focus::Rooms => {}
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Clocks => return self.into_clock_faults(dice),
             Focus::SlowHosts => return SlowHosts::scenario(self),

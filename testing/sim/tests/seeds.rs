@@ -199,6 +199,26 @@ fn ticks_and_searches_over_borders_pass() {
 }
 
 #[test]
+fn rooms_that_are_made_and_deleted_under_their_players_pass() {
+    let summary = all_pass_with(Some(Focus::Rooms), &Vec::from_iter(1..=60));
+    for path in [
+        "shard: a row is evicted",
+        "shard: the contents of a deleted room are deleted",
+        "shard: a room is still being emptied",
+        "shard: a writer takes up the emptying of a room",
+    ] {
+        assert!(summary.rare[path].0 > 0, "{summary}");
+    }
+}
+
+#[test]
+fn rows_that_stay_in_a_deleted_room_or_are_taken_out_of_a_living_one_are_found() {
+    is_found_with(Some(Focus::Rooms), Bug::IgnoreLateArrivalsInRooms, &["is stranded"]);
+    is_found_with(Some(Focus::Rooms), Bug::EmptyLivingRooms, &["W1"]);
+    is_found_with(Some(Focus::Rooms), Bug::ReuseRoomWithContents, &["W2"]);
+}
+
+#[test]
 fn owners_that_move_and_are_deleted_in_steps_pass() {
     let summary = all_pass_with(Some(Focus::Owners), &Vec::from_iter(1..=60));
     for path in [

@@ -10,6 +10,7 @@
 //! | `borders` | what transactions saw of their neighbours | T3 |
 //! | `shared` | the versions of the shared tables that were made and used | D1 to D3 |
 //! | `migrations` | the marks of the rows that were changed | M1 |
+//! | `rooms` | the rooms that were made, and the rows that were taken out of missing ones | W1, W2 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
 //! | `exchanges` | requests, replies and ordered messages | C11, C12 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
@@ -39,6 +40,7 @@ mod post;
 mod progress;
 mod query_bindings;
 mod results;
+mod rooms;
 mod shared;
 mod streams;
 mod ticks;
@@ -90,6 +92,7 @@ impl History {
         post::open_ledger(self, timeline, game.as_ref(), &mut verdict);
         let mut timer_events = Vec::new();
         let mut tick_runs = ticks::Runs::default();
+        let contents = rooms::Contents::of(timeline);
         for (position, txn, story) in transactions(&timeline.log) {
             let transaction =
                 Transaction { history: self, timeline, game: game.as_ref(), position, txn, story };
@@ -104,6 +107,8 @@ impl History {
             ticks::t2_start_hooks(&transaction, &mut tick_runs, &mut verdict);
             borders::t3_borders(&transaction, &mut verdict);
             migrations::m1_migrated_once(&transaction, &mut verdict);
+            rooms::w1_only_stranded_rows_go(&transaction, &mut verdict);
+            rooms::w2_new_rooms_are_empty(&transaction, &contents, &mut verdict);
             verdict.counts.transactions += 1;
         }
         shared::d1_whole_versions(self, timeline, &mut verdict);

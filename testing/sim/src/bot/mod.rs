@@ -7,6 +7,7 @@ use crate::agenda::Event;
 use crate::clients::Client;
 use crate::dice::{Dice, millis};
 use crate::game::Edition::{self, Evolving, Extended, Guarded};
+use crate::rooms;
 use crate::scenario::Scenario;
 use crate::sharing;
 use crate::sim::{Phase, Sim};
@@ -35,7 +36,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating);
+                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating | Edition::Rooms);
                 let edition = if is_extended { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*
@@ -192,7 +193,8 @@ impl Bot {
             }
             let named = evolving::call(deed, core, scenario, dice);
             let (name, args, expected) = named.unwrap_or_else(|| {
-                let call = sharing::call(scenario, dice).filter(|_| deed != Deed::Respawn);
+                let call = sharing::call(scenario, dice).or_else(|| rooms::call(scenario, dice));
+                let call = call.filter(|_| deed != Deed::Respawn);
                 let call = call.or_else(|| self.call(deed, core, around, dice));
                 let call = call.or_else(|| self.call(Deed::Move, core, around, dice));
                 let (name, args) = call.expect("it can always move");
