@@ -38,6 +38,11 @@ The price is the room that was there: twice the processor time, and 3.5 times th
 
 The beat takes off a fifth, for 1.2 ms. Writing less often within a turn gained nothing here, because the links' pacing was already the limit. It is kept for full gateways, whose turns have several slices.
 
+## Patience with brisk zones
+
+A busy zone passes any stamp within milliseconds, so nearly all its closings were overtaken on their way. A zone that makes 100 transactions a second now gets a fifth of the tick to pass a stamp by itself.
+In the replays, that took the requests of 4,000 players from 649 a second to 2, and those of 900 action players from 146 to under 1. A quiet zone is still asked at once: there, a closing takes most of a tick, and any delay would cost its stream a turn.
+
 ## A wrong guess
 
 We first shortened every stream's rest between closings with the tick. In a quiet world one guest with 64 zones could then have made 9,000 commits a second, and the test of [that bug](bugs/x-closings-without-quota.md) failed. Only streams of few zones now rest less.

@@ -17,9 +17,17 @@ const CROWDED: Range<f64> = 0.4..0.7;
 const MEMORY: Duration = Duration::from_millis(250);
 const BEATS_A_TICK: u32 = 32;
 const BEAT_MAX: Duration = Duration::from_millis(2);
-const CLOSINGS_A_TICK: u32 = 3;
 /// A stream's rest between closings is cut to a tick if it is no longer than this, as for a view of up to four zones.
 const USUAL_REST: Duration = Duration::from_millis(12);
+
+/// How eagerly zones are asked to close their time. Each request may cost a zone a commit.
+#[derive(Clone, Copy, Default)]
+pub struct ClosingPace {
+    /// The least time between two requests to a zone.
+    pub gap: Duration,
+    /// The time that a brisk zone gets to pass a stamp by itself.
+    pub patience: Duration,
+}
 
 /// One thread's tick.
 pub struct Tick {
@@ -59,9 +67,9 @@ impl Tick {
         BEAT_MAX.min(self.length / BEATS_A_TICK)
     }
 
-    /// The least time between two requests that a zone close its time. Each may cost the zone a commit.
-    pub fn between_closings(&self) -> Duration {
-        self.length / CLOSINGS_A_TICK
+    /// Twice the patience must leave time for a commit before a stream's next turn.
+    pub fn closing_pace(&self) -> ClosingPace {
+        ClosingPace { gap: self.length / 3, patience: self.length / 5 }
     }
 
     /// How long a stream asks for no more closings, once it has wanted so many zones closed.

@@ -2,12 +2,17 @@
 //!
 //! All the streams of a thread share one request at a time, for the latest stamp that any of them wants. A zone is
 //! *late* while its mirror lacks a stamp that was wanted a second ago, whether its writer or its feed is at fault.
+//!
+//! A *brisk* zone commits so often that it soon passes any stamp by itself. It is asked only if it has failed to.
 
+use crate::tick::ClosingPace;
 use std::time::Duration;
-use zonedb_model::{Moment, Stamp};
+use zonedb_model::{Moment, Position, Stamp};
 
 /// A stream that has waited this long for a shard says so (ST1).
 pub const STALLED_AFTER: Duration = Duration::from_millis(1000);
+/// A zone is brisk if it has made this many transactions between two upkeeps, besides the closings asked for here.
+const BRISK_TRANSACTIONS: u64 = 5;
 
 /// Each method takes `head`, the stamp that the zone's mirror has reached.
 #[derive(Default)]
@@ -16,8 +21,11 @@ pub struct Closer {
     /// The stamp of the last request, and when it was made.
     asked: Option<(Stamp, Moment)>,
     reply: Reply,
-    /// It will be given its turn to ask.
-    is_queued: bool,
+    /// If it will be given its turn to ask: the stamp that was wanted when that was arranged.
+    queued_for: Option<Stamp>,
+    /// The mirror's position at the last upkeep, plus the requests since then.
+    expected: Position,
+    is_brisk: bool,
     /// A stamp that the mirror lacks, and since when that has been wanted.
     timed: Option<(Stamp, Moment)>,
     overdue: Stamp,
@@ -32,10 +40,17 @@ enum Reply {
     Refused,
 }
 
+/// What to do in a zone's turn.
+pub enum Turn {
+    Ask(Stamp),
+    /// The zone has passed the stamp for which the turn was arranged, and gets until then for the later ones.
+    Wait(Moment),
+}
+
 impl Closer {
     /// Returns when to call `take_turn`, unless that is arranged already or there is nothing to ask for now.
-    /// Requests are at least `gap` apart.
-    pub fn want(&mut self, now: Moment, stamp: Stamp, head: Stamp, gap: Duration) -> Option<Moment> {
+    pub fn want(&mut self, now: Moment, stamp: Stamp, head: Stamp, pace: ClosingPace) -> Option<Moment> {
+        let gap = pace.gap;
         self.wanted = self.wanted.max(stamp);
         self.timed = self.timed.filter(|(timed, _)| head < *timed).or(Some((stamp, now)));
         let due = match (self.asked, &self.reply) {
@@ -44,23 +59,33 @@ impl Closer {
             (Some((asked, at)), Reply::Done) if head < asked => at + STALLED_AFTER,
             (asked, _) => asked.map_or(now, |(_, at)| at + gap),
         };
-        (due <= now + gap && !std::mem::replace(&mut self.is_queued, true)).then_some(due)
+        (due <= now + gap && self.queued_for.is_none()).then(|| {
+            self.queued_for = Some(self.wanted);
+            if self.is_brisk { due.max(now + pace.patience) } else { due }
+        })
     }
 
-    /// The stamp to ask for now, unless the zone has reached it by itself.
-    pub fn take_turn(&mut self, now: Moment, head: Stamp) -> Option<Stamp> {
-        (std::mem::take(&mut self.is_queued) && head < self.wanted).then(|| {
-            (self.asked, self.reply) = (Some((self.wanted, now)), Reply::Awaited);
-            self.wanted
-        })
+    /// `None` if the zone has reached all that is wanted by itself.
+    pub fn take_turn(&mut self, now: Moment, head: Stamp, pace: ClosingPace) -> Option<Turn> {
+        let queued_for = self.queued_for.take().filter(|_| head < self.wanted)?;
+        if self.is_brisk && head >= queued_for {
+            self.queued_for = Some(self.wanted);
+            return Some(Turn::Wait(now + pace.patience));
+        }
+        (self.asked, self.reply) = (Some((self.wanted, now)), Reply::Awaited);
+        self.expected = self.expected.next();
+        Some(Turn::Ask(self.wanted))
     }
 
     pub fn on_reply(&mut self, is_done: bool) {
         self.reply = if is_done { Reply::Done } else { Reply::Refused };
     }
 
-    /// Call every few tens of milliseconds.
-    pub fn upkeep(&mut self, now: Moment) {
+    /// Call every few tens of milliseconds, with the mirror's position.
+    pub fn upkeep(&mut self, now: Moment, position: Position) {
+        // The first position says nothing of the zone's pace.
+        let expected = std::mem::replace(&mut self.expected, position);
+        self.is_brisk = expected > Position(0) && position.0 >= expected.0 + BRISK_TRANSACTIONS;
         if let Some((stamp, _)) = self.timed.take_if(|(_, since)| now - *since >= STALLED_AFTER) {
             (self.overdue, self.timed) = (stamp, (stamp < self.wanted).then_some((self.wanted, now)));
         }
@@ -68,5 +93,36 @@ impl Closer {
 
     pub fn is_late(&self, head: Stamp) -> bool {
         head < self.overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACE: ClosingPace =
+        ClosingPace { gap: Duration::from_millis(24), patience: Duration::from_millis(14) };
+
+    fn after_upkeeps(transactions: u64) -> Closer {
+        let mut closer = Closer::default();
+        [100, 100 + transactions].into_iter().for_each(|at| closer.upkeep(Moment(0), Position(at)));
+        closer
+    }
+
+    #[test]
+    fn a_quiet_zone_is_asked_at_once() {
+        let mut closer = after_upkeeps(2);
+        assert_eq!(closer.want(Moment(0), Stamp(10), Stamp(5), PACE), Some(Moment(0)));
+        assert!(matches!(closer.take_turn(Moment(0), Stamp(5), PACE), Some(Turn::Ask(Stamp(10)))));
+    }
+
+    #[test]
+    fn a_brisk_zone_is_asked_only_once_it_has_failed_to_pass_a_stamp_by_itself() {
+        let mut closer = after_upkeeps(20);
+        assert_eq!(closer.want(Moment(0), Stamp(10), Stamp(5), PACE), Some(Moment(14_000)));
+        assert_eq!(closer.want(Moment(9_000), Stamp(20), Stamp(12), PACE), None);
+        let turn = closer.take_turn(Moment(14_000), Stamp(12), PACE);
+        assert!(matches!(turn, Some(Turn::Wait(Moment(28_000)))));
+        assert!(matches!(closer.take_turn(Moment(28_000), Stamp(12), PACE), Some(Turn::Ask(Stamp(20)))));
     }
 }

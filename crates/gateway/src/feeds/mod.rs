@@ -26,6 +26,8 @@ pub use waiters::Awaited;
 use crate::client_id::ClientId;
 use crate::context::Context;
 use crate::router::{Finished, Router};
+use crate::tick::ClosingPace;
+use closing::Turn;
 use fetches::{Budgets, Fetch, Fetches};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,7 +77,7 @@ pub struct Feeds {
     last_upkeep: Moment,
     /// The zones that are to be asked to close their time, each after when.
     closings: BTreeSet<(Moment, ShardId)>,
-    between_closings: Duration,
+    closing_pace: ClosingPace,
     /// The connections whose snapshots have got what they last waited for.
     pub woken: Vec<ClientId>,
     /// Rises whenever any mirror may have changed.
@@ -117,7 +119,7 @@ impl Feeds {
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
             closings: BTreeSet::new(),
-            between_closings: Duration::ZERO,
+            closing_pace: ClosingPace::default(),
             woken: Vec::new(),
             version: 0,
             work: Work::default(),
@@ -162,12 +164,12 @@ impl Feeds {
 
     /// Has `ask_for_closings` ask for this. Returns how many more requests that takes.
     pub fn want_closing(&mut self, now: Moment, closing: &Closing) -> usize {
-        let (before, gap) = (self.closings.len(), self.between_closings);
+        let (before, pace) = (self.closings.len(), self.closing_pace);
         for &zone in &closing.zones {
             let supply = self.supply(zone).expect("the zone is mirrored");
             let head = supply.mirror().expect("the zone is mirrored").head_stamp();
             supply.wanted = now;
-            if let Some(due) = supply.closer.want(now, closing.stamp, head, gap) {
+            if let Some(due) = supply.closer.want(now, closing.stamp, head, pace) {
                 self.closings.insert((due, zone));
             }
         }
@@ -192,9 +194,12 @@ impl Feeds {
         for _ in 0..Step::Message.within(cx.config.slice) {
             let Some(&(_, zone)) = self.closings.first().filter(|(due, _)| *due <= cx.now) else { break };
             self.closings.pop_first();
-            let turn = |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp());
-            if let Some(stamp) = self.supply(zone).and_then(turn) {
-                router.start(cx, ASKER, RowId::default(), Ask::Close(zone, stamp));
+            let pace = self.closing_pace;
+            let turn = |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp(), pace);
+            match self.supply(zone).and_then(turn) {
+                Some(Turn::Ask(stamp)) => router.start(cx, ASKER, RowId::default(), Ask::Close(zone, stamp)),
+                Some(Turn::Wait(until)) => _ = self.closings.insert((until, zone)),
+                None => {}
             }
         }
         self.closings.first().map(|(due, _)| *due)
@@ -392,7 +397,7 @@ impl Feeds {
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
-        self.between_closings = cx.scheduler.tick.between_closings();
+        self.closing_pace = cx.scheduler.tick.closing_pace();
         let history_bytes = self.supplies().map(Supply::history_bytes).sum();
         let shortage = cx.config.history.weigh(now, &self.world, cx.config.id.thread_index(), history_bytes);
         let has_new_map = std::mem::replace(&mut self.map_version, cx.map().version) != cx.map().version;
