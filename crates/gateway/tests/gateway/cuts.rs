@@ -533,3 +533,19 @@ fn a_stream_of_many_quiet_zones_closes_them_only_a_few_times_a_second() {
     assert_eq!((world.heard().len(), stalls(&world).len()), (200, 0));
     assert!(world.head(EAST).1.0 - before.0 <= 10, "{:?}", world.head(EAST));
 }
+
+#[test]
+fn a_change_far_from_a_parked_view_closes_no_zone_and_one_within_it_does() {
+    let mut world = watching(WEST, None, &["around"]);
+    step(&mut world, 500);
+    world.pass(4);
+    let (_, before) = world.head(MIDDLE);
+    for _ in 0..20 {
+        shout(&mut world, 10, "far away");
+        world.pass_briefly(4);
+    }
+    assert!(world.head(MIDDLE).1.0 - before.0 <= 2, "from {before:?} to {:?}", world.head(MIDDLE));
+    shout(&mut world, 490, "near");
+    world.pass_briefly(4);
+    assert_eq!(world.heard(), ["near"]);
+}

@@ -8,7 +8,7 @@ use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Moment, Position, Rect, ShardId, Stamp, rare};
 
 /// Zones whose logs a stream needs to reach a stamp.
 #[derive(Clone, Debug)]
@@ -30,11 +30,13 @@ impl Closing {
         (!zones.is_empty()).then_some(Self { stamp, zones })
     }
 
-    /// See [`Stream::closing`]. The client has been `answered` so far.
+    /// See [`Stream::closing`]. The client has been `answered` so far. If it has an `area`, only the changes there and
+    /// those of owned rows can mean anything to it.
     pub(super) fn to_pass(
         mirrors: &dyn Mirrors,
         frontier: &Frontier,
         answered: &Frontier,
+        area: Option<Rect>,
         overdue: Moment,
     ) -> Option<Self> {
         if frontier.len() < 2 {
@@ -49,7 +51,13 @@ impl Closing {
             {
                 return Some(mirror.head_stamp());
             }
-            history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?)
+            let Some(area) = area else {
+                return history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?);
+            };
+            let (numbers, mut last) = (history.numbers(position, head), None);
+            mirrors.work().add(Step::Point, 2 * numbers.len());
+            history.visit_in_or_owned(numbers, area, |_, mark, _| last = Some(mark.stamp));
+            last
         });
         Self::of(mirrors, frontier, times.max()?)
     }
@@ -69,7 +77,7 @@ impl Stream {
     /// What it lacks to pass all that its mirrors have. A transaction that means nothing to the client is worth no
     /// closing unless it was mirrored before `overdue`, since the client's token must then be kept within the retention.
     pub fn closing(&self, mirrors: &dyn Mirrors, overdue: Moment) -> Option<Closing> {
-        Closing::to_pass(mirrors, &self.frontier, &self.answered, overdue)
+        Closing::to_pass(mirrors, &self.frontier, &self.answered, None, overdue)
     }
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.

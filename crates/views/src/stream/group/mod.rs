@@ -350,6 +350,6 @@ impl Group<'_> {
 
     /// What the members that have been advanced lack to pass all that their mirrors have. See [`Stream::closing`](super::Stream::closing).
     pub fn closing(&self, overdue: Moment) -> Option<Closing> {
-        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, overdue)
+        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, Some(self.window.bounds), overdue)
     }
 }

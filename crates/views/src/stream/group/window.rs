@@ -80,7 +80,7 @@ pub struct Hits {
 
 pub struct Window<'a> {
     /// It has every change that begins or ends here, and every change of an owned row.
-    bounds: Rect,
+    pub bounds: Rect,
     world: Rect,
     pub entries: Vec<Entry<'a>>,
     index: &'a mut Index,
