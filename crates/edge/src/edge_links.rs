@@ -282,7 +282,9 @@ impl EdgeLinks {
         self.time = time;
         if let Some(time) = self.time.filter(|_| now >= self.next_time) {
             self.next_time = now + TELL_TIME_EVERY;
-            self.broadcast(&Down::Time(time));
+            // An edge without clients is silent on most of its channels, and hears the time on the others.
+            let links = self.links.values_mut().filter(|link| !link.channel.is_silent());
+            links.for_each(|link| link.channel.sender.send_control(&Down::Time(time)));
         }
     }
 
@@ -676,9 +678,13 @@ impl EdgeLinks {
     }
 
     fn check(&mut self) {
-        for (edge, Link { channel, load, is_silent, .. }) in &mut self.links {
+        for (edge, Link { channel, load, is_silent, routes, ended, .. }) in &mut self.links {
             *load = load.take().and_then(|(load, checks)| Some((load, checks.checked_sub(1)?)));
-            channel.check();
+            if routes.is_empty() && ended.is_empty() {
+                channel.check_idle()
+            } else {
+                channel.check()
+            }
             if std::mem::replace(is_silent, channel.is_silent()) != *is_silent {
                 self.inputs.push_back(Input::Silent(*edge, *is_silent));
             }

@@ -4,8 +4,8 @@ mod standing;
 
 use crate::edge::Effect;
 use crate::limits::{
-    BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, Limits, PROBE_AFTER_CHECKS, REST_CHECKS,
-    STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
+    BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, Limits,
+    PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
 };
 use crate::link::{Channel, Openings, Reach, Route, Up, Waiting};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,6 +37,7 @@ pub struct Gateways {
     /// The checks for which it will still be wary.
     wary_checks: u32,
     judged_at: Moment,
+    checks: u32,
 }
 
 pub struct Gateway {
@@ -166,6 +167,7 @@ impl Gateways {
             home,
             wary_checks: 0,
             judged_at: Moment(0),
+            checks: 0,
         }
     }
 
@@ -308,12 +310,22 @@ impl Gateways {
     /// Call it every `CHECK_EVERY`, with the share of its time for which the edge has lately been at work.
     pub fn check(&mut self, busy_percent: u8, effects: &mut Vec<Effect>) {
         self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || gateway.answers());
-        let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>().max(1);
-        self.check_silences(effects);
-        for gateway in self.all.values_mut() {
+        let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>();
+        let period = if all_clients == 0 { self.idle_period() } else { 1 };
+        self.checks = self.checks.wrapping_add(1);
+        // The threads of a process have their turns together or nearly so, and share a write.
+        let (turn, count) = ((self.checks % period) as usize, self.all.len());
+        let is_left_out = |place: usize, gateway: &Gateway| {
+            place * period as usize / count != turn && gateway.channel.is_confirmed()
+        };
+        self.check_silences(is_left_out, effects);
+        for (place, gateway) in self.all.values_mut().enumerate() {
             gateway.checks_until_steady = gateway.checks_until_steady.saturating_sub(1);
             gateway.is_flapping &= gateway.checks_until_steady > 0;
-            let window = (self.limits.edge_window as usize * gateway.clients / all_clients) as u32;
+            if is_left_out(place, gateway) {
+                continue;
+            }
+            let window = (self.limits.edge_window as usize * gateway.clients / all_clients.max(1)) as u32;
             let window = window.max(self.limits.least_window);
             let wait_millis = gateway.standing.wait().as_millis().try_into().unwrap_or(u16::MAX);
             gateway.channel.sender.send_control(&Up::Load { window, busy_percent, wait_millis });
@@ -322,15 +334,24 @@ impl Gateways {
         self.announce_whether_others_are_full();
     }
 
+    /// While the edge has no clients, a gateway that has confirmed all its packets gets the next after so many checks.
+    /// One that has not is sent a packet at every check, so a client's first gateway is found silent as soon as ever.
+    fn idle_period(&self) -> u32 {
+        let all_packets = self.all.len() as u32 * (1000 / CHECK_EVERY.as_millis() as u32);
+        all_packets.div_ceil(self.limits.idle_packets_a_second).clamp(1, IDLE_CHANNEL_CHECKS_MAX)
+    }
+
     /// A thread is not dead while its process answers. The hub does so even when every thread is in a long turn.
-    fn check_silences(&mut self, effects: &mut Vec<Effect>) {
+    fn check_silences(&mut self, is_left_out: impl Fn(usize, &Gateway) -> bool, effects: &mut Vec<Effect>) {
         self.wary_checks = self.wary_checks.saturating_sub(1);
         let has_answered = |it: &Gateway| it.channel.silent_checks == 0 && it.channel.confirmed > 0;
         let heard =
             BTreeSet::from_iter(self.iter().filter(|(_, it)| has_answered(it)).map(|it| it.0.process()));
         let (patience, mut probed) = (self.patience(), BTreeSet::new());
-        for (id, gateway) in &mut self.all {
-            gateway.channel.check();
+        for (place, (id, gateway)) in self.all.iter_mut().enumerate() {
+            if !is_left_out(place, gateway) {
+                gateway.channel.check();
+            }
             let earlier_checks =
                 if heard.contains(&id.process()) { 0 } else { gateway.process_silent_checks };
             gateway.process_silent_checks = earlier_checks.saturating_add(1);

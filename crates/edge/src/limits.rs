@@ -27,6 +27,8 @@ pub struct Limits {
     pub client_credit_bytes: u64,
     /// An edge thread with fewer clients than this never counts as full.
     pub least_clients: usize,
+    /// The packets a second with which an edge that has no clients watches all its gateways together.
+    pub idle_packets_a_second: u32,
 }
 
 impl Default for Limits {
@@ -42,11 +44,12 @@ impl Default for Limits {
             chunk_window: CHUNK_WINDOW,
             client_credit_bytes: CLIENT_CREDIT_BYTES,
             least_clients: LEAST_CLIENTS,
+            idle_packets_a_second: IDLE_PACKETS_A_SECOND,
         }
     }
 }
 
-/// Both ends of a channel send a packet at least this often, and look for silence this often.
+/// Both ends of a channel look for silence this often. They send a packet as often, unless the edge has no clients.
 ///
 /// Silence is counted in checks and not in time, so that a process which was itself paused blames nobody.
 pub const CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -67,6 +70,10 @@ pub const WARY_CHECKS: u32 = 200;
 pub const REST_CHECKS: u32 = 40;
 /// A gateway drops the clients of an edge that has been silent for this many checks.
 pub const EDGE_SILENT_CHECKS: u32 = 60;
+/// An edge without clients takes its gateways in turn if it has more than eight, so what it costs does not grow with them.
+const IDLE_PACKETS_A_SECOND: u32 = 160;
+/// Each still gets a packet once in this many checks, so that it keeps the channel.
+pub const IDLE_CHANNEL_CHECKS_MAX: u32 = EDGE_SILENT_CHECKS / 2;
 /// An edge that has had no usable gateway for this many checks sends its clients away, since it may be cut off.
 pub const CUT_OFF_CHECKS: u32 = 24;
 /// It also does so when it has no usable gateway and has heard none for this long by its clock. An overloaded edge's

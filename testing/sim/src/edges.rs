@@ -58,6 +58,7 @@ fn tight_limits(dice: &mut Dice, latency: Duration) -> Limits {
         whole_frame_bytes: chunk_bytes * dice.pick(&[1, 4]),
         chunk_window: (dice.pick(&[2, usual.chunk_window]) * scale).min(usual.chunk_window),
         client_credit_bytes: dice.pick(&[100, 2_000, usual.client_credit_bytes]),
+        idle_packets_a_second: if window == 2 { 4 } else { usual.idle_packets_a_second },
         ..usual
     }
 }

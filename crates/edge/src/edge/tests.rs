@@ -1,6 +1,7 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
 mod grey;
+mod idle;
 mod logins;
 mod recovery;
 mod storms;

@@ -90,6 +90,8 @@ pub struct Channel {
     pub holds_acknowledgements: bool,
     /// The next `take_packet` gives one, even if it is empty.
     owes_packet: bool,
+    /// The last packet of the other end that this one has confirmed.
+    answered: u64,
 }
 
 /// A packet was lost.
@@ -105,6 +107,7 @@ impl Channel {
             confirmed: 0,
             holds_acknowledgements: false,
             owes_packet: true,
+            answered: 0,
         }
     }
 
@@ -137,6 +140,18 @@ impl Channel {
         self.owes_packet = true;
     }
 
+    /// The same for a channel without clients, on which a gateway only answers its edge.
+    pub fn check_idle(&mut self) {
+        let owes_packet = self.owes_packet || self.answered < self.receiver.arrived;
+        self.check();
+        self.owes_packet = owes_packet;
+    }
+
+    /// Whether the other end has confirmed all that has been sent, so that no silence is being counted.
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed == self.sender.sequence && self.confirmed > 0
+    }
+
     /// The next packet to send, if there is a reason for one.
     pub fn take_packet(&mut self) -> Option<Packet> {
         self.sender.release();
@@ -145,6 +160,7 @@ impl Channel {
         if !is_owed && self.sender.is_empty() {
             return None;
         }
+        self.answered = self.receiver.arrived;
         Some(self.sender.take_packet(self.id, &self.receiver))
     }
 

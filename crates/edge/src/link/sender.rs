@@ -24,7 +24,7 @@ pub struct Sender {
     recent_ops: RecentOps,
     /// The route of the last records in that packet, if those are not frames, and how many they are.
     last_run: Option<(Route, u32)>,
-    sequence: u64,
+    pub(super) sequence: u64,
     checks: u64,
     /// The packets that cost anything and have not been acknowledged, by sequence number, each with the checks before it.
     unacknowledged: VecDeque<(u64, u64, Cost)>,
