@@ -93,6 +93,7 @@ We stopped the next run of place 38 unfinished, after 51 minutes of processor ti
 | 34, 35 | 4.5, 0.9 | 61 | 10.3 |
 
 We stopped places 45, 46, 47, 50, 53, 59 and 60 unfinished, after three to five minutes on four cores of a busy machine, with no failure. The other places have not run to their end with this rule.
+Places 62 to 65 have an operator's false word. The first three have run to their end, and we stopped the last after five minutes with no failure.
 Place 45 first failed the check of progress, which had assumed that no disk is doubted. It now says so.
 
 ## Test

@@ -31,6 +31,9 @@ pub struct Bounds {
     pub unnoticed: bool,
     /// An operator may vouch for a disk and waive any voters at any time, though they are running, unless a disk has gone back unnoticed.
     pub waivers: bool,
+    /// After the last loss, an operator may stop and name just these voters, and falsely vouch for every other disk. That is only
+    /// while some other voter, which is neither doubted nor has gone back, has every commit and knows of every election. With no names it is `zonedb adopt`.
+    pub false_word: Option<&'static [usize]>,
     /// The process of one lost disk may go on running, beside the one that replaces it.
     pub twins: bool,
     /// With the disk as it was, and inquiries that are made again.
@@ -107,6 +110,8 @@ pub enum Flaw {
     TrustsDemotedWitness,
     /// A candidate or a leader goes on in its term when it is told to count the demoted voter.
     KeepsVotesAtReinstatement,
+    /// A replica that is vouched for may skip a voter that nobody has named, as one that has counted its witnesses may.
+    WordExcusesUnnamed,
 }
 
 impl Bounds {

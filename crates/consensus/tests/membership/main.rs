@@ -41,6 +41,7 @@ const LEAST: Bounds = Bounds {
     doubts: false,
     unnoticed: false,
     waivers: false,
+    false_word: None,
     twins: false,
     restarts: 0,
     slow_syncs: false,
@@ -110,7 +111,14 @@ const CLONE_IN_A_DEMOTION: Bounds = Bounds { twins: true, losses: 2, changes: 1,
 const DEMOTION_IN_A_MOVE: Bounds =
     Bounds { machines: &[0, 1, 2, 3], changes: 4, calls: 0, fragile: Some(2), ..DEMOTION };
 
+const FALSE_NAME: Bounds = Bounds { false_word: Some(&[2]), ..ONE_UNNOTICED_DISK };
+const FALSE_ADOPTION: Bounds = Bounds { false_word: Some(&[]), losses: 2, ..ONE_UNNOTICED_DISK };
+const FALSE_NAME_OF_FIVE: Bounds = Bounds { false_word: Some(&[2]), ..FIVE };
+
 const SHORT: &[Bounds] = &[
+    FALSE_NAME,
+    FALSE_ADOPTION,
+    FALSE_NAME_OF_FIVE,
     FIVE,
     DEMOTION,
     REINSTATEMENT,
@@ -193,6 +201,10 @@ const WIDE: &[Bounds] = &[
     Bounds { changes: 3, losses: 2, ..REINSTATEMENT },
     Bounds { fragile: None, losses: 2, ..FIVE },
     CLONE_IN_A_DEMOTION,
+    Bounds { false_word: Some(&[0]), losses: 2, terms: 3, campaigns: 2, ..FALSE_NAME },
+    Bounds { false_word: Some(&[1]), ..DEMOTION },
+    Bounds { false_word: Some(&[0]), ..FIVE },
+    Bounds { false_word: Some(&[]), fragile: None, losses: 2, ..FIVE },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -245,6 +257,11 @@ fn it_finds_an_old_disk_that_vouches_for_an_empty_one() {
 fn it_finds_trust_in_a_majority_that_has_the_listeners_own_disk() {
     finds(Flaw::TrustsOneUndoubtedDisk, DEMOTION, NOTHING_LOST);
     finds(Flaw::TrustsOneUndoubtedDisk, FIVE, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_false_word_that_excuses_a_voter_which_it_does_not_name() {
+    finds(Flaw::WordExcusesUnnamed, FALSE_NAME_OF_FIVE, NOTHING_LOST);
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub enum Step {
     Reinstate {
         who: Who,
     },
+    /// See [`Bounds::false_word`].
+    GiveFalseWord,
     Sync {
         who: Who,
         index: u8,
@@ -367,6 +369,7 @@ impl Model for Group {
             unmended: 0,
             superseded: None,
             reinstating: 0,
+            has_false_word: false,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -430,6 +433,7 @@ impl Model for Group {
                     state.replicas[who].role = Role::Follower;
                 }
             }
+            Step::GiveFalseWord => self.give_false_word(&mut state),
             Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,
             Step::Lose { machine, kept, is_noticed } => self.lose(&mut state, machine, kept, is_noticed),
             Step::Replace { who, kept, is_noticed } => self.replace(&mut state, who, kept, is_noticed),

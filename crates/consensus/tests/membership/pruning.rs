@@ -30,7 +30,9 @@ impl Group {
         if (candidate.role, candidate.term) != (Role::Candidate, request.term) {
             return false;
         }
-        if state.spent.losses < self.bounds.losses || state.spent.restarts < self.bounds.restarts {
+        let may_restart = state.spent.restarts < self.bounds.restarts
+            || self.bounds.false_word.is_some() && !state.has_false_word;
+        if state.spent.losses < self.bounds.losses || may_restart {
             return true;
         }
         let may_vote = |who: &Who| {

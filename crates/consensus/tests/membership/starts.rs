@@ -21,7 +21,8 @@ impl Group {
                 for forgets in [false].into_iter().chain(self.bounds.forgets_commits.then_some(true)) {
                     let maps = [None].into_iter().chain(self.mapped_rosters(state).map(Some));
                     for map in maps {
-                        let may_waive = self.bounds.waivers && state.unmended == 0;
+                        let may_waive = self.bounds.waivers && state.unmended == 0
+                            || state.has_false_word && !self.is_named(who);
                         let waivers = [false].into_iter().chain(may_waive.then_some(true));
                         steps.extend(waivers.map(|waives| Step::Hear { who, witness, map, forgets, waives }));
                     }
@@ -41,7 +42,27 @@ impl Group {
             for machine in 0..=*self.bounds.machines.iter().max().unwrap() {
                 self.loss_steps(state, machine, steps);
             }
+        } else if self.bounds.false_word.is_some() && !state.has_false_word && state.unmended != 0 {
+            let is_witness = |who: Who| {
+                let Replica { term, end, is_doubted, .. } = state.replicas[who];
+                let knows_all = state.holds(end, state.committed())
+                    && state.reigns.iter().all(|it| it.term <= end.term)
+                    && state.vote_requests.iter().all(|it| it.term <= term);
+                !self.is_named(who) && !is_doubted && !has(state.unmended, who) && knows_all
+            };
+            steps.extend(self.everyone().any(is_witness).then_some(Step::GiveFalseWord));
         }
+    }
+
+    fn is_named(&self, who: Who) -> bool {
+        self.bounds.false_word.is_none_or(|named| named.contains(&who))
+    }
+
+    /// The named voters may start again later.
+    pub fn give_false_word(&self, state: &mut State) {
+        let spent = state.spent;
+        self.everyone().filter(|who| self.is_named(*who)).for_each(|who| self.restart(state, who));
+        (state.spent, state.has_false_word) = (spent, true);
     }
 
     /// The committed rosters that some version of the map may know of.
@@ -141,8 +162,9 @@ impl Group {
     pub fn note_mended(&self, state: &mut State) {
         for who in self.processes(state) {
             let Replica { floor, end, .. } = state.replicas[who];
-            let still_matters =
-                state.spent.losses < self.bounds.losses || self.bounds.waivers || self.bounds.reinstates;
+            let gives_words =
+                self.bounds.waivers || self.bounds.reinstates || self.bounds.false_word.is_some();
+            let still_matters = state.spent.losses < self.bounds.losses || gives_words;
             let has_caught_up = floor.is_some_and(|floor| end >= floor.max(state.committed()));
             if !still_matters || has_caught_up || state.replicas[who].has_stopped() {
                 // A successor that has caught up also makes up for the process that it has replaced.
@@ -291,7 +313,7 @@ impl Group {
             founders: None,
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
-            is_waived: &|_| waives,
+            is_waived: &|it| waives && self.is_named(who(it)),
             is_beside: &|group_member| is_beside(group_member) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
@@ -299,8 +321,14 @@ impl Group {
         let is_undoubted = |it| hearing.has_heard(it) && !hearing.is_doubted(it);
         let trusts_a_majority =
             bounds.has(Flaw::TrustsOneUndoubtedDisk) && hearing.sum().settled.has_majority(is_undoubted);
-        let is_enough =
-            hearing.is_enough(&outlook) && !waits || trusts_a_majority || bounds.has(Flaw::NoHearing);
+        let is_unexcused = |it| who(it) == me || !hearing.has_heard(it) && !(outlook.is_waived)(it);
+        let skips_a_voter = bounds.has(Flaw::WordExcusesUnnamed)
+            && disk == OwnDisk::VouchedFor
+            && !hearing.sum().settled.could_go_on_with(is_unexcused);
+        let is_enough = hearing.is_enough(&outlook) && !waits
+            || trusts_a_majority
+            || skips_a_voter
+            || bounds.has(Flaw::NoHearing);
         (is_enough, waives && hearing.rests_on_a_word(&outlook))
     }
 

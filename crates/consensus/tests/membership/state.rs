@@ -113,6 +113,7 @@ pub struct State {
     pub superseded: Option<u8>,
     /// The processes that count a demoted voter like any other, by an operator's word.
     pub reinstating: Set,
+    pub has_false_word: bool,
 }
 
 /// How much of each bound has been used.
