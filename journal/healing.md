@@ -18,6 +18,8 @@ Both commands now require `--no-disk-was-restored`. The third pair is why a rebo
 
 ## The rules
 
+Two more have their own entries: [a roll call of a majority](roll-call.md#a-majority-of-each-shard), and [a disputed clock](time.md#a-disputed-clock-holds-only-what-needs-the-time).
+
 **Count witnesses.** A starting replica goes on once every majority that may have committed has one sound witness, or two undoubted disks of which its own may be one. With three voters that is the old rule. With five, four disks suffice.
 The writer or a candidate may now be unheard. So ballots carry the crash vector, and so do acknowledgements unless the group is three plain voters. Whoever learns of a later process drops the earlier one's votes.
 An acknowledgement names only its group's nodes. During a move, every voter that counts must still answer, because moves are short and have had the most bugs.
@@ -66,7 +68,10 @@ An independent tester (a model) read the code, and then lost 36 acknowledged cal
 A, D and E then went on without C, which had every call and was never named. The operator's word was false, but the fault model allows no loss while such a C is unnamed, and 0.4 waited.
 
 A word turned off the count of witnesses, and kept the right to skip a voter, which only that count makes safe. A replica that is vouched for now skips an unnamed voter only where any other replica could.
-The model could not reach this, because it gives no word once a disk has gone back unnoticed. **It still gives no false words,** so those are covered only by tests.
+The model could not reach this, because it gave no word once a disk had gone back unnoticed. Its bounds with `false_word` now do, while some voter that is neither named nor doubted has every commit, and they find that rule's loss in 11 steps.
+
+Their first run lost an entry with the present rule. A votes for B and goes back, B wins and is emptied, and A's old folder is adopted. C had every call, but had not heard of that term, and a late append of B's first process then replaced an entry.
+A true adoption beside a B that never stood leaves the same input, so the manual now speaks of a disk's last calls *or votes*, and the model's unnamed voter must know of every election.
 
 ## Evidence
 
@@ -76,6 +81,5 @@ On real processes, in a debug build on a busy machine, all 16 zones committed wi
 
 ## Not done
 
-- After all nodes restart, the [roll call](roll-call.md) still waits for every node. So a power cut beside a dead machine needs `stop-waiting`, although the replicas have started. A roll call of a majority of each shard would end that.
-- A clock that steps beside a dead machine still stops the zones that do not read the time.
+- With three replicas, a power cut that destroys a machine of the directory stops every zone. [The roll call's entry](roll-call.md#not-done) says why the directory has not been given five.
 - If the second machine is up but its disk is full or has hung, it cannot store the nomination, and the returning voter stays demoted.

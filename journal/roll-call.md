@@ -1,5 +1,7 @@
 # Starting the logical clock
 
+The first four sections are about the roll call of every node, up to release 0.4. [The last](#a-majority-of-each-shard) has today's rule.
+
 ## The problem
 
 Any writer that had heard no logical clock started one from its wall clock. A node that restarted out of reach thus made a second clock, and R7 orders two zones by their timestamps alone
@@ -36,3 +38,48 @@ No stamp went back, but the nodes disagreed on the timeline under which the back
 
 A header now gives only its stamp. If it names a greater timeline, the node asks the sender, and takes the timeline from the answer, as a node without a clock does.
 Two clocks that both run still become one, a round trip later. `crates/node/tests/node/stamps.rs` has a test of each case.
+
+## A majority of each shard
+
+**Problem.** Once replicas could [start beside a dead machine](healing.md), the roll call still waited for it. On real processes, three sequences left every zone stopped after 40 s: a power cut after a machine of three had died, one that destroyed a machine of five replicas, and one that destroyed a machine which most zones did not use.
+
+A silent node may still run the old clock. So the roll call can no longer show that no clock exists, and must instead make sure that none commits.
+
+**The rule.** Timelines are ordered, and each header names the latest that its sender has heard of. A node that hears of a later one stores it, drops its clock and has its writers stand down.
+The caller draws a timeline only after a round that finds no clock. It then asks until the same processes have twice given the same answers, and those could commit in every group. A group that lacks such a majority needs all its nodes, as before.
+
+The first design had a node promise, in memory, to take its clock only from the caller. `crates/consensus/tests/roll_call.rs` models one shard with the real rule and the real `Hearing`, and breaks each of these:
+
+| Weaker rule | How it fails |
+|---|---|
+| The promise is in memory | Two nodes answer, restart, and take the old clock from the silent third |
+| Only the caller tells of the timeline | A node answers, is emptied, and starts without learning of it |
+| The silent nodes need only be no majority | With four replicas, one of the two that answered goes back, and starts on the word of the silent two |
+| A majority of the map's replicas is enough | In a move, the old voters commit without it. Beside a demoted voter, one disk that goes back is enough |
+| A doubted replica counts | The clock starts below a commit that only the lost disk and the silent node had |
+| One round after the drawing, with answers dropped by the crash vector | **Built first.** A answers, is emptied and starts. B goes back, forgets that start, and answers. The caller counts A's first answer |
+| Two rounds by the same processes, whatever they say | **Built next.** A voter and a learner answer twice. The voter is emptied and starts, the move ends, and the learner's next answer makes the two look like a majority |
+
+The model itself was wrong twice. It let a writer count an acknowledgement without learning who sent it, and let a writer store a commit before the timeline that came with its acknowledgement.
+It leaves out elections, uncommitted entries, clones, the operator's names and a second caller. The rule holds in all fifteen of its bounds, of which the largest has 34 million states. Five replicas have run only with one disk that goes back.
+
+**Smaller decisions.**
+
+- An id has the directory's term above 32 random bits. With a random increment alone, a caller that drew an id and died could return days later and stop a clock that began after it.
+- A node that gives way forgets its old reading, and keeps only the stamps in its logs. Otherwise its return would make the new clock jump.
+- Silent nodes get half a second, and nodes in touch two seconds a round. So an ordinary restart still hears every log, and a hung disk holds nothing up for long.
+- A name now ends when its holder hears of a later timeline. That replaced the list of callers, the message `Named`, each process's `life`, and the rule that an answer voids a node's questions.
+- The simulator required that no two holders ever had different timelines. It now requires that no leader with an earlier one commits an entry from after the later one started. `--focus healing` has these sequences.
+
+**Figures.** On real processes, in a debug build on a busy machine, the three sequences healed in 2.4 to 2.5 s, in one run each. On the simulated network they take 1.8 to 2.0 s, of which a second is the jury's wait for the silent machine.
+
+**What is weaker.** A transaction that only a silent node has keeps the old clock's stamp, and may commit after that node's return. A clone answers for an original that still runs. And a disk that goes back unnoticed before it answers can hide a demotion, and so defeat the rule by going back again.
+Each leaves the caller the same input as a harmless power cut, and none loses a call.
+
+### Not done
+
+By reading, a backup agent that still reaches a node with the old clock stays on the old timeline, and stores nothing, until that node hears the others or stops. The status shows the backup as behind.
+
+The caller is the directory's writer, and with three replicas the directory cannot start after a power cut that destroys one of its machines. Five replicas would heal that, but a group's size is fixed at its founding, since memberships change only by swaps.
+A world that was founded on five machines could then never be drained to four, and grown or upgraded worlds would gain nothing. It needs steps that add and remove a voter, in the membership model first.
+A caller outside the directory would avoid that, but would have no current map, and could not record the timeline before the clock runs, which backups rely on.

@@ -84,6 +84,21 @@ A paused machine has no sign of its pause, so only a reading that is newer than 
 
 Timers and ticks wait for no echo. Running one just after a pause by the old time is the same as running it just before.
 
+## A disputed clock holds only what needs the time
+
+With C dead, a step of B's clock left A unconfirmed too, and all 16 zones of a game that never reads the time stayed stopped. A may have been paused, which is the same doubt as when it is cut off.
+A steady clock is within 5 s of where it was last confirmed, by the monotonic clock, so it can only be behind. After half a second of doubt, A now takes B's zones and runs what neither reads the time nor sets a timer.
+On real processes, in a debug build on a busy machine, every zone was committing when the script first looked, 3 s after the step. On the simulated network it takes 0.65 s.
+
+| Option | Verdict |
+|---|---|
+| Make it just the cut-off state, in which ticks and timers run unless they read the time | Built first. Seven tests of `clocks.rs` failed. In one, the world had begun 60 s ahead, and the last uncorrected node went on ticking. A run that falls due by the clock needs the time, so timers and ticks wait, and those tests pass unchanged |
+| Let every steady node write | Rejected. A paused node would write beside one that knows better. It is barred by a confirmed clock that disagrees, or a steady one that is ahead, and hands its zones to that node |
+| Go on at once, with no half second | Rejected by reasoning. Every discard of readings leaves a node unconfirmed for a heartbeat or two, and the next reading may refute its clock |
+| Let a stepped node write too | Rejected by reasoning. It may be ahead, and would forget records of calls and end bans early |
+
+The guarantee is narrower by one word. It covered every transaction's time, and now covers every time that a game reads. The simulator's check still holds all transactions to the true time, and no seed has met the difference.
+
 ## How it is checked
 
 - `time/tests.rs` runs the real rules on three to nine machines, in 1,500 random runs of steps, pauses, suspensions, restarts and lost packets. Its first failure, in run 1,132, was the test's own: it did not poll a machine between a suspension and a step back, which together are a pause.
@@ -97,7 +112,7 @@ Timers and ticks wait for no echo. Running one just after a pause by the old tim
 
 - A step that no running node saw, or that a power cut kept from being stored, passes for downtime if it is under a day ahead.
 - While a map has only some of a rebooted machine's containers under its new kernel, other machines count it twice. Its own nodes do not.
-- One node that restarts with a wrong clock, or whose clock steps ahead, while another of three is down stops the third too, which cannot tell that from its own pause.
+- One node that restarts with a wrong clock, or whose clock steps ahead, while another of three is down holds the third's timers and ticks, since that cannot tell it from its own pause.
 - An edge dates a JSON call that has no `born` by its own clock.
 - The simulator pauses and suspends only nodes' machines. Gateways' leases rest on monotonic clocks that do not stand still.
 

@@ -177,7 +177,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "A node may not write, because other clocks do not confirm its own."
+              summary: "A node may not write by its clock, because other clocks do not confirm its own."
               description: "`zonedb status` says why. Do not restart the node before its clock is right."
               runbook: docs/operating/stopped-shards.md#a-clock-is-wrong
   - interval: 1m

@@ -136,7 +136,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "A node may not write, because other clocks do not confirm its own."
+          summary: "A node may not write by its clock, because other clocks do not confirm its own."
           description: "`zonedb status` says why. Do not restart the node before its clock is right."
           runbook: docs/operating/stopped-shards.md#a-clock-is-wrong
 

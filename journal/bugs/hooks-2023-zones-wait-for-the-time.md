@@ -12,7 +12,7 @@ With C down, A has the same input in these histories:
 - B's clock steps ahead by mistake. A is right, and could go on.
 - A and B are paused with their clocks, and B's is then corrected. A is behind, and its timers would fire early.
 
-A header that told a step from a suspension would not help, since both of these are steps. `one_clock_that_steps_ahead_while_a_machine_is_down_stops_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+So A [runs only what needs no time](../time.md#a-disputed-clock-holds-only-what-needs-the-time). A header that told a step from a suspension would not help, since both of these are steps. `one_clock_that_steps_ahead_while_a_machine_is_down_stops_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
 
 ## How it showed
 

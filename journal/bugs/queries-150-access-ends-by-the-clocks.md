@@ -4,12 +4,12 @@
 
 ## The wait that stays
 
-A power cut that destroys one machine stops the world until `zonedb stop-waiting`. Nodes A and B have the same input in these histories:
+With three replicas, a power cut that destroys one machine stops its shards until `zonedb stop-waiting`. [A roll call of a majority](../roll-call.md#a-majority-of-each-shard) lets the others go on, if the directory can start. Nodes A and B have the same input in these histories:
 
 - All three machines lose power, and C never returns.
-- A and B restart while C is cut off. C keeps its logical clock, and may have a call that A's disk has lost by going back.
+- A and B restart while C is cut off. C may have a call that A's disk has lost by going back.
 
-Going on in the second makes two clocks, or loses that call. `a_world_goes_on_after_a_power_cut_that_destroys_one_machine`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+Going on in the second loses that call. `a_world_goes_on_after_a_power_cut_that_destroys_one_machine`, in `crates/node/tests/node/limits.rs`, is expected to fail.
 
 ## How it showed
 

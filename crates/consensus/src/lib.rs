@@ -20,6 +20,7 @@ mod log_view;
 pub mod members;
 mod restart;
 mod role;
+pub mod roll;
 mod stepping;
 mod tails;
 

@@ -45,6 +45,11 @@ impl LogView<'_> {
     pub fn settled_members(&self) -> &Members {
         self.log.settled_members()
     }
+
+    /// The later ones in its log.
+    pub fn proposed_members(&self) -> &[Members] {
+        self.log.proposed_members()
+    }
 }
 
 impl std::fmt::Display for LogView<'_> {

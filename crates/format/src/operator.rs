@@ -372,7 +372,7 @@ impl fmt::Display for Stall {
             StallCause::NoGame => "its writer's node has not loaded the game that it needs",
             StallCause::NoSharedTables => "its writer's node waits for a copy of the shared tables",
             StallCause::NoLogicalClock => {
-                "its leader's node waits for the logical clock, which starts once every node with a replica is running"
+                "its leader's node waits for the logical clock, which starts once most replicas of every shard are running"
             }
             StallCause::Overloaded => {
                 "its writer declines calls, because its log or its queue of writes is full"

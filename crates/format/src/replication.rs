@@ -56,7 +56,7 @@ pub struct Header {
     pub sync_time: Duration,
     /// The sender waits far longer for the receiver than for its other peers.
     pub finds_slow: bool,
-    /// The reading of the sender's clock for logical timestamps, if that runs.
+    /// The latest timeline that the sender has heard of, if any. The stamp is zero unless its clock runs.
     pub clock: Option<Reading>,
 }
 
@@ -81,13 +81,14 @@ impl Header {
         out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
         let standing = match self.time.standing {
+            Standing::Steady if self.time.verdict == Verdict::Undated => 32,
             Standing::Steady => 0,
             Standing::Stepped => 4,
             Standing::Suspect => 4 | 128,
             Standing::Plausible => 4 | 32,
             Standing::Blank => 4 | 32 | 128,
         };
-        let of_clock = standing | u8::from(self.time.is_confirmed) << 3;
+        let of_clock = standing | u8::from(self.time.verdict == Verdict::Confirmed) << 3;
         out.put_u8(
             u8::from(self.shares)
                 | u8::from(self.is_blocked) << 1
@@ -124,7 +125,11 @@ impl Header {
                     (true, true, false) => Standing::Plausible,
                     (true, true, true) => Standing::Blank,
                 },
-                is_confirmed: flags & 8 != 0,
+                verdict: match (flags & 8 != 0, flags & (4 | 32) == 32) {
+                    (true, _) => Verdict::Confirmed,
+                    (false, true) => Verdict::Undated,
+                    (false, false) => Verdict::Barred,
+                },
             },
             echo: head.get_u32_le(),
             silence: Duration::from_millis(head.get_u16_le().into()),
@@ -226,12 +231,23 @@ impl Standing {
     }
 }
 
+/// What a node may write by its wall clock, least first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// It begins no transaction.
+    #[default]
+    Barred,
+    /// Its clock is steady but disputed, so it runs no timer or tick, and nothing that reads the time or sets a timer.
+    Undated,
+    Confirmed,
+}
+
 /// What a node says of its clock in every header.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ClockSignal {
     pub wall: Timestamp,
     pub standing: Standing,
-    pub is_confirmed: bool,
+    pub verdict: Verdict,
     /// When the header was sent, in milliseconds by a steady clock that only the sender can interpret.
     pub sent: u32,
 }
@@ -337,21 +353,28 @@ pub enum ClockMessage {
         nonce: u64,
         reading: Reading,
     },
-    /// The sender has lacked the clock throughout this `life`. No stamp in its logs is above `logged`.
-    /// `ends` has the highest stamp in the log of each of its replicas.
+    /// The sender lacks the clock too, and has stored the latest timeline that it has heard of.
     Lacking {
         nonce: u64,
-        life: u64,
+        /// No stamp in its logs is above this.
         logged: Stamp,
-        ends: Vec<(GroupId, Stamp)>,
-    },
-    /// Comes before that answer. An operator has named these nodes, and no other process can have started a clock since.
-    /// The `vector` shows which nodes have run since the receiver was told of them.
-    Named {
-        nonce: u64,
-        nodes: Vec<NodeId>,
+        replicas: Vec<RollEntry>,
+        /// An operator has named these nodes as away, and the sender has heard of no new timeline since.
+        named: Vec<NodeId>,
+        /// It shows which nodes have run since they were named.
         vector: CrashVector,
     },
+}
+
+/// What a node says of one of its replicas in a roll call.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RollEntry {
+    pub group: GroupId,
+    /// That of the last transaction in its log.
+    pub stamp: Stamp,
+    pub is_doubted: bool,
+    pub settled: Members,
+    pub proposed: Vec<Members>,
 }
 
 /// From one replica of a group to another.

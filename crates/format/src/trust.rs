@@ -4,7 +4,7 @@ use crate::replica::GroupId;
 use crate::replication::DiskVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::{NodeId, Timestamp, codec};
+use zonedb_model::{NodeId, TimelineId, Timestamp, codec};
 
 /// Stands in for the confirmed time while a node's clock has stepped. Every release takes a clock that starts so long after
 /// the stored time for stepped.
@@ -42,17 +42,25 @@ pub type WholeVersions = BTreeMap<NodeId, DiskVersion>;
 pub type CaughtUp = BTreeMap<NodeId, BTreeMap<GroupId, DiskVersion>>;
 
 impl TrustRecord {
-    pub fn encode(&self, whole: &WholeVersions, caught_up: &CaughtUp) -> Vec<u8> {
-        match (whole.is_empty(), caught_up.is_empty()) {
-            (true, true) => codec::encode(self),
-            (false, true) => codec::encode(&(self, whole)),
-            (_, false) => codec::encode(&(self, whole, caught_up)),
+    /// `timeline` is the latest that the node has heard of. It is stored last, unless there is none.
+    pub fn encode(&self, whole: &WholeVersions, caught_up: &CaughtUp, timeline: TimelineId) -> Vec<u8> {
+        match (whole.is_empty(), caught_up.is_empty(), timeline == TimelineId::NONE) {
+            (true, true, true) => codec::encode(self),
+            (false, true, true) => codec::encode(&(self, whole)),
+            (_, false, true) => codec::encode(&(self, whole, caught_up)),
+            (.., false) => codec::encode(&(self, whole, caught_up, timeline)),
         }
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions, CaughtUp), codec::Malformed> {
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions, CaughtUp, TimelineId), codec::Malformed> {
         let record = codec::take(&mut bytes)?;
         let whole = if bytes.is_empty() { WholeVersions::new() } else { codec::take(&mut bytes)? };
-        Ok((record, whole, if bytes.is_empty() { CaughtUp::new() } else { codec::decode(bytes)? }))
+        let caught_up = if bytes.is_empty() { CaughtUp::new() } else { codec::take(&mut bytes)? };
+        Ok((
+            record,
+            whole,
+            caught_up,
+            if bytes.is_empty() { TimelineId::NONE } else { codec::decode(bytes)? },
+        ))
     }
 }

@@ -48,7 +48,7 @@ impl Sub<Duration> for Offset {
     }
 }
 
-/// Why a node may not write. It is displayed as the rest of a sentence whose subject is the node.
+/// Why a node's clock is not confirmed. It is displayed as the rest of a sentence whose subject is the node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClockDoubt {
     /// Enough clocks agree with its own, but every one of them has stepped.
@@ -68,7 +68,7 @@ pub enum ClockDoubt {
 
 impl fmt::Display for ClockDoubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("may not write, because ")?;
+        f.write_str("may not write by its clock, because ")?;
         match self {
             Self::Stepped { .. } => f.write_str(
                 "its clock has stepped, or its machine was suspended or off for over a day, and so has every clock that \

@@ -167,7 +167,7 @@ impl NodeContext {
         }
     }
 
-    /// Whether it may write by its wall clock.
+    /// Whether other machines bear its wall clock out.
     #[inline]
     pub fn is_time_confirmed(&self) -> bool {
         self.time.confirmed().is_some()

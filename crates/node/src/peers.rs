@@ -22,7 +22,7 @@ use crate::api::Effect;
 use crate::stamp_clock::StampClock;
 use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
-use zonedb_format::replication::{ClockSignal, Header, Health, Item, Reading, Versions};
+use zonedb_format::replication::{ClockSignal, Header, Health, Item, Reading, Verdict, Versions};
 use zonedb_format::{Message, Peer};
 use zonedb_health::{Delays, Norm};
 use zonedb_model::{FastMap, HistoryId, Moment, NodeId, Stamp, codec, rare};
@@ -76,7 +76,7 @@ struct Link {
     incarnation: Incarnation,
     /// The answer to those in its last header.
     versions: Versions,
-    is_time_confirmed: bool,
+    time_verdict: Verdict,
     echo: u32,
     /// The next header asks for an answer at once.
     wants_echo: bool,
@@ -175,11 +175,11 @@ impl Peers {
         (link.sync_time, link.finds_me_slow) = (header.sync_time, header.finds_slow);
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         link.echo = header.time.sent;
-        let is_confirmed = header.time.is_confirmed;
-        self.changed |= std::mem::replace(&mut link.is_time_confirmed, is_confirmed) != is_confirmed;
+        let verdict = header.time.verdict;
+        self.changed |= std::mem::replace(&mut link.time_verdict, verdict) != verdict;
         (link.health, link.versions) = (header.health, answer);
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
-        if header.health != Health::Well || !is_confirmed {
+        if header.health != Health::Well || verdict != Verdict::Confirmed {
             link.unfit_at = now;
         }
         if header.shares {
@@ -217,9 +217,9 @@ impl Peers {
         }
     }
 
-    /// Whether `node` has said that it may write by its clock.
-    pub fn is_time_confirmed(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.is_time_confirmed)
+    /// What `node` has said that it may write by its clock.
+    pub fn time_verdict(&self, node: NodeId) -> Verdict {
+        self.links.get(&node).map_or(Verdict::Barred, |link| link.time_verdict)
     }
 
     /// A node that is not watched counts as up.
@@ -348,7 +348,7 @@ impl Peers {
         }
         codec::append(item, &mut link.packet);
         if link.packet.len() >= PACKET_BYTES {
-            effects.push(link.send(to, self.badge, self.waking, self.clock.read(self.last_input)));
+            effects.push(link.send(to, self.badge, self.waking, self.clock.signal(self.last_input)));
         } else if urgent && !std::mem::replace(&mut link.urgent, true) {
             self.urgent.push(to);
         }
@@ -362,7 +362,7 @@ impl Peers {
     pub fn flush(&mut self, effects: &mut Vec<Effect>) {
         for node in self.urgent.drain(..) {
             if let Some(link) = self.links.get_mut(&node).filter(|link| link.urgent) {
-                effects.push(link.send(node, self.badge, self.waking, self.clock.read(self.last_input)));
+                effects.push(link.send(node, self.badge, self.waking, self.clock.signal(self.last_input)));
             }
         }
     }
@@ -391,7 +391,7 @@ impl Peers {
             let until = link.shared_until.max(link.expects_until).max(link.keeps_time_until);
             let wanted = until > now || !link.packet.is_empty();
             if wanted && now - link.sent >= QUIET_MAX {
-                effects.push(link.send(node, self.badge, now, self.clock.read(self.last_input)));
+                effects.push(link.send(node, self.badge, now, self.clock.signal(self.last_input)));
             }
             wanted || now - link.heard < SHARED_FOR
         });

@@ -5,7 +5,7 @@
 //! monotonic clock, every packet between nodes carries a reading, and a node that hears a later one takes it up.
 //! Two nodes that have been in touch therefore agree to within the time that a packet takes.
 //!
-//! The clock is kept only in memory. `node/roll_call.rs` says how a node gets it, and who starts it.
+//! The clock is kept only in memory, and just its timeline is stored. `node/roll_call.rs` says how a node gets it, and who starts it.
 
 use zonedb_format::replication::Reading;
 use zonedb_model::{Moment, Stamp, TimelineId};
@@ -15,8 +15,9 @@ const IMPOSSIBLE: Stamp = Stamp(1 << 63);
 
 #[derive(Default)]
 pub struct StampClock {
-    /// It is `None` until the clock runs.
-    timeline: Option<TimelineId>,
+    /// The latest timeline that this node has heard of. It runs the clock of no other.
+    latest: TimelineId,
+    is_running: bool,
     /// What it read at some moment.
     base: Option<(Stamp, Moment)>,
     /// It reads no less than this, which is the latest of other nodes' readings and above every stamp in this node's logs.
@@ -24,8 +25,28 @@ pub struct StampClock {
 }
 
 impl StampClock {
+    /// It is `None` unless the clock runs.
     pub fn timeline(&self) -> Option<TimelineId> {
-        self.timeline
+        self.is_running.then_some(self.latest)
+    }
+
+    pub fn latest(&self) -> TimelineId {
+        self.latest
+    }
+
+    /// Stops and forgets its readings, if that timeline is later than any that it has heard of. Returns whether it is.
+    pub fn give_way_to(&mut self, timeline: TimelineId) -> bool {
+        let is_later = self.latest < timeline && timeline.0 < IMPOSSIBLE.0;
+        if is_later {
+            self.latest = timeline;
+            self.stop();
+        }
+        is_later
+    }
+
+    /// Forgets all but the latest timeline, so the stamps in the node's logs must be recalled.
+    pub fn stop(&mut self) {
+        *self = Self { latest: self.latest, ..Self::default() };
     }
 
     /// The least that it can read once it runs.
@@ -37,14 +58,19 @@ impl StampClock {
     pub fn read(&self, now: Moment) -> Option<Reading> {
         let run = |(stamp, at): (Stamp, Moment)| Stamp(stamp.0.saturating_add((now - at).as_micros() as u64));
         let stamp = self.base.map_or(self.floor, |base| run(base).max(self.floor));
-        Some(Reading { timeline: self.timeline?, stamp })
+        Some(Reading { timeline: self.timeline()?, stamp })
     }
 
-    /// Runs from this reading, unless it is ahead of that already. If two timelines meet, the greater goes on.
+    /// What a header says of it.
+    pub fn signal(&self, now: Moment) -> Option<Reading> {
+        let stopped = Reading { timeline: self.latest, stamp: Stamp(0) };
+        self.read(now).or((self.latest != TimelineId::NONE).then_some(stopped))
+    }
+
+    /// Runs from a reading of the latest timeline, unless it is ahead of that already.
     pub fn hear(&mut self, reading: Reading) {
-        if reading.stamp < IMPOSSIBLE {
-            self.timeline = self.timeline.max(Some(reading.timeline));
-            self.floor = self.floor.max(reading.stamp);
+        if reading.timeline == self.latest && reading.stamp < IMPOSSIBLE {
+            (self.is_running, self.floor) = (true, self.floor.max(reading.stamp));
         }
     }
 
@@ -78,17 +104,23 @@ mod tests {
     #[test]
     fn a_reading_that_no_clock_can_have_reached_is_ignored() {
         let mut clock = StampClock::default();
+        clock.give_way_to(TimelineId(1));
         clock.hear(reading(1, 7));
+        clock.give_way_to(TimelineId(u64::MAX));
         clock.recall(Stamp(u64::MAX));
         clock.hear(reading(1, u64::MAX - 1));
         assert_eq!(clock.read(Moment(0)), Some(reading(1, 7)));
     }
 
     #[test]
-    fn two_clocks_that_meet_go_on_with_the_greater_timeline_and_the_later_stamp() {
+    fn a_clock_stops_for_a_later_timeline_and_takes_nothing_from_an_earlier_one() {
         let mut clock = StampClock::default();
-        clock.hear(reading(2, 5));
+        clock.give_way_to(TimelineId(1));
         clock.hear(reading(1, 9));
-        assert_eq!(clock.read(Moment(0)), Some(reading(2, 9)));
+        assert!(clock.give_way_to(TimelineId(2)) && !clock.give_way_to(TimelineId(1)));
+        clock.hear(reading(1, 9));
+        assert_eq!((clock.read(Moment(0)), clock.signal(Moment(0))), (None, Some(reading(2, 0))));
+        clock.hear(reading(2, 5));
+        assert_eq!(clock.read(Moment(0)), Some(reading(2, 5)));
     }
 }

@@ -19,7 +19,7 @@ use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Versions};
 use zonedb_format::trust::{CaughtUp, TrustRecord, WholeVersions};
-use zonedb_model::{Moment, NodeId};
+use zonedb_model::{Moment, NodeId, TimelineId};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
 /// A peer that has been away for this many of the node's starts can no longer show that its disk went back before them.
@@ -30,6 +30,8 @@ pub struct Trust {
     pub record: TrustRecord,
     pub heard_whole: WholeVersions,
     caught_up: CaughtUp,
+    /// The latest that the node has heard of. `node/roll_call.rs` says why it is stored.
+    pub timeline: TimelineId,
     /// The last version with which it has told its peers where it has caught up.
     announced: DiskVersion,
     pub check: Check,
@@ -82,12 +84,12 @@ pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
 
 impl Trust {
     pub fn restore(disk: &Recovered) -> Self {
-        let (mut record, heard_whole, caught_up) =
+        let (mut record, heard_whole, caught_up, timeline) =
             disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
         record.waived.clear();
-        Self { record, heard_whole, caught_up, ..Self::default() }
+        Self { record, heard_whole, caught_up, timeline, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
@@ -320,6 +322,6 @@ impl Trust {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        DiskOp::Trust(self.record.encode(&self.heard_whole, &self.caught_up).into())
+        DiskOp::Trust(self.record.encode(&self.heard_whole, &self.caught_up, self.timeline).into())
     }
 }

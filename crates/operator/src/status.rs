@@ -181,7 +181,7 @@ impl Status {
             "no zone writes until the directory has a writer with a confirmed time, which starts the logical clock".into()
         } else {
             format!(
-                "all nodes have restarted, so no zone writes until these answer the directory's writer: {nodes}. Start them, \
+                "all nodes that answer have restarted, so no zone writes until these answer the directory's writer: {nodes}. Start them, \
                  or mend their network. If they are not running and will not be soon, and no other node's disk has been \
                  put back to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored`"
             )

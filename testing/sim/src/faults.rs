@@ -6,6 +6,7 @@ use crate::dice::millis;
 use crate::disk::Harm;
 use crate::game::Edition;
 use crate::network::Weather;
+use crate::sequences::Sequence;
 use crate::sim::Sim;
 use crate::twins::Replacement;
 use std::time::Duration;
@@ -87,6 +88,8 @@ kinds! {
     OrderlyStop: 0,
     /// A machine is away for long enough to be demoted, and others fail meanwhile or after its return. Only `Focus::Demotions` draws this.
     LongAbsence: 0,
+    /// One of `sequences.rs`. Only `Focus::Healing` draws this.
+    Sequence: 0,
 }
 
 impl Kind {
@@ -289,6 +292,11 @@ impl Sim {
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::OrderlyStop => self.draw_orderly_stop().0,
             Kind::LongAbsence => self.draw_long_absence().0,
+            Kind::Sequence => {
+                let Sequence(faults) = Sequence::draw(dice, &self.scenario);
+                faults.into_iter().for_each(|(after, what, lasts)| self.schedule(after, what, lasts));
+                What::CopyDisks
+            }
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),

@@ -49,6 +49,7 @@ mod revisions;
 mod rooms;
 mod salvage;
 mod scenario;
+mod sequences;
 mod servers;
 mod sharing;
 mod sim;
@@ -57,6 +58,7 @@ mod sockets;
 mod stops;
 mod strikes;
 mod ticking;
+mod timelines;
 mod twins;
 mod upgrades;
 

@@ -5,7 +5,7 @@ use crate::auditor::AUDITOR;
 use crate::disk::{Disk, Job};
 use crate::game;
 use crate::migrating::WRONG_ROW;
-use crate::network::{node_id, node_index};
+use crate::network::node_id;
 use crate::revisions::{LATER_ROW, MISSING_CLAIM, WRONG_ARGUMENTS};
 use crate::scenario::Scenario;
 use crate::sim::{Process, Sim, trace};
@@ -118,11 +118,13 @@ impl Sim {
         if core.is_cramped() != (self.now < node.disk.cramped_until) {
             core.set_cramped(node.process.steady(self.now), !core.is_cramped());
         }
-        let had_clock = core.timeline().is_some();
         let has_sent = self.take_node_turn(index);
         self.check_finalizing(index);
-        if !had_clock {
-            self.check_one_clock(index);
+        let running = self.nodes.iter().filter_map(|node| node.core.as_deref());
+        if let Some(Err(why)) =
+            self.nodes[index].core.as_ref().map(|core| self.timelines.check(core, running))
+        {
+            self.fail(format!("Node({index}) {why}"));
         }
 
         let node = &self.nodes[index];
@@ -143,17 +145,6 @@ impl Sim {
             let earlier = self.nodes[index].core.take().expect("it has stopped");
             self.stop_node(index, self.now);
             self.nodes[index].failed_core = Some(earlier);
-        }
-    }
-
-    /// R7. A node that gets the logical clock gets the one that every other node with a replica has.
-    fn check_one_clock(&mut self, index: usize) {
-        let timeline = |index: usize| self.nodes[index].core.as_ref()?.timeline();
-        let (Some(own), Some(map)) = (timeline(index), self.newest_map()) else { return };
-        let holders = || map.groups().flat_map(|(_, placement)| placement.nodes()).map(node_index);
-        let rival = holders().find(|other| timeline(*other).is_some_and(|it| it != own));
-        if let Some(rival) = rival.filter(|_| holders().any(|holder| holder == index)) {
-            self.fail(format!("Node({index}) and Node({rival}) have different logical clocks (R7)"));
         }
     }
 

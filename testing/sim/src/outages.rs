@@ -11,6 +11,7 @@ use crate::sim::Sim;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_checker::Outage;
+use zonedb_format::map::Placement;
 use zonedb_format::members::Members;
 use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
@@ -116,17 +117,21 @@ impl Sim {
         }
     }
 
-    /// All nodes stop at once, and all but those of one machine start again. If that machine has any replica, L3 lets every
-    /// shard wait for it, and for no longer. The checker also holds those shards to commit nothing meanwhile (C8).
+    /// All nodes stop at once, and all but those of one machine start again. L3 lets a group wait for that machine if it
+    /// needs it to start. Every group may wait if the directory does, or if the others hold no majority of some group. The
+    /// checker also holds the shards that may wait to commit nothing meanwhile (C8).
     pub fn restart_without(&mut self, machine: usize, until: Moment) {
         let (map, absent) =
             (self.newest_map().expect("the world has been founded"), self.scenario.nodes_on(machine));
-        let is_awaited =
-            map.groups().any(|(_, it)| it.nodes().any(|node| absent.contains(&node_index(node))));
-        let (from, end) = (self.now, if is_awaited { until } else { self.now });
-        let outages =
-            map.groups().map(|(group, _)| Outage { shard: GroupId::from(group).shard(), from, until: end });
-        let outages = Vec::from_iter(outages);
+        let is_absent = |node| absent.contains(&node_index(node));
+        let needs_it = |it: &Placement| it.nodes().any(is_absent) && it.replicas.len() <= 3;
+        let stops_all =
+            needs_it(&map.directory) || map.groups().any(|(_, it)| needs_it(it) && it.replicas.len() < 3);
+        let from = self.now;
+        let outages = Vec::from_iter(map.groups().map(|(group, placement)| {
+            let until = if stops_all || needs_it(placement) { until } else { from };
+            Outage { shard: GroupId::from(group).shard(), from, until }
+        }));
         self.outages.record.extend(outages);
         for index in 0..self.nodes.len() {
             self.stop_node(index, if absent.contains(&index) { until } else { from });

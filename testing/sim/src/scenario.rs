@@ -83,6 +83,8 @@ pub enum Focus {
     Stops,
     /// Machines are away until they are demoted. Others then reboot, lose power or go back to that time. No seed draws this.
     Demotions,
+    /// Machines are away while the rest lose power, restart in turn or have a clock jump. No seed draws this.
+    Healing,
     /// Often one replica lags while two machines' disks go bad, and in some seeds replicas are on the move. No seed draws this.
     Disks,
     /// A few clients fill a gateway, and the nodes often say that they are full, so newcomers queue. No seed draws this.
@@ -216,7 +218,8 @@ impl Scenario {
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));
         let optional = Kind::ALL.iter().filter(|kind| {
-            !Kind::GREY.contains(kind) && ![Kind::OrderlyStop, Kind::LongAbsence].contains(kind)
+            !Kind::GREY.contains(kind)
+                && ![Kind::OrderlyStop, Kind::LongAbsence, Kind::Sequence].contains(kind)
         });
         let mut faults = lean(dice, optional.map(|&kind| (kind, kind.weight())));
         faults.extend(Kind::GREY.map(|kind| (kind, kind.weight())));
@@ -332,6 +335,7 @@ impl Scenario {
                 let is_wide = self.machines[..self.founders].contains(&4) && !self.has_keeper;
                 self.replicas = if is_wide && dice.chance(0.6) { 5 } else { 3 };
             }
+            Focus::Healing => return self.into_sequences(dice),
             Focus::Disks => {
                 self.faults.extend([(Kind::Disaster, all_faults), (Kind::Twin, all_faults / 10 + 1)]);
                 (self.stormy_for, self.fault_gap) = (millis(20_000), millis(dice.pick(&[1_000, 4_000])));
@@ -463,6 +467,21 @@ impl Scenario {
     }
 
     /// A third of the faults are of clocks. No machine is lost or given up, since the jury that is left could be mostly wrong.
+    fn into_sequences(mut self, dice: &mut Dice) -> Self {
+        let (replicas, count) = dice.pick(&[(3, 3), (3, 5), (3, 7), (5, 5), (5, 7)]);
+        (self.replicas, self.machines, self.founders) = (replicas, (0..count).collect(), count);
+        self.has_keeper &= count > usize::from(replicas);
+        self.repair_after = millis(dice.pick(&[6_000, 20_000]));
+        if dice.chance(0.25) {
+            self = self.into_clock_faults(dice);
+        }
+        if self.clock_model != ClockModel::Majority {
+            let others: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
+            self.faults.push((Kind::Sequence, others * 2));
+        }
+        Self { stormy_for: millis(24_000), fault_gap: millis(dice.pick(&[3_000, 8_000])), ..self }
+    }
+
     fn into_clock_faults(mut self, dice: &mut Dice) -> Self {
         self.machines.truncate(self.founders);
         let count = self.machines.iter().max().map_or(0, |last| last + 1);

@@ -92,6 +92,7 @@ pub struct Sim {
     /// Wrong clocks have been half of some jury, so nothing is promised of transactions' times.
     pub has_left_clock_model: bool,
     pub outages: Outages,
+    pub timelines: crate::timelines::Timelines,
     pub parting: Option<Parting>,
     pub absences: Absences,
     pub slow_hosts: SlowHosts,
@@ -192,6 +193,7 @@ impl Sim {
             disaster: None,
             has_left_clock_model: false,
             outages: Outages::default(),
+            timelines: Default::default(),
             parting: None,
             absences: Absences::default(),
             slow_hosts: SlowHosts::default(),

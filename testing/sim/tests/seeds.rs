@@ -100,6 +100,18 @@ fn failures_beside_a_demoted_machine_and_after_its_return_pass() {
 }
 
 #[test]
+fn power_cuts_and_jumps_of_clocks_beside_absent_machines_pass() {
+    let summary = all_pass_with(Some(Focus::Healing), &Vec::from_iter(1..=60));
+    for path in [
+        "node: a roll call did without a silent node",
+        "node: its logical clock gave way to a later one",
+        "node: its clock is disputed, and it writes undated",
+    ] {
+        assert!(summary.rare[path].1 >= 3, "{summary}");
+    }
+}
+
+#[test]
 fn it_finds_a_disk_that_vouches_for_itself() {
     is_found(Bug::VouchForOwnDisk, &["without the committed entry"]);
 }

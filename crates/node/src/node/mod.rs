@@ -105,6 +105,7 @@ impl Node {
         context.with_time(|time| time.recall(confirmed_time));
         let identity = identity::Identity::new(context.random.random());
         let cluster = cluster::Cluster::new(context.atlas.version(), recovered.groups);
+        context.peers.clock.give_way_to(context.trust.timeline);
         let roll_call = roll_call::RollCall::new(context.random.random());
         let mut node = Self {
             context,
@@ -577,7 +578,7 @@ impl Node {
         self.replicas.iter().map(|replica| replica.consensus.log_view())
     }
 
-    /// Whether its clock is confirmed, without which it begins no transaction.
+    /// Whether its clock is confirmed, without which it runs nothing that needs the time.
     pub fn is_time_confirmed(&self) -> bool {
         self.context.is_time_confirmed()
     }

@@ -195,7 +195,7 @@ impl Node {
             header.clock.into_iter().for_each(|reading| self.clock_seeker().on_clock_reading(from, reading));
             self.context.with_time(|time| time.hear(from, header.time, header.echo));
             for item in codec::each(items).flatten() {
-                if let Item::ReplicaMessage { vector, .. } | Item::Clock(ClockMessage::Named { vector, .. }) =
+                if let Item::ReplicaMessage { vector, .. } | Item::Clock(ClockMessage::Lacking { vector, .. }) =
                     &item
                     && !self.claimant().merge(from, vector)
                 {

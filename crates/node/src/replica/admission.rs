@@ -47,7 +47,7 @@ impl Admission<'_> {
         if self.is_tail_full(node, identity) || node.writes.is_full(node.config.limits.unsynced_bytes) {
             return Err(Decline::Overloaded);
         }
-        if node.game.is_none() || !node.is_time_confirmed() {
+        if node.game.is_none() || !node.time.may_write() {
             return Err(Decline::Early);
         }
         let may_go_on = || node.shared.is_overdue && !self.shard.cannot_start_without_shared();

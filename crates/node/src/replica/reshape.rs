@@ -103,7 +103,7 @@ impl Replica {
     }
 
     /// Hands over to the best voter there is. Returns whether there is one, now or soon. A writer that leaves only
-    /// `for_its_clock` gains nothing by a transferee that may not write either.
+    /// `for_its_clock` gains nothing by a transferee that may write no more than it may.
     fn flee(&mut self, node: &mut NodeContext, for_its_clock: bool) -> bool {
         let placement = node.placement(self.group);
         let mut voters = Vec::from_iter(self.log().members().counted().filter(|it| it.replica != self.id));
@@ -119,13 +119,12 @@ impl Replica {
                 self.log().members().swap.map(|swap| swap.old).filter(|old| can_write && !stays(old));
             voters.retain(|it| is_well(it) && Some(*it) != leaver);
         }
-        voters.retain(|group_member| !for_its_clock || node.peers.is_time_confirmed(group_member.node));
+        voters.retain(|it| !for_its_clock || node.peers.time_verdict(it.node) > node.time.verdict());
         let merit = |group_member: &GroupMember| {
             let leaving = !stays(group_member);
             let spread = (group_member.replica.0 + u64::from(self.group.0 / 2)) % 2;
-            let is_unconfirmed = !node.peers.is_time_confirmed(group_member.node);
             (
-                is_unconfirmed,
+                std::cmp::Reverse(node.peers.time_verdict(group_member.node)),
                 leaving,
                 node.peers.health(group_member.node),
                 group_member.node != placement.writer,

@@ -223,7 +223,7 @@ impl Writing<'_> {
         }
         let shard = &mut *self.shard;
         shard.set_quota_violations(&node.quota_violations.all);
-        shard.set_clock_unchecked(node.time.is_cut_off());
+        shard.set_clock_unchecked(node.time.may_be_behind());
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -268,6 +268,7 @@ impl Writing<'_> {
             self.shard.follow_game(game.version, &game.game.schema);
             self.shard.follow_shared(node.shared.copy.as_ref());
         }
+        self.shard.set_clock_disputed(!node.is_time_confirmed());
         let timers = self.run_background(node);
         self.report_ticks(node);
         self.hold_outcomes(node.now);
@@ -363,7 +364,8 @@ impl Writing<'_> {
         self.shard.set_log_share(share.max(LITTLE_BYTES));
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.shard.set_tick_rate(rate);
-        self.shard.set_clock_unchecked(node.time.is_cut_off());
+        self.shard.set_clock_unchecked(node.time.may_be_behind());
+        self.shard.set_clock_disputed(!node.is_time_confirmed());
         self.shard.set_quota_violations(&node.quota_violations.all);
     }
 

@@ -15,6 +15,8 @@
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
 //!    While most of the jury are silent the node is *cut off*, and runs only what does not read the clock.
+//! 7. So does a steady node that has long been unconfirmed, and it runs no timer or tick. It leaves that to a node
+//!    with a better clock, if it has heard one disagree: a confirmed one, or a steady one that is ahead.
 //!
 //! If most of a jury's clocks are right, one that agrees with a confirmed clock is right. `journal/time.md` has the reasons.
 
@@ -37,7 +39,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
-use zonedb_format::replication::{ClockSignal, Standing};
+use zonedb_format::replication::{ClockSignal, Standing, Verdict};
 use zonedb_format::trust::{CLOCK_STEPPED, CLOCK_SUSPECT};
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, ClockDoubt, Offset};
 use zonedb_model::planted::Bug;
@@ -61,6 +63,7 @@ struct Reading {
     offset: Offset,
     round_trip: Duration,
     standing: Standing,
+    is_confirmed: bool,
     /// The `offset` when it last moved by more than clocks may differ. Noise at the edge of agreement is thus no news.
     settled: Offset,
     /// It is kept only so that the next reading can be told from news.
@@ -70,6 +73,12 @@ struct Reading {
 impl Reading {
     fn agrees_with(&self, own: Offset) -> bool {
         self.offset - CLOCKS_AGREE_WITHIN <= own && own <= self.offset + self.round_trip + CLOCKS_AGREE_WITHIN
+    }
+
+    /// Whether it shows a steady clock to be wrong. Of two steady clocks that disagree, the earlier has been paused.
+    fn refutes(&self, own: Offset) -> bool {
+        !self.agrees_with(own)
+            && (self.is_confirmed || self.standing == Standing::Steady && self.offset > own)
     }
 }
 
@@ -94,6 +103,7 @@ pub struct Time {
     /// The peers that are ahead, and when each last showed it.
     ahead: FastMap<Peer, Moment>,
     is_cut_off: bool,
+    verdict: Verdict,
     unconfirmed_since: Option<Moment>,
     /// The verdict has changed, or a doubt has become lasting, since `take_changed`.
     changed: bool,
@@ -119,6 +129,7 @@ impl Time {
             readings: FastMap::default(),
             ahead: FastMap::default(),
             is_cut_off: false,
+            verdict: Verdict::Barred,
             unconfirmed_since: Some(now),
             changed: false,
             is_doubt_lasting: false,
@@ -142,7 +153,18 @@ impl Time {
         self.own.to_store(|| self.is_most(|node| self.reading_of(node).is_some_and(has_stayed)))
     }
 
-    /// The wall clock, if the node may write by it.
+    #[inline]
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    /// Whether the node may begin a transaction, if only one that does not need the time.
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        self.verdict != Verdict::Barred
+    }
+
+    /// The wall clock, if it is confirmed.
     #[inline]
     pub fn confirmed(&self) -> Option<Timestamp> {
         self.unconfirmed_since.is_none().then(|| self.wall())
@@ -156,8 +178,12 @@ impl Time {
 
     #[inline]
     pub fn signal(&self) -> ClockSignal {
-        let (standing, is_confirmed) = (self.own.standing(), self.unconfirmed_since.is_none());
-        ClockSignal { wall: self.wall(), standing, is_confirmed, sent: self.sent() }
+        ClockSignal {
+            wall: self.wall(),
+            standing: self.own.standing(),
+            verdict: self.verdict,
+            sent: self.sent(),
+        }
     }
 
     #[inline]
@@ -218,7 +244,8 @@ impl Time {
         if Bug::OverlookPauses.is_planted() && signal.wall - self.wall() > CLOCKS_AGREE_WITHIN {
             return;
         }
-        if signal.is_confirmed {
+        let is_confirmed = signal.verdict == Verdict::Confirmed;
+        if is_confirmed {
             self.hear_confirmed(Peer::Node(from), signal.wall);
         }
         let round_trip = self.age_of(echo);
@@ -236,7 +263,7 @@ impl Time {
         let unmoved = last
             .filter(|it| it.standing.has_stepped() == has_stepped && around(it.settled).contains(&offset));
         let settled = unmoved.map_or(offset, |it| it.settled);
-        let reading = Reading { offset, round_trip, standing, settled, is_discarded: false };
+        let reading = Reading { offset, round_trip, standing, is_confirmed, settled, is_discarded: false };
         self.readings.insert(from, reading);
 
         let agrees = reading.agrees_with(own);
@@ -246,9 +273,11 @@ impl Time {
         if unmoved.is_none() && !agrees && may_be_right && sits(&self.jurors, from) {
             rare!("node: a juror's clock began to disagree");
             self.discard_agreeing();
-        } else if unmoved
-            .is_none_or(|it| it.is_discarded || it.standing != standing || it.agrees_with(own) != agrees)
-        {
+        } else if unmoved.is_none_or(|it| {
+            it.is_discarded
+                || (it.standing, it.agrees_with(own), it.refutes(own))
+                    != (standing, agrees, reading.refutes(own))
+        }) {
             self.judge();
         }
     }
@@ -264,10 +293,10 @@ impl Time {
         }
     }
 
-    /// Whether too few machines answer to rule out a pause. No run of the game may then read its clock.
+    /// Whether too few machines answer or agree to rule out a pause. No run of the game may then read its clock.
     #[inline]
-    pub fn is_cut_off(&self) -> bool {
-        self.is_cut_off
+    pub fn may_be_behind(&self) -> bool {
+        self.is_cut_off || self.verdict != Verdict::Confirmed
     }
 
     /// Whether this peer knows of a time that is far ahead. What it asks for must then not be dated by this node's clock.
@@ -315,6 +344,7 @@ impl Time {
         let is_lasting = self.unconfirmed_since.is_some_and(|since| self.now - since >= LASTING_AFTER);
         if is_lasting && !self.is_doubt_lasting {
             (self.is_doubt_lasting, self.changed) = (true, true);
+            self.judge();
             // A node that merely waits for the others to start has nothing to warn of.
             match self.doubt() {
                 Some(doubt @ ClockDoubt::Unheard { .. }) => tracing::info!("this node {doubt}"),
@@ -338,7 +368,7 @@ impl Time {
         self.is_doubt_lasting
     }
 
-    /// Why it may not write, if it may not.
+    /// Why it is not confirmed, if it is not.
     pub fn doubt(&self) -> Option<ClockDoubt> {
         self.unconfirmed_since?;
         let (mut disagreeing, mut unheard) = (Vec::new(), Vec::new());
@@ -499,13 +529,28 @@ impl Time {
         }
     }
 
+    /// A short doubt is only a wait for new readings, one of which may refute this clock.
+    fn may_go_on_undated(&self) -> bool {
+        self.is_doubt_lasting
+            && self.own.standing() == Standing::Steady
+            && !self.readings.values().any(|it| it.refutes(self.own.offset()))
+    }
+
     fn judge(&mut self) {
         let has_witness = self.has_steady_witness();
         if !has_witness {
             self.share_step();
         }
         let is_confirmed = self.has_majority(self.quorum()) && (has_witness || self.may_start_afresh());
-        self.changed |= is_confirmed != self.unconfirmed_since.is_none();
+        let verdict = match is_confirmed {
+            true => Verdict::Confirmed,
+            false if self.may_go_on_undated() => {
+                rare!("node: its clock is disputed, and it writes undated");
+                Verdict::Undated
+            }
+            false => Verdict::Barred,
+        };
+        self.changed |= std::mem::replace(&mut self.verdict, verdict) != verdict;
         if !is_confirmed {
             self.unconfirmed_since.get_or_insert(self.now);
             return;

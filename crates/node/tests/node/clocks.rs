@@ -1,4 +1,4 @@
-//! A node writes only by its own clock, and only while other machines' clocks confirm it.
+//! A node writes only by its own clock, and runs what needs the time only while other machines' clocks confirm it.
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
@@ -1051,4 +1051,66 @@ fn timers_are_set_while_half_of_the_machines_answer_or_the_rest_are_named() {
         }
         assert!(commits(&mut rig, writer, "wind"), "{down} of {nodes}");
     }
+}
+
+/// Node 0 writes the first zone.
+fn with_dated_calls_and_settable_clocks(replicas: u8, columns: u16) -> Rig {
+    let source = [zonedb_script::DRIFTMERE, DATED_CALLS].concat();
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
+    let mut rig = Rig::with_game(Shape { replicas, columns, ..Shape::default() }, game.into());
+    rig.players.active = false;
+    assert!(commits(&mut rig, 0, "idle"));
+    rig
+}
+
+fn with_dated_calls_beside_a_dead_machine() -> Rig {
+    let mut rig = with_dated_calls_and_settable_clocks(3, 1);
+    rig.hosts[2].crash();
+    rig.run(ms(2000));
+    rig
+}
+
+/// Bug hooks-2023.
+#[test]
+fn a_steady_node_takes_the_zones_and_runs_what_needs_no_time_while_its_clock_is_disputed() {
+    for (stepped, restarts) in [(0, false), (1, false), (0, true)] {
+        let (mut rig, steady) = (with_dated_calls_beside_a_dead_machine(), 1 - stepped);
+        rig.run(ms(4000));
+        rig.hosts[stepped].clock_error = HOUR;
+        if restarts {
+            rig.restart(stepped);
+        }
+        rig.run(ms(2000));
+        assert_eq!(rig.nodes_that_are(Role::Writer), [steady]);
+        assert!(commits(&mut rig, steady, "post") && commits(&mut rig, steady, "count"));
+        assert!(["read", "date", "wind", "repeat"].iter().all(|name| !commits(&mut rig, steady, name)));
+        assert_eq!(write_on_time(&mut rig, 1000), NOBODY);
+        rig.restart(2);
+        rig.run(ms(3000));
+        let writer = rig.nodes_that_are(Role::Writer)[0];
+        assert!(!commits(&mut rig, writer, "count"), "the message that waited for the time has not run");
+        assert!(commits(&mut rig, writer, "read"));
+    }
+}
+
+#[test]
+fn of_two_steady_clocks_that_disagree_the_one_that_was_paused_writes_nothing() {
+    for paused in [0, 1] {
+        let mut rig = with_dated_calls_beside_a_dead_machine();
+        pause(&mut rig, &[paused], 40);
+        rig.run(ms(3000));
+        assert_eq!(rig.nodes_that_are(Role::Writer), [1 - paused]);
+        assert!(commits(&mut rig, 1 - paused, "idle") && !commits(&mut rig, 1 - paused, "read"));
+    }
+}
+
+#[test]
+fn a_steady_clock_that_confirmed_ones_dispute_writes_nothing() {
+    let (mut rig, writer) = (with_dated_calls_and_settable_clocks(1, 8), 0);
+    (0..3).filter(|host| *host != writer).for_each(|host| rig.hosts[host].clock_lag = HOUR);
+    rig.run(ms(1000));
+    assert!(commits(&mut rig, writer, "idle") && !commits(&mut rig, writer, "read"));
+    rig.accept_time();
+    rig.run(ms(300));
+    assert!(!commits(&mut rig, writer, "idle"));
 }

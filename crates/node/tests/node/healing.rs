@@ -55,14 +55,12 @@ fn either_of_two_replicas_reboots_beside_a_dead_machine() {
     }
 }
 
-/// The logical clock's roll call still waits for the dead machine.
 #[test]
 fn two_replicas_start_on_each_others_word_after_a_power_cut() {
     let mut rig = one_zone();
     lose_for_long(&mut rig, 2, Absence::Down);
     (0..2).for_each(|node| rig.restart(node));
     rig.until("both have started", ms(3000), |rig| rig.nodes_that_are(Role::Starting).is_empty());
-    stop_waiting(&mut rig, 2);
     rig.finish();
 }
 
@@ -125,7 +123,6 @@ fn four_disks_of_five_start_after_a_power_cut_and_three_do_not() {
     assert_eq!(rig.nodes_that_are(Role::Starting), [0, 1, 2]);
     rig.restart(3);
     rig.until("they have started", ms(3000), |rig| rig.nodes_that_are(Role::Starting).is_empty());
-    stop_waiting(&mut rig, 4);
     rig.finish();
 }
 

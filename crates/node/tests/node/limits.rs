@@ -8,7 +8,7 @@ use crate::old_disks::commit_more;
 use crate::rig::ms;
 use zonedb_node::Recovered;
 
-/// The price of queries-150.
+/// Bug queries-150. The other two may have lost calls that only the third had.
 #[test]
 #[should_panic(expected = "calls commit")]
 fn a_world_goes_on_after_a_power_cut_that_destroys_one_machine() {

@@ -26,6 +26,7 @@ mod resends;
 mod restarts;
 mod restoring;
 mod rig;
+mod sequences;
 mod slow_links;
 mod slow_scripts;
 mod stalls;

@@ -210,13 +210,17 @@ fn a_machine_stays_named_while_another_is_restarted_to_adopt_its_folder() {
 /// The node that remembers the name answers the roll call, and is frozen before it gets the clock. The named one gets it later.
 #[test]
 fn a_name_from_before_the_clock_started_does_not_start_a_second_clock() {
-    for seed in 0..4 {
-        let mut rig = Rig::new(Shape { seed, nodes: 4, columns: 4, ..Shape::default() });
+    for (seed, absence) in (0..4).flat_map(|seed| [(seed, Absence::Down), (seed, Absence::Frozen)]) {
+        let mut rig = Rig::new(Shape { seed, nodes: 4, replicas: 2, columns: 4, ..Shape::default() });
         let keeps_directory =
             |rig: &mut Rig, node| rig.replicas(node).iter().any(|it| it.group == Group::Directory);
         let named = (0..4).find(|node| !keeps_directory(&mut rig, *node)).unwrap();
         rig.hosts.iter_mut().for_each(|host| host.crash());
-        (0..4).filter(|node| *node != named).for_each(|node| rig.restart(node));
+        // The others know its process, and no clock starts while the directory lacks node 0.
+        (1..4).for_each(|node| rig.restart(node));
+        rig.run(ms(1000));
+        take_away(&mut rig, named, absence);
+        rig.restart(0);
         rig.run(ms(3000));
         let caller = directory_writer(&mut rig).unwrap();
         let late = rig.running().into_iter().find(|node| *node != caller).unwrap();
@@ -226,7 +230,7 @@ fn a_name_from_before_the_clock_started_does_not_start_a_second_clock() {
         assert!(has_clock(&rig, caller) && !has_clock(&rig, late));
         take_away(&mut rig, late, Absence::Frozen);
         rig.hosts[late].inbox.clear();
-        rig.restart(named);
+        bring_back(&mut rig, named);
         rig.run(ms(3000));
         assert!(has_clock(&rig, named));
         take_away(&mut rig, named, Absence::Frozen);

@@ -1,5 +1,7 @@
 //! Logical timestamps order the transactions of different nodes, whatever the wall clocks say.
 
+use crate::doubts::start_in_place;
+use crate::old_disks::commit_more;
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_format::Message;
 use zonedb_format::map::Group;
@@ -7,6 +9,7 @@ use zonedb_format::operator::{NodeReport, Order, Response, Role, StallCause};
 use zonedb_format::replication::Reading;
 use zonedb_format::request::{Ask, Call, Request};
 use zonedb_model::*;
+use zonedb_node::Recovered;
 
 const ZONES: u16 = 3;
 
@@ -179,7 +182,7 @@ fn a_node_that_restarts_while_the_directory_is_down_gets_the_clock_from_any_othe
 }
 
 #[test]
-fn after_all_have_restarted_every_zone_waits_for_every_node_or_for_the_operator() {
+fn after_all_have_restarted_every_zone_waits_for_a_majority_of_each_or_for_the_operator() {
     let mut rig = unreplicated();
     let ((zone, node), (other, absent)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
     let (directory, before) = (holder(&mut rig, Group::Directory), timelines(&rig));
@@ -202,10 +205,10 @@ fn a_late_packet_brings_no_earlier_timeline_back() {
     let mut rig = unreplicated();
     let ((zone, node), directory) = (outlying_zone(&mut rig, 0), holder(&mut rig, Group::Directory));
     let (stamp, before) = (Stamp(write_in(&mut rig, zone).0 + 5_000_000), timelines(&rig));
-    rig.deliver_reading(directory, node, Reading { timeline: TimelineId(before[0].unwrap().0 + 1), stamp });
+    rig.deliver_reading(directory, node, Reading { timeline: TimelineId(before[0].unwrap().0 - 1), stamp });
     rig.run(ms(500));
     assert_eq!(timelines(&rig), before);
-    assert!(write_in(&mut rig, zone) >= stamp);
+    assert!(write_in(&mut rig, zone) < stamp);
 }
 
 #[test]
@@ -233,4 +236,119 @@ fn a_new_clock_begins_above_the_logs_of_every_node() {
     let expulsion = write_in(&mut rig, other);
     restart_all(&mut rig, 0);
     assert!(write_in(&mut rig, zone) > expulsion);
+}
+
+fn isolate(rig: &mut Rig, node: usize, is_isolated: bool) {
+    (rig.hosts[node].deaf, rig.hosts[node].mute) = (is_isolated, is_isolated);
+}
+
+/// Five machines with three replicas, and the two of them that have no replica of the directory.
+fn wide() -> (Rig, [usize; 2]) {
+    let mut rig = idle(Shape { nodes: 5, ..Shape::default() }, 0);
+    let is_outlying = |node: &usize| rig.replicas(*node).iter().all(|it| it.group != Group::Directory);
+    let outlying = Vec::from_iter((0..5).filter(is_outlying));
+    (rig, outlying.try_into().unwrap())
+}
+
+#[test]
+fn after_a_power_cut_the_zones_that_have_all_their_replicas_go_on() {
+    let (mut rig, [dead, _]) = wide();
+    assert!(!rig.replicas(dead).is_empty());
+    let spared = (0..ZONES).map(ShardId).find(|zone| rig.replica(dead, *zone).is_none()).unwrap();
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..5).filter(|node| *node != dead).for_each(|node| rig.restart(node));
+    let line = write_in(&mut rig, spared);
+    rig.restart(dead);
+    assert!((0..ZONES).all(|zone| write_in(&mut rig, ShardId(zone)) > line));
+}
+
+/// The emptied disk and the silent one may be the only two that had the zone's last stamps.
+#[test]
+fn an_emptied_disk_does_not_outvote_a_silent_node() {
+    let (mut rig, [dead, emptied]) = wide();
+    assert!(
+        (0..ZONES).any(|zone| [dead, emptied].iter().all(|node| rig.replica(*node, ShardId(zone)).is_some()))
+    );
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    rig.hosts[emptied].disk = Recovered::default();
+    (0..5).filter(|node| *node != dead).for_each(|node| rig.restart(node));
+    rig.run(ms(6000));
+    let awaited = Vec::from_iter(rig.running().into_iter().flat_map(|node| report(&mut rig, node).roll_call));
+    assert_eq!((timelines(&rig), awaited), (vec![None; 4], vec![NodeId(dead as u32)]));
+}
+
+/// Five replicas, of which nodes 3 and 4 are cut off and keep their clock while the others start a new one.
+fn with_two_clocks() -> (Rig, TimelineId) {
+    let mut rig = Rig::new(Shape { nodes: 5, replicas: 5, columns: 1, ..Shape::default() });
+    (3..5).for_each(|node| isolate(&mut rig, node, true));
+    rig.run(ms(6000));
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    (0..3).for_each(|node| rig.restart(node));
+    commit_more(&mut rig);
+    let [Some(new), .., Some(old)] = timelines(&rig)[..] else { panic!("a node lacks a clock") };
+    assert!(new > old);
+    (rig, new)
+}
+
+#[test]
+fn nodes_that_have_missed_a_roll_call_take_the_new_clock() {
+    let (mut rig, new) = with_two_clocks();
+    (3..5).for_each(|node| isolate(&mut rig, node, false));
+    rig.run(ms(1000));
+    assert_eq!(timelines(&rig), [Some(new); 5]);
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_has_answered_a_roll_call_takes_no_earlier_clock_after_its_restart() {
+    let (mut rig, _) = with_two_clocks();
+    (0..2).for_each(|node| isolate(&mut rig, node, true));
+    rig.hosts[2].crash();
+    rig.run(ms(100));
+    (3..5).for_each(|node| isolate(&mut rig, node, false));
+    rig.restart(2);
+    rig.run(ms(1000));
+    assert_eq!(timelines(&rig)[2..], [None; 3]);
+    (0..2).for_each(|node| isolate(&mut rig, node, false));
+    rig.finish();
+}
+
+#[test]
+fn one_that_has_lost_its_disk_hears_of_the_new_clock_before_it_takes_part() {
+    let (mut rig, new) = with_two_clocks();
+    (0..2).for_each(|node| isolate(&mut rig, node, true));
+    (3..5).for_each(|node| isolate(&mut rig, node, false));
+    start_in_place(&mut rig, 2, Recovered::default());
+    rig.hosts.iter_mut().for_each(|host| host.inbox.clear());
+    rig.run(ms(3000));
+    assert_eq!(rig.role(2), Some(Role::Starting));
+    (0..2).for_each(|node| isolate(&mut rig, node, false));
+    rig.run(ms(1000));
+    assert_eq!(timelines(&rig), [Some(new); 5]);
+    rig.finish();
+}
+
+/// The writer has run calls by the old clock that only it has, and learns of the new one from an acknowledgement.
+#[test]
+fn a_writer_that_hears_of_a_later_timeline_stands_down_and_a_new_clock_starts() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let ([writer, follower, _], old) = (rig.cast(), timelines(&rig)[0].unwrap());
+    rig.deliver_reading(follower, writer, Reading { timeline: TimelineId(old.0 + 1), stamp: Stamp(0) });
+    rig.run(ms(2));
+    assert_ne!(rig.role(writer), Some(Role::Writer));
+    commit_more(&mut rig);
+    assert!(timelines(&rig).iter().all(|it| *it > Some(TimelineId(old.0 + 1))));
+    rig.finish();
+}
+
+#[test]
+fn a_hung_disk_holds_a_roll_call_up_only_for_a_while() {
+    let mut rig = Rig::new(Shape { nodes: 5, replicas: 5, columns: 1, ..Shape::default() });
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..5).for_each(|node| rig.restart(node));
+    rig.until("they have started", ms(1000), |rig| rig.nodes_that_are(Role::Starting).is_empty());
+    assert_eq!(timelines(&rig), [None; 5]);
+    rig.hosts[4].sync_time = ms(60_000);
+    commit_more(&mut rig);
 }

@@ -117,7 +117,7 @@ pub fn publish_troubles(monitor: &Monitor, node: &Node, since_damaged_start: Opt
     let stalls = node.stalls();
     let help = "1 while files on the disk are damaged or missing, and not yet repaired";
     monitor.gauge("disk_damaged", help, u8::from(node.is_damaged()).into());
-    let help = "1 while other machines' clocks bear this node's out, without which it may not write";
+    let help = "1 while other machines' clocks bear this node's out, without which it runs nothing that needs the time";
     monitor.gauge("clock_confirmed", help, u8::from(node.is_time_confirmed()).into());
     monitor.gauge("stalled_shards", "Groups that have work and are not committing it", stalls.len() as f64);
     let series = stalls.into_iter().map(|(group, stall)| {

@@ -314,6 +314,7 @@ impl Shard {
             senders_shared_version: Version::default(),
             has_been_unserved: false,
             is_clock_unchecked: false,
+            is_clock_disputed: false,
             last_pruned: Timestamp(0),
             age: Age::default(),
             move_budgets: MoveBudgets::default(),
@@ -383,6 +384,15 @@ impl Shard {
     #[inline]
     pub fn set_clock_unchecked(&mut self, is_unchecked: bool) {
         self.writing().1.is_clock_unchecked = is_unchecked;
+    }
+
+    /// Writer: while other machines dispute the wall clock, no timer or tick falls due by it.
+    #[inline]
+    pub fn set_clock_disputed(&mut self, is_disputed: bool) {
+        let writer = self.writing().1;
+        if std::mem::replace(&mut writer.is_clock_disputed, is_disputed) != is_disputed {
+            writer.is_paused = is_disputed;
+        }
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
@@ -691,7 +701,7 @@ impl Shard {
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
         writer.edition = context.logic.edition();
-        writer.is_paused = context.logic.is_paused();
+        writer.is_paused = context.logic.is_paused() || writer.is_clock_disputed;
         writer.follow_ticks(state, context.game_version, context.schema);
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)

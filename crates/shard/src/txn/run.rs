@@ -135,7 +135,7 @@ impl<'a> Transaction<'a> {
         if draft.writer.is_clock_unchecked && draft.has_read_clock.get() {
             draft.meet(
                 Obstacle::Undated,
-                "it needs the time, and its node hears too few other machines".into(),
+                "it needs the time, and too few other machines confirm its node's clock".into(),
             );
         }
         if version.is_none() && draft.has_read_shared.get() {

@@ -83,6 +83,8 @@ pub struct Writer {
     pub has_been_unserved: bool,
     /// See [`crate::Shard::set_clock_unchecked`].
     pub is_clock_unchecked: bool,
+    /// See [`crate::Shard::set_clock_disputed`].
+    pub is_clock_disputed: bool,
     pub last_pruned: Timestamp,
     pub age: Age,
     pub move_budgets: MoveBudgets,

@@ -44,7 +44,7 @@ async fn one_wrong_clock_stops_nothing_cannot_be_accepted_and_fails_the_check_un
 
 /// Bug hooks-2020. The node with the right clock cannot tell this from a pause of its own machine.
 #[tokio::test]
-async fn a_step_ahead_while_another_machine_is_down_stops_the_world_until_it_is_corrected() {
+async fn a_step_ahead_while_another_machine_is_down_is_reported_and_dates_nothing() {
     let mut cluster = Cluster::start(Shape::default()).await;
     let crowd = Crowd::start(&cluster).await;
     cluster.nodes[2].kill();

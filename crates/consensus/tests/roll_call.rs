@@ -1,0 +1,443 @@
+//! Every order of events, within small bounds, in one shard while a roll call starts a new logical clock.
+//! `journal/roll-call.md` says what is left out.
+//!
+//! The caller is outside the shard, and any node can get the old clock from a silent one at any time. The real code decides
+//! whether the answers are enough, and whether a restarted replica has heard enough.
+//!
+//! `WIDE_BOUNDS=all` runs the wide bounds, and `WIDE_BOUNDS=2,5` just those places in their list, which begins at 1.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use zonedb_consensus::hearing::{Hearing, Outlook, OwnDisk};
+use zonedb_consensus::roll::outvotes_the_silent;
+use zonedb_format::map::Placement;
+use zonedb_format::members::{GroupMember, Members, Swap};
+use zonedb_format::replica::{EntryId, GroupId};
+use zonedb_format::replication::{DiskState, RecoveryResponse, RollEntry};
+use zonedb_model::{NodeId, ReplicaId, Stamp};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const NODES_MAX: usize = 5;
+const ONE_CLOCK: &str = "once the new clock runs, every majority has heard of it";
+const ABOVE_ALL: &str = "the new clock starts above every commit of the old";
+const HEALS: &str = "the new clock starts beside a silent node";
+
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    voters: usize,
+    plan: Plan,
+    restarts: u8,
+    /// Disks that come back empty.
+    wipes: u8,
+    /// Disks that go back unnoticed.
+    rollbacks: u8,
+    flaw: Option<Flaw>,
+}
+
+/// What the shard's writers may commit, in order.
+#[derive(Clone, Copy, Debug)]
+enum Plan {
+    Call,
+    /// Node 0 is demoted, nominated and promoted.
+    Demotion,
+    /// One more node replaces node 0.
+    Move,
+}
+
+/// A weaker rule, to show that the model can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    /// A node answers before it has stored the timeline.
+    PromisesInMemory,
+    /// Only the caller tells of the timeline.
+    WitnessesSayNothing,
+    /// One round of answers is enough.
+    OneRound,
+    /// The two rounds may be answered by different processes of a node.
+    AnyProcess,
+    /// They may name different memberships.
+    AnyMembers,
+    /// A majority of the map's replicas is enough.
+    GoesByTheMap,
+    CountsDoubted,
+    /// It is enough that the silent nodes are no majority.
+    HalfIsEnough,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    /// How many of the plan's entries it has.
+    log: usize,
+    knows_timeline: bool,
+    has_stored_timeline: bool,
+    is_doubted: bool,
+    /// It is `None` once the replica has started.
+    hearing: Option<Arc<Hearing>>,
+    /// The membership that this process has named in the first round, by its index, and whether it was doubted.
+    first_answer: Option<(u64, bool)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    nodes: [Node; NODES_MAX],
+    is_second_round: bool,
+    /// For each node whose answer counts, its log and whether it was doubted.
+    answers: [Option<(usize, bool)>; NODES_MAX],
+    committed: usize,
+    /// The last entry that was committed by a majority which had not heard of the timeline.
+    committed_by_old_clock: usize,
+    /// Set when the new clock starts.
+    start: Option<Start>,
+    /// Restarts, wipes and rollbacks.
+    spent: [u8; 3],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Start {
+    is_beside_silence: bool,
+    misses_a_commit: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    HearCaller(usize),
+    Sync(usize),
+    Answer(usize),
+    BeginSecondRound,
+    StartClock,
+    /// The nodes in this bit set commit the plan's next entry.
+    Commit {
+        writer: usize,
+        set: usize,
+    },
+    Restart(usize),
+    Wipe(usize),
+    RollBack {
+        who: usize,
+        log: usize,
+    },
+    HearWitness {
+        who: usize,
+        witness: usize,
+    },
+}
+
+struct Shard {
+    bounds: Bounds,
+    /// The membership in force at each length of the log.
+    memberships: Vec<Members>,
+    placement: Placement,
+}
+
+fn member(who: usize) -> GroupMember {
+    GroupMember { replica: ReplicaId(who as u64 + 1), node: NodeId(who as u32) }
+}
+
+impl Shard {
+    fn new(bounds: Bounds) -> Self {
+        let first =
+            Members { index: 1, voters: (0..bounds.voters).map(member).collect(), ..Members::default() };
+        let (old, new) = (member(0), member(bounds.voters));
+        let changes: &[&dyn Fn(&Members) -> Members] = match bounds.plan {
+            Plan::Call => &[&Members::clone],
+            Plan::Demotion => &[&|it| it.with_demoted(Some(old)), &|it| it.with_nominee(Some(old)), &|it| {
+                it.with_demoted(None)
+            }],
+            Plan::Move => &[
+                &|it| it.with_learner(new).with_nominee(Some(new)),
+                &|it| it.with_swap(Swap { old, new }),
+                &|it| it.without(old),
+            ],
+        };
+        let mut memberships = vec![Members::default(), first];
+        for change in changes {
+            let last = memberships.last().unwrap();
+            let next = change(last);
+            memberships.push(Members { index: last.index + u64::from(next != *last), ..next });
+        }
+        let pair = |it: &GroupMember| (it.replica, it.node);
+        let wanted = &memberships.last().unwrap().voters;
+        let placement = Placement {
+            replicas: wanted.iter().map(pair).collect(),
+            leaving: memberships[1].voters.iter().filter(|it| !wanted.contains(it)).map(pair).collect(),
+            newest: new.replica,
+            writer: NodeId(1),
+        };
+        Self { bounds, memberships, placement }
+    }
+
+    fn has(&self, flaw: Flaw) -> bool {
+        self.bounds.flaw == Some(flaw)
+    }
+
+    fn everyone(&self) -> std::ops::Range<usize> {
+        0..self.placement.nodes().count()
+    }
+
+    fn answer_of(&self, state: &State, who: usize) -> Option<RollEntry> {
+        state.answers[who].map(|(log, is_doubted)| RollEntry {
+            group: GroupId(0),
+            stamp: Stamp(log as u64),
+            is_doubted: is_doubted && !self.has(Flaw::CountsDoubted),
+            settled: if self.has(Flaw::GoesByTheMap) {
+                Members::default()
+            } else {
+                self.memberships[log].clone()
+            },
+            proposed: Vec::new(),
+        })
+    }
+
+    fn answer(&self, state: &mut State, who: usize) {
+        let node = &mut state.nodes[who];
+        let answer = Some((self.memberships[node.log].index, node.is_doubted));
+        if !state.is_second_round {
+            node.first_answer = answer;
+            return;
+        }
+        let counts = node.first_answer == answer
+            || node.first_answer.is_some() && self.has(Flaw::AnyMembers)
+            || self.has(Flaw::OneRound);
+        state.answers[who] = counts.then_some((node.log, node.is_doubted));
+    }
+
+    fn start_clock(&self, state: &mut State) -> Option<()> {
+        let answers = Vec::from_iter(self.everyone().map(|who| self.answer_of(state, who)));
+        let silent = answers.iter().filter(|it| it.is_none()).count();
+        let is_enough = silent == 0
+            || outvotes_the_silent(&self.placement, |node| answers[node.0 as usize].as_ref())
+            || self.has(Flaw::HalfIsEnough) && 2 * silent <= answers.len();
+        let highest = answers.iter().flatten().map(|it| it.stamp.0 as usize).max().unwrap_or(0);
+        // No rule can know of a commit that only a silent node and an unnoticed old disk had, or only lost disks.
+        let misses_a_commit = highest < state.committed_by_old_clock && silent > 0 && state.spent[2] == 0;
+        state.start = Some(Start { is_beside_silence: silent > 0, misses_a_commit });
+        state.answers = Default::default();
+        state.nodes.iter_mut().for_each(|node| node.first_answer = None);
+        is_enough.then_some(())
+    }
+
+    /// The writer hears of the timeline with any acknowledgement, and stores it before the commit. Its followers store what
+    /// they know before they acknowledge.
+    fn commit(&self, state: &mut State, writer: usize, set: usize) -> Option<()> {
+        let next = state.committed + 1;
+        let is_in = |who: usize| set >> who & 1 == 1;
+        let quorum = || self.everyone().filter(|who| is_in(*who));
+        let is_possible = self.memberships.get(next)?.has_majority(|it| is_in(it.node.0 as usize))
+            && quorum().all(|who| state.nodes[who].hearing.is_none())
+            && is_in(writer)
+            && state.nodes[writer].log == state.committed;
+        let knows_timeline = state.nodes[writer].knows_timeline;
+        for who in quorum() {
+            let node = &mut state.nodes[who];
+            (node.log, node.is_doubted) = (next, false);
+            node.knows_timeline |= knows_timeline;
+            node.has_stored_timeline = node.knows_timeline;
+        }
+        let knows = quorum().any(|who| state.nodes[who].knows_timeline);
+        (state.nodes[writer].knows_timeline, state.nodes[writer].has_stored_timeline) = (knows, knows);
+        state.committed = next;
+        state.committed_by_old_clock = if knows { state.committed_by_old_clock } else { next };
+        is_possible.then_some(())
+    }
+
+    fn restart(&self, state: &mut State, who: usize, kind: usize, disk: Node) {
+        state.spent[kind] += 1;
+        let first_answer = state.nodes[who].first_answer.filter(|_| self.has(Flaw::AnyProcess));
+        state.nodes[who] = Node {
+            knows_timeline: disk.has_stored_timeline,
+            hearing: Some(Arc::default()),
+            first_answer,
+            ..disk
+        };
+    }
+
+    fn recovery_response(&self, node: &Node) -> RecoveryResponse {
+        RecoveryResponse {
+            term: 1,
+            end: EntryId { term: node.log.min(1) as u64, index: node.log as u64 },
+            settled: self.memberships[node.log].clone(),
+            proposed: Vec::new(),
+            is_sound: node.hearing.is_none() && !node.is_doubted,
+            disk: if node.is_doubted { DiskState::DoubtedUnlessSound } else { DiskState::Undoubted },
+        }
+    }
+
+    /// A replica that has heard enough catches up at once, and so syncs all that it knows.
+    fn hear_witness(&self, state: &mut State, who: usize, witness: usize) -> Option<()> {
+        let [me, other] = state.nodes.get_disjoint_mut([who, witness]).ok()?;
+        me.knows_timeline |= other.knows_timeline && !self.has(Flaw::WitnessesSayNothing);
+        let mut hearing = Arc::unwrap_or_clone(me.hearing.take()?);
+        hearing.add(member(witness), self.recovery_response(other));
+        hearing.add(member(who), RecoveryResponse { is_sound: false, ..self.recovery_response(me) });
+        let (disk, no) = (if me.is_doubted { OwnDisk::Doubted } else { OwnDisk::Unproven }, &|_| false);
+        let outlook = Outlook {
+            me: member(who),
+            disk,
+            are_others_vouched_for: false,
+            founders: None,
+            mapped: &[],
+            is_retired: no,
+            is_waived: no,
+            is_beside: no,
+        };
+        if hearing.is_enough(&outlook) {
+            (me.log, me.is_doubted) = (hearing.sum().end.index as usize, false);
+            me.has_stored_timeline |= me.knows_timeline;
+        } else {
+            me.hearing = Some(Arc::new(hearing));
+        }
+        Some(())
+    }
+
+    /// Whether replicas that have started, and know of no new timeline, could commit by themselves.
+    fn can_commit_by_old_clock(&self, state: &State) -> bool {
+        let is_deceived = |it: GroupMember| {
+            let node = &state.nodes[it.node.0 as usize];
+            node.hearing.is_none() && !node.knows_timeline
+        };
+        self.memberships[state.committed].has_majority(is_deceived)
+    }
+}
+
+impl Model for Shard {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State { committed: 1, committed_by_old_clock: 1, ..State::default() };
+        state.nodes[..self.bounds.voters].iter_mut().for_each(|node| node.log = 1);
+        state.nodes[self.bounds.voters..].iter_mut().for_each(|node| node.is_doubted = true);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let Bounds { restarts, wipes, rollbacks, .. } = self.bounds;
+        for (who, node) in self.everyone().zip(&state.nodes) {
+            steps.extend((!node.knows_timeline && state.start.is_none()).then_some(Step::HearCaller(who)));
+            steps.extend((node.knows_timeline && !node.has_stored_timeline).then_some(Step::Sync(who)));
+            let may_answer =
+                node.has_stored_timeline || node.knows_timeline && self.has(Flaw::PromisesInMemory);
+            steps.extend((may_answer && state.start.is_none()).then_some(Step::Answer(who)));
+            steps.extend((state.spent[0] < restarts).then_some(Step::Restart(who)));
+            steps.extend((state.spent[1] < wipes).then_some(Step::Wipe(who)));
+            steps.extend(
+                (1..=node.log).filter(|_| state.spent[2] < rollbacks).map(|log| Step::RollBack { who, log }),
+            );
+            steps.extend((1..1 << self.everyone().len()).map(|set| Step::Commit { writer: who, set }));
+            let witnesses = self.everyone().filter(|_| node.hearing.is_some());
+            steps.extend(witnesses.map(|witness| Step::HearWitness { who, witness }));
+        }
+        steps.extend((!state.is_second_round).then_some(Step::BeginSecondRound));
+        steps.extend((state.is_second_round && state.start.is_none()).then_some(Step::StartClock));
+    }
+
+    fn next_state(&self, last: &State, step: Step) -> Option<State> {
+        let mut state = last.clone();
+        match step {
+            Step::HearCaller(who) => state.nodes[who].knows_timeline = true,
+            Step::Sync(who) => state.nodes[who].has_stored_timeline = true,
+            Step::Answer(who) => self.answer(&mut state, who),
+            Step::BeginSecondRound => state.is_second_round = true,
+            Step::StartClock => self.start_clock(&mut state)?,
+            Step::Commit { writer, set } => self.commit(&mut state, writer, set)?,
+            Step::Restart(who) => self.restart(&mut state, who, 0, last.nodes[who].clone()),
+            Step::Wipe(who) => self.restart(&mut state, who, 1, Node { is_doubted: true, ..Node::default() }),
+            Step::RollBack { who, log } => self.restart(&mut state, who, 2, Node { log, ..Node::default() }),
+            Step::HearWitness { who, witness } => self.hear_witness(&mut state, who, witness)?,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_CLOCK, |shard: &Self, state: &State| {
+                state.start.is_none() || !shard.can_commit_by_old_clock(state)
+            }),
+            Property::always(ABOVE_ALL, |_, state: &State| state.start.is_none_or(|it| !it.misses_a_commit)),
+            Property::sometimes(HEALS, |_, state: &State| state.start.is_some_and(|it| it.is_beside_silence)),
+        ]
+    }
+}
+
+const CRASH: Bounds = Bounds { voters: 3, plan: Plan::Call, restarts: 2, wipes: 0, rollbacks: 0, flaw: None };
+const WIPE: Bounds = Bounds { restarts: 0, wipes: 1, ..CRASH };
+const ROLLBACK: Bounds = Bounds { restarts: 0, rollbacks: 1, ..CRASH };
+const DEMOTION: Bounds = Bounds { plan: Plan::Demotion, ..ROLLBACK };
+const MOVE: Bounds = Bounds { plan: Plan::Move, rollbacks: 0, ..ROLLBACK };
+const FOUR: Bounds = Bounds { voters: 4, ..ROLLBACK };
+
+const SHORT: &[Bounds] = &[CRASH, WIPE, ROLLBACK, DEMOTION, MOVE, FOUR];
+const WIDE: &[Bounds] = &[
+    Bounds { wipes: 1, ..ROLLBACK },
+    Bounds { wipes: 2, ..WIPE },
+    Bounds { restarts: 1, ..ROLLBACK },
+    Bounds { restarts: 1, ..WIPE },
+    Bounds { wipes: 1, ..DEMOTION },
+    Bounds { restarts: 1, ..DEMOTION },
+    Bounds { rollbacks: 1, ..MOVE },
+    Bounds { wipes: 1, ..MOVE },
+    Bounds { voters: 5, ..ROLLBACK },
+];
+
+fn check(bounds: Bounds, until: HasDiscoveries) -> impl Checker<Shard> {
+    Shard::new(bounds).checker().finish_when(until).spawn_dfs().join()
+}
+
+#[test]
+fn the_rule_holds() {
+    let chosen = match std::env::var("WIDE_BOUNDS").as_deref() {
+        Ok("all") => WIDE.to_vec(),
+        Ok(places) => places.split(',').map(|place| WIDE[place.parse::<usize>().unwrap() - 1]).collect(),
+        Err(_) => SHORT.to_vec(),
+    };
+    for bounds in chosen {
+        let checker = check(bounds, HasDiscoveries::AnyFailures);
+        println!("{} states: {bounds:?}", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+/// Each of these bounds is among those within which the whole rule holds.
+#[track_caller]
+fn finds(flaw: Flaw, bounds: Bounds, broken: &'static str) {
+    let until = HasDiscoveries::AnyOf(BTreeSet::from([broken]));
+    let path = check(Bounds { flaw: Some(flaw), ..bounds }, until).assert_any_discovery(broken);
+    println!("{flaw:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn it_finds_a_node_that_forgets_the_timeline() {
+    finds(Flaw::PromisesInMemory, CRASH, ONE_CLOCK);
+    finds(Flaw::WitnessesSayNothing, WIPE, ONE_CLOCK);
+    finds(Flaw::OneRound, ROLLBACK, ONE_CLOCK);
+    finds(Flaw::AnyProcess, Bounds { rollbacks: 1, wipes: 1, ..WIPE }, ONE_CLOCK);
+}
+
+#[test]
+fn it_finds_answers_that_could_not_commit() {
+    finds(Flaw::GoesByTheMap, MOVE, ONE_CLOCK);
+    finds(Flaw::GoesByTheMap, DEMOTION, ONE_CLOCK);
+    finds(Flaw::CountsDoubted, WIPE, ABOVE_ALL);
+    finds(Flaw::HalfIsEnough, FOUR, ONE_CLOCK);
+}
+
+/// The search takes minutes to reach this history.
+#[test]
+fn it_finds_an_answer_that_counts_only_under_a_later_membership() {
+    use Step::*;
+    let answers = [2, 3].map(|who| [HearCaller(who), Sync(who), Answer(who)]).concat();
+    let wipe = [Wipe(2), HearWitness { who: 2, witness: 1 }, HearWitness { who: 2, witness: 0 }];
+    let commits = [(1, 0b0110), (1, 0b0111), (0, 0b1011)].map(|(writer, set)| Commit { writer, set });
+    let steps =
+        [&answers[..], &[BeginSecondRound, Answer(2)], &wipe, &commits, &[Answer(3), StartClock]].concat();
+    for flaw in [None, Some(Flaw::AnyMembers)] {
+        let shard = Shard::new(Bounds { wipes: 1, flaw, ..MOVE });
+        let end = steps
+            .iter()
+            .try_fold(shard.init_states().remove(0), |state, step| shard.next_state(&state, *step));
+        assert_eq!(end.map(|state| shard.can_commit_by_old_clock(&state)), flaw.map(|_| true));
+    }
+}
