@@ -1,0 +1,7 @@
+# Weights, budgets, groups and the queue on separate machines
+
+## The question
+
+[The last run](placement-on-machines.md) of 120,000 players refused a tenth of the calls, and we inferred that slow nodes keep their writers.
+Do the refusals end, now that the directory weighs nodes? Does the queue of logins let a cluster with room fill as fast as before? And what is the next limit, now that gateways serve groups?
+One machine has neither the cores for these players nor hosts of different speeds.
