@@ -11,6 +11,7 @@ use crate::link::{
     frame_bytes, units,
 };
 use crate::memory::{Holding, choose_to_drop, is_jwt};
+use crate::waits::{Witness, usual_wait};
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -719,15 +720,18 @@ impl EdgeLinks {
     fn compare_waits(&mut self) {
         let heard = |is_witness: &dyn Fn(EdgeId) -> bool| -> Vec<_> {
             let links = self.links.iter().filter(|(edge, link)| !link.is_silent && is_witness(**edge));
-            links.filter_map(|(_, link)| link.wait).collect()
+            links
+                .filter_map(|(&edge, link)| {
+                    Some(Witness { edge, wait: link.wait?, clients: link.routes.len() })
+                })
+                .collect()
         };
         // The edges inside gateways have hardly any clients here, so they count only in a cluster that has no others.
         let mut waits = heard(&|edge| !edge.is_in_gateway());
         if waits.is_empty() {
             waits = heard(&|edge| edge.process().0 != self.me.0.process().0);
         }
-        waits.sort_unstable();
-        self.edges_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.edges_wait = usual_wait(&waits);
         let norm = Norm::of(std::iter::once(self.edges_wait));
         for link in self.links.values_mut() {
             let Some(is_slow) = link.wait.map(|wait| norm.is_exceeded_by(wait)) else { continue };

@@ -25,6 +25,7 @@ mod link;
 mod memory;
 mod session;
 mod throttle;
+mod waits;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
 pub use dismissal::Dismissal;
