@@ -175,7 +175,7 @@ impl News {
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
         node.release = report.release;
         // A node that has only heard too few clocks is likely to hear more soon, and its writers flee meanwhile.
-        node.writes_badly = report.is_slow && !report.pace.is_at_work
+        node.writes_badly = report.is_failing
             || report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
         let NodeReport { pace, is_slow, weight, .. } = report;
         let kept = if node.writes_badly { 0 } else { NodeVitals::KEPT };

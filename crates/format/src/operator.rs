@@ -127,6 +127,8 @@ pub struct NodeReport {
     pub is_damaged: bool,
     /// Most of its peers wait far longer for it than for other nodes.
     pub is_slow: bool,
+    /// It is so slow that it leaves its writers without waiting for the directory.
+    pub is_failing: bool,
     pub pace: NodePace,
     /// What the directory last told it.
     pub weight: Weight,
@@ -173,7 +175,7 @@ pub struct NodePace {
     pub processor: Duration,
     /// How long its requests waited to be run, or its input for a turn to end, whichever is longer.
     pub wait: Duration,
-    /// It is using a tenth of a processor or more. A slow node that is not may be nearly dead, and leaves its writers at once.
+    /// It is using a tenth of a processor or more.
     pub is_at_work: bool,
 }
 

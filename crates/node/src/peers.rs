@@ -320,6 +320,12 @@ impl Peers {
         2 * judges.clone().filter(|link| link.finds_me_slow).count() > judges.count()
     }
 
+    /// Whether this node waits for most of those peers as long as it takes to find one silent.
+    pub fn is_nearly_cut_off(&self) -> bool {
+        let peers = self.links.values().filter(|link| link.is_comparable(self.waking));
+        2 * peers.clone().filter(|link| link.delays.typical() >= SILENT_AFTER).count() > peers.count()
+    }
+
     /// Samples each peer's delay, and finds those that stand out.
     fn compare(&mut self) {
         let now = self.waking;

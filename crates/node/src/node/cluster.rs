@@ -346,6 +346,7 @@ impl Node {
             is_damaged: self.is_damaged,
             memory: self.memory,
             is_slow: self.slowness.is_slow,
+            is_failing: self.slowness.is_failing,
             pace: self.slowness.pace,
             weight: self.slowness.weight,
             missing_gateways: self.cluster.gateway_roster.missing(node.now),

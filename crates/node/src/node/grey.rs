@@ -12,6 +12,9 @@ use zonedb_model::{Moment, rare};
 #[derive(Default)]
 pub struct Slowness {
     pub is_slow: bool,
+    /// It is slow, and nearly starved or cut off, so it leaves its writers and feeds without waiting for the directory. An
+    /// idle node looks starved too, but its zones burden nobody.
+    pub is_failing: bool,
     /// It takes no writers while it is slow, and for this long afterwards.
     pub backoff: Backoff,
     pub pace: NodePace,
@@ -19,12 +22,6 @@ pub struct Slowness {
 }
 
 impl Slowness {
-    /// Whether it leaves its writers and feeds without waiting for the directory. Load does not explain its slowness, and
-    /// it may be too starved to report. If it is merely idle, its zones burden nobody.
-    pub fn is_failing(&self) -> bool {
-        self.is_slow && !self.pace.is_at_work
-    }
-
     /// Takes the directory's answer to a report.
     pub fn set_weight(&mut self, weight: Option<Weight>) {
         if let Some(weight) = weight.filter(|weight| *weight != self.weight) {
@@ -36,6 +33,7 @@ impl Slowness {
     /// At every tick. Returns whether the node has just been found slow.
     pub fn judge(&mut self, node: &NodeContext) -> bool {
         let is_slow = node.peers.is_found_slow();
+        self.is_failing = is_slow && (!self.pace.is_at_work || node.peers.is_nearly_cut_off());
         if is_slow {
             rare!("node: its peers find it slow");
             self.backoff.note_failure(node.now);

@@ -461,7 +461,7 @@ impl Node {
         } else if self.stopping_since.is_some()
             || node.writes.condition(node.now) != Disk::Well
             || node.is_listed_elsewhere()
-            || self.slowness.is_failing()
+            || self.slowness.is_failing
             || self.games.is_taking_up()
         {
             Health::Unwell

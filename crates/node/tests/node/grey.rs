@@ -15,6 +15,15 @@ fn wanted_writers(rig: &Rig) -> Vec<NodeId> {
     rig.hosts[1].node.as_ref().unwrap().map().unwrap().groups().map(|(_, it)| it.writer).collect()
 }
 
+/// Four nodes that each use a fifth of a processor.
+fn at_work() -> Rig {
+    let mut rig = cluster(4);
+    let pace = NodePace { busy: ms(200), processor: ms(200), wait: ms(1), is_at_work: true };
+    rig.hosts.iter_mut().for_each(|host| host.node.as_mut().unwrap().set_pace(pace));
+    rig.run(ms(5000));
+    rig
+}
+
 /// The nodes run for a twentieth of the time, each at another moment.
 fn throttle(rig: &mut Rig, nodes: &[usize], span: Duration) {
     for step in 0..span.as_millis() as usize {
@@ -70,10 +79,7 @@ fn a_node_with_little_processor_time_loses_its_writers() {
 #[test]
 fn a_slow_node_that_is_at_work_leaves_its_writers_only_when_the_directory_says_so() {
     for slow in [0, 3] {
-        let mut rig = cluster(4);
-        let pace = NodePace { busy: ms(200), processor: ms(200), wait: ms(1), is_at_work: true };
-        rig.hosts.iter_mut().for_each(|host| host.node.as_mut().unwrap().set_pace(pace));
-        rig.run(ms(5000));
+        let mut rig = at_work();
         let elections = rig.total(|metrics| metrics.elections_started);
         rig.hosts[slow].send_delay = ms(120);
         rig.run(ms(1000));
@@ -90,6 +96,17 @@ fn a_slow_node_that_is_at_work_leaves_its_writers_only_when_the_directory_says_s
         rig.until("it writes again", ms(15_000), |rig| rig.metrics(slow).writers > 0);
         rig.finish();
     }
+}
+
+#[test]
+fn a_node_at_work_that_is_nearly_cut_off_does_not_wait_for_the_directory() {
+    let mut rig = at_work();
+    // In two steps, so that it never falls silent.
+    rig.hosts[3].send_delay = ms(130);
+    rig.run(ms(200));
+    rig.hosts[3].send_delay = ms(260);
+    rig.until("its writers leave", ms(2000), |rig| rig.metrics(3).writers == 0);
+    rig.finish();
 }
 
 #[test]
