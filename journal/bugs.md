@@ -464,7 +464,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-1](bugs/laps-1-long-lap-outruns-its-messages.md) | A row whose lap takes over a second still outruns its messages | fixed |
 | [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | fixed |
 | [tally-6](bugs/tally-6-waiting-runs-starve-a-slow-sweep.md) | Runs that waited for a slow migration starved its sweep | fixed |
-| [storm-3](bugs/storm-3-stuttering-thread-keeps-its-players.md) | A stuttering thread of a live gateway keeps its players | open |
+| [storm-3](bugs/storm-3-stuttering-thread-keeps-its-players.md) | A stuttering thread of a live gateway keeps its players | fixed |
 
 ## Other broken promises
 

@@ -118,4 +118,4 @@ An independent tester (a model) found these on real processes.
 - **Clients stayed on a stranded gateway** if their edge also had a slow link to the only other one. Both were avoided, so they ranked alike, although only one could commit. An avoided gateway that is stranded now ranks last.
 - **`--steer off` unbalanced worlds of over 16 zones.** A gateway's weight was its largest share. That is its capacity in a small world, but in a large one it can be a sliver of a crowded zone.
   There, any owner of a zone now has the whole weight, and an emptied gateway still has none. So without steering, a slow gateway of a large world gets a full share of the clients until it is emptied.
-- **One stuttering thread of a live process is never left.** That is [still open](bugs/storm-3-stuttering-thread-keeps-its-players.md).
+- **One stuttering thread of a live process is never left.** That has [since been fixed](bugs/storm-3-stuttering-thread-keeps-its-players.md).

@@ -3,6 +3,8 @@
 use std::time::Duration;
 use zonedb_model::Moment;
 
+/// A slow host is seldom slow in every report, so the reason for a fall outlasts one in which it does not show.
+const LULL_MAX: Duration = Duration::from_millis(1400);
 /// The wait from any change to a fall.
 const FALL_AFTER: Duration = Duration::from_secs(3);
 /// The wait from any change to a rise. It doubles with each relapse, until the server has had a long rest.
@@ -15,8 +17,15 @@ pub struct Capacity {
     changed_at: Moment,
     has_risen: bool,
     rest: Duration,
-    /// Whether the reports have lately called for a rise or for a fall, and since when.
-    wish: Option<(bool, Moment)>,
+    wish: Option<Wish>,
+}
+
+/// The reports have lately called for a change.
+#[derive(Clone, Copy)]
+struct Wish {
+    rises: bool,
+    since: Moment,
+    until: Moment,
 }
 
 impl Capacity {
@@ -35,11 +44,15 @@ impl Capacity {
     /// Takes on the `wanted` value once changes in that direction have been wanted for so long. Returns whether it has.
     pub fn follow(&mut self, now: Moment, wanted: f64, lasts: Duration) -> bool {
         let rises = wanted > self.value;
-        let since = self.wish.filter(|(rose, _)| *rose == rises).map_or(now, |(_, since)| since);
-        self.wish = (wanted != self.value).then_some((rises, since));
+        if wanted == self.value {
+            self.wish.take_if(|wish| wish.rises || now - wish.until >= LULL_MAX);
+            return false;
+        }
+        let since = self.wish.filter(|wish| wish.rises == rises).map_or(now, |wish| wish.since);
+        self.wish = Some(Wish { rises, since, until: now });
         // The reports must show what the last change has done.
         let rest = if rises { self.rest } else { FALL_AFTER };
-        let is_due = self.wish.is_some() && now - since >= lasts && now - self.changed_at >= rest;
+        let is_due = now - since >= lasts && now - self.changed_at >= rest;
         if is_due {
             self.set(now, wanted);
         }

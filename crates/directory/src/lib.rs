@@ -3,7 +3,7 @@
 //! The directory is one more Raft group, whose state is the [`Map`](zonedb_format::map::Map) and whose log entries
 //! are its deltas. Every replica keeps a [`Directory`]. The writer also keeps a [`Planner`], which listens to
 //! reports and proposes the next delta. Nothing that a planner knows is replicated: a new one hears it all again
-//! within a second.
+//! within a second. Nodes keep their own weights and the gateways' capacities for it, in memory.
 //!
 //! This crate does no I/O, and knows nothing of Raft or of what a shard holds.
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::command::Command;
 use zonedb_format::map::{
-    Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Issuers, Map, PARTITION_HOLD,
+    Delta, Edit, GATEWAY_HOLD, GatewayCapacities, GatewayEntry, GatewayReport, Issuers, Map, PARTITION_HOLD,
 };
 use zonedb_format::operator::{
     DirectoryOrder, GatewayLoad, NodeReport, Overview, REPORT_EVERY, Response, Weight,
@@ -141,6 +141,16 @@ impl Planner {
     /// The shards whose writers have not reported lately, in ascending order.
     pub fn stopped_shards(&self, now: Moment, grid: Grid) -> Vec<ShardId> {
         grid.shards().filter(|shard| self.news.has_stopped(now, (*shard).into())).collect()
+    }
+
+    /// What the directory's next writer should know, which would otherwise give slow gateways their zones back.
+    pub fn gateway_capacities(&self) -> GatewayCapacities {
+        self.surveyor.capacities()
+    }
+
+    /// Takes what an earlier writer's [`Planner::gateway_capacities`] said. Call it before the first poll.
+    pub fn recall_gateway_capacities(&mut self, now: Moment, capacities: &GatewayCapacities) {
+        self.surveyor.recall(now, capacities);
     }
 
     /// `None` until it has heard the node.

@@ -54,6 +54,8 @@ pub enum Message {
         stopped: Vec<ShardId>,
         /// The reporting node's, if the directory has weighed it.
         weight: Option<crate::operator::Weight>,
+        /// Only for a replica of the directory, which may become its next writer.
+        capacities: Option<Box<crate::map::GatewayCapacities>>,
     },
     Order {
         ticket: u64,

@@ -179,7 +179,7 @@ pub struct NodePace {
     pub is_at_work: bool,
 }
 
-/// A node's share of the load, in percent of the share of a node that keeps up.
+/// A server's share of the load, in percent of the share of one that keeps up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Weight(u8);
 

@@ -91,6 +91,8 @@ pub struct NodeContext {
     /// The map's nodes, placements or game have changed since the node last looked.
     pub map_reshaped: bool,
     pub gateways: GatewayReports,
+    /// What the directory's writer last said, if this node may succeed it.
+    pub gateway_capacities: zonedb_format::map::GatewayCapacities,
     pub search: Search,
     pub game: Option<Loaded>,
     pub shared: Shared,
@@ -154,6 +156,7 @@ impl NodeContext {
             loopback: Vec::new(),
             writers: FastMap::default(),
             detours: Detours::default(),
+            gateway_capacities: Default::default(),
             began_writing: Vec::new(),
             accounts: Accounts::default(),
             quota_violations: QuotaViolations::default(),

@@ -13,6 +13,7 @@ mod mirrors;
 mod standbys;
 mod steps;
 mod territory;
+mod threads;
 
 use crate::news::{News, SILENT_AFTER};
 use capacities::Capacities;
@@ -20,7 +21,7 @@ use loads::ZoneCosts;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use territory::Territory;
-use zonedb_format::map::{Edit, GatewayReport, Map, Share};
+use zonedb_format::map::{Edit, GatewayCapacities, GatewayReport, Map, Share};
 use zonedb_model::{GatewayId, Moment, ShardId, rare};
 
 /// The owners of each zone.
@@ -62,6 +63,14 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
+    pub fn recall(&mut self, now: Moment, capacities: &GatewayCapacities) {
+        self.capacities = Capacities::recall(now, capacities);
+    }
+
+    pub fn capacities(&self) -> GatewayCapacities {
+        self.capacities.lowered()
+    }
+
     pub fn plan(&mut self, now: Moment, map: &Map, news: &News) -> Vec<Edit> {
         let awaited = |id| !news.has_heard(id) && news.gateway_silence(now, id) <= SILENT_AFTER;
         let is_open = |report: &&GatewayReport| {

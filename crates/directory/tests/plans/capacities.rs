@@ -80,13 +80,64 @@ fn a_gateway_that_is_far_from_its_nodes_loses_its_zones() {
 
 /// Bug storm-3.
 #[test]
-#[should_panic(expected = "the thread keeps its clients")]
 fn a_thread_that_keeps_edges_waiting_loses_its_zones_although_its_sibling_is_quick() {
     let (mut stage, slow) = (of_size(3, 2, 600), threads_of(1).nth(1).unwrap());
     assert!(stage.gateway_of_each_client().contains(&slow));
     stage.waits.insert(slow, Duration::from_millis(450));
     stage.run(20);
     assert!(!stage.gateway_of_each_client().contains(&slow), "the thread keeps its clients");
+}
+
+#[test]
+fn a_busy_thread_that_lags_loses_its_zones_only_if_it_stalls() {
+    let (mut stage, lagging) = (of_size(3, 2, 18_000), threads_of(1).nth(1).unwrap());
+    let clients = |stage: &Stage| stage.gateway_of_each_client().iter().filter(|id| **id == lagging).count();
+    stage.client_work = Duration::from_micros(170);
+    stage.settle();
+    stage.waits.insert(lagging, Duration::from_millis(450));
+    assert_eq!(handed_over(&mut stage, 30), 0.0, "its crowd explains the lag");
+    stage.slowness.insert(lagging, 10.0);
+    stage.run(16);
+    assert_eq!(clients(&stage), 0);
+    (stage.waits, stage.slowness) = Default::default();
+    stage.run(30);
+    assert!(clients(&stage) > 2400, "{}", clients(&stage));
+}
+
+#[test]
+fn a_machine_loses_load_within_seconds_although_it_is_not_slow_in_every_report_or_the_busiest() {
+    let (mut stage, slow) = (half_busy(), GatewayId(4));
+    for second in 0..7 {
+        stage.slowness.insert(slow, if second % 3 == 2 { 1.0 } else { 3.0 });
+        stage.run(1);
+    }
+    assert!(clients_of(&stage, slow) < 1500, "{}", clients_of(&stage, slow));
+}
+
+#[test]
+fn a_gateway_on_a_quota_is_not_given_back_more_than_its_spare_time_holds() {
+    let (mut stage, slow) = (half_busy(), GatewayId(4));
+    let mut most = 0;
+    for second in 0..120 {
+        // Within its quota it seems nearly as quick as the others, but for its overhead.
+        let clients = clients_of(&stage, slow);
+        stage.slowness.insert(slow, if clients > 1800 { 2.2 } else { 1.3 });
+        stage.client_work = Duration::from_micros(250);
+        stage.run(1);
+        most = most.max(if second > 10 { clients } else { 0 });
+    }
+    assert!(most < 2700, "{most}, of a whole share of 3,000");
+}
+
+#[test]
+fn a_new_writer_of_the_directory_gives_a_slow_gateway_nothing_back() {
+    let (mut stage, slow, far) = (half_busy(), GatewayId(4), GatewayId(7));
+    stage.slowness.insert(slow, 3.0);
+    stage.waits.insert(far, Duration::from_millis(300));
+    stage.settle();
+    assert!(clients_of(&stage, slow) < 1500 && clients_of(&stage, far) == 0);
+    stage.fail_over();
+    assert_eq!(handed_over(&mut stage, 30), 0.0);
 }
 
 #[test]

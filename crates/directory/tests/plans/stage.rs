@@ -99,7 +99,9 @@ impl Stage {
 
     pub fn fail_over(&mut self) {
         self.directory = Directory::restore(&self.directory.snapshot()).unwrap();
+        let capacities = self.planner.gateway_capacities();
         self.planner = Planner::new(Settings::default(), self.now);
+        self.planner.recall_gateway_capacities(self.now, &capacities);
         self.planner.recall(self.directory.commands());
     }
 

@@ -216,6 +216,13 @@ pub struct EdgeReport {
     pub memory: Memory,
 }
 
+/// The gateways to which the directory gives less than a whole share of the clients.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GatewayCapacities {
+    pub processes: Vec<(GatewayId, crate::operator::Weight)>,
+    pub threads: Vec<(GatewayId, crate::operator::Weight)>,
+}
+
 /// How quickly work has lately got through a gateway's thread.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pace {

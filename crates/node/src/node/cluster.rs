@@ -304,6 +304,7 @@ impl Node {
             join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
             let map_version = report.map_version;
             planner.on_node_report(now, report);
+            self.context.gateway_capacities = planner.gateway_capacities();
             let stopped = planner.stopped_shards(now, self.context.map().world.grid);
             self.row_search().set_stopped(stopped);
             self.claimant().ask_who_has_returned(me);
@@ -451,7 +452,9 @@ impl ReportTaker<'_> {
         let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => {
                 planner.on_node_report(self.context.now, report);
+                let may_succeed = self.context.map().directory.nodes().any(|node| node == from);
                 Message::ReportTaken {
+                    capacities: may_succeed.then(|| planner.gateway_capacities().into()),
                     stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
                     weight: planner.weight(from),
                     map_version: self.context.atlas.version(),

@@ -59,7 +59,11 @@ impl Node {
             (Message::Pong { map_version, .. }, Peer::Node(from)) => {
                 self.cluster.ask_for_map(&mut self.context, from, map_version)
             }
-            (Message::ReportTaken { map_version, is_stalled, stopped, weight }, Peer::Node(from)) => {
+            (
+                Message::ReportTaken { map_version, is_stalled, stopped, weight, capacities },
+                Peer::Node(from),
+            ) => {
+                self.context.gateway_capacities = *capacities.unwrap_or_default();
                 self.slowness.set_weight(weight);
                 self.row_search().set_stopped(stopped);
                 self.cluster.on_report_taken(&mut self.context, from, map_version, is_stalled)

@@ -17,6 +17,7 @@ impl Replica {
         tracing::info!(term = self.consensus.term(), "now the directory's writer");
         let mut planner = Planner::new(node.config.planning.clone(), node.now);
         planner.recall(self.machine.commands());
+        planner.recall_gateway_capacities(node.now, &node.gateway_capacities);
         if node.lists_vacated_replicas() {
             // No gateway has been given this cluster's map yet, so those on it may be serving the original of a copy.
             planner.dismiss_gateways();

@@ -449,7 +449,13 @@ fn but_not_because_the_directory_s_answers_are_late() {
         let (host, late) = (&mut apart.rig.hosts[apart.writer], Peer::Node(NodeId(99)));
         host.inbox.push((
             late,
-            Message::ReportTaken { map_version: 1, is_stalled: false, stopped: Vec::new(), weight: None },
+            Message::ReportTaken {
+                map_version: 1,
+                is_stalled: false,
+                stopped: Vec::new(),
+                weight: None,
+                capacities: None,
+            },
         ));
         apart.rig.run(ms(900));
     }
