@@ -8,7 +8,7 @@ use crate::connection::{Connection, Parked, Seat};
 use crate::effects::ConnectionId;
 use std::collections::BTreeSet;
 use zonedb_edge::ConnectionIndex;
-use zonedb_model::{FastMap, Key, SessionId, TagFirst, prefetch};
+use zonedb_model::{FastMap, Key, SessionId, ShardId, TagFirst, prefetch};
 
 #[derive(Default)]
 pub struct Clients {
@@ -100,12 +100,24 @@ impl Clients {
 
     /// The memory that each connection holds.
     pub fn holdings(&self) -> Vec<(ConnectionId, zonedb_edge::Holding)> {
-        let holding = |(slot, parked): (&TagFirst<Connection>, &Option<Parked>)| {
-            let (connection, lent) = (slot.get()?, parked.as_ref().map_or(0, |it| it.member.held_bytes()));
-            let holding = connection.holding();
-            Some((connection.id, zonedb_edge::Holding { bytes: holding.bytes + lent, ..holding }))
-        };
-        self.slots.iter().zip(&self.parked).filter_map(holding).collect()
+        Vec::from_iter(self.read_each(|it| (it.id, it.holding()), |it| (it.id, it.holding())))
+    }
+
+    /// The zone of each connection that has one.
+    pub fn zones(&self) -> impl Iterator<Item = ShardId> {
+        self.read_each(|it| it.standing.zone, Connection::zone).flatten()
+    }
+
+    /// It leaves the parked connections out of the cache.
+    fn read_each<T>(
+        &self,
+        of_parked: impl Fn(&Parked) -> T,
+        of_other: impl Fn(&Connection) -> T,
+    ) -> impl Iterator<Item = T> {
+        let both = self.parked.iter().zip(&self.slots);
+        both.filter_map(move |(parked, slot)| {
+            parked.as_ref().map(&of_parked).or_else(|| slot.get().map(&of_other))
+        })
     }
 
     /// Announces a call.

@@ -685,10 +685,7 @@ impl Gateway {
         };
         self.cx.config.rates.prune(now);
         let mut crowds = BTreeMap::new();
-        self.clients
-            .iter()
-            .filter_map(Connection::zone)
-            .for_each(|zone| *crowds.entry(zone).or_default() += 1);
+        self.clients.zones().for_each(|zone| *crowds.entry(zone).or_default() += 1);
         let crowd = |(zone, clients)| Crowd { zone, clients, work: self.cx.scheduler.work_of(now, zone) };
         let lists_edges = self.cx.config.id.thread_index() == 0;
         let report = GatewayReport {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
 use zonedb_model::usage::Cost;
-use zonedb_model::{Moment, Position, RowId, ShardId, rare};
+use zonedb_model::{Moment, Point, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
 use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
@@ -70,6 +70,8 @@ impl Rhythm {
 pub struct Pace {
     pub rhythm: Rhythm,
     pub next_upkeep: Moment,
+    /// Where its view was at its last upkeep.
+    pub centre_at_upkeep: Option<Point>,
     next_closing: Moment,
     /// See [`MIGRATION_REST`].
     rests_until: Moment,
@@ -100,6 +102,7 @@ impl Pace {
         Self {
             rhythm: Rhythm { beat: now, is_ahead_of_client: false, answers_wait: false },
             next_upkeep: now + UPKEEP_EVERY,
+            centre_at_upkeep: None,
             next_closing: now,
             rests_until: now,
             snapshots_paid_at: now,
@@ -583,7 +586,7 @@ impl Connection {
         self.note_whether_astray(cx);
         self.attest_if_due(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
-        self.pace.next_upkeep = now + UPKEEP_EVERY;
+        (self.pace.next_upkeep, self.pace.centre_at_upkeep) = (now + UPKEEP_EVERY, self.stream.centre());
         self.check_clock(now, cx.time())?;
         let grid = feeds.world().grid;
         feeds.work.add(

@@ -25,9 +25,7 @@ use std::mem::offset_of;
 use std::ops::Range;
 use zonedb_edge::Dismissal;
 use zonedb_format::request::{Ask, Presence};
-use zonedb_model::{
-    EdgeId, Frontier, GatewayId, Key, Moment, Point, RowId, SessionId, ShardId, TableId, Timestamp,
-};
+use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
 use zonedb_views::stream::Stream;
 use zonedb_views::work::Step;
@@ -195,13 +193,7 @@ impl Connection {
         let queries = self.stream.subscriptions();
         let queries = queries.map(|it| it.subscription.args.view().bytes().len() + it.plan.held_bytes());
         let early = self.greeting.as_ref().map_or(0, |greeting| greeting.held_bytes());
-        let bytes = queries.sum::<usize>() + self.handles.held_bytes() + early;
-        zonedb_edge::Holding {
-            bytes,
-            player: Some(self.caller),
-            is_signed_in: !self.is_guest,
-            idle: std::time::Duration::ZERO,
-        }
+        holding(&self.standing, queries.sum::<usize>() + self.handles.held_bytes() + early)
     }
 
     /// Tells the player's shard that the player is here, if the game cares.
@@ -269,18 +261,17 @@ impl Connection {
         self.stream.draft_bytes()
     }
 
-    /// Announces a seal.
+    /// Announces an upkeep.
     #[inline]
     pub fn prefetch_queries(&self) {
         self.stream.prefetch_queries();
     }
 
-    /// Settles its account, and returns its place in the sweep. A parked connection has its centre elsewhere.
-    pub fn survey(&mut self, cx: &mut Context, parked_at: Option<Point>) -> (u64, &mut Standing) {
+    /// Settles its account, and returns its place in the sweep.
+    pub fn survey(&mut self, cx: &mut Context) -> (u64, &mut Standing) {
         self.standing.zone = self.zone();
         cx.scheduler.settle(cx.now, &mut self.standing);
-        let (shards, centre) = (self.stream.frontier().shards(), parked_at.or_else(|| self.stream.centre()));
-        (place_in_sweep(shards, parked_at.is_some(), centre), &mut self.standing)
+        (place_in_sweep(self.stream.frontier().shards(), false, self.stream.centre()), &mut self.standing)
     }
 
     /// The zone that this client's own row is in, or else one that it watches.
@@ -312,4 +303,9 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+fn holding(standing: &Standing, bytes: usize) -> zonedb_edge::Holding {
+    let (player, is_signed_in) = (Some(standing.identity), !standing.is_guest);
+    zonedb_edge::Holding { bytes, player, is_signed_in, idle: std::time::Duration::ZERO }
 }

@@ -2,7 +2,7 @@
 //!
 //! Its usual turns then touch only its [`Parked`] record, and its stream's positions and its handles are there. Calls and
 //! answers reach the connection through a [`Seat`]. [`Clients`](crate::clients::Clients) unparks it for any other use.
-//! About once a second it has a *visit*, in which it is unparked for a new seal or for its upkeep, and is parked again.
+//! Every two seconds it has a *visit*, in which it is unparked for its upkeep, and is parked again.
 
 use super::frames::{POSTPONED_ANSWERS_WAIT, Rhythm, UPKEEP_EVERY};
 use super::{Connection, Farewell};
@@ -10,37 +10,35 @@ use crate::client_id::ClientId;
 use crate::context::{Context, Services};
 use crate::effects::ConnectionId;
 use crate::router::Finished;
-use crate::scheduler::{Promptness, Standing, State, UNBILLED_MAX};
+use crate::scheduler::{Standing, State, place_in_sweep};
 use std::mem::offset_of;
 use std::time::Duration;
+use zonedb_edge::Holding;
 use zonedb_model::usage::Cost;
-use zonedb_model::{EdgeId, Moment, Point, ShardId, preload};
+use zonedb_model::{EdgeId, Moment, Rect, ShardId, prefetch};
 use zonedb_protocol::{Call, ClientMessage, Frame, ServerMessage};
 use zonedb_views::stream::group::Member;
 
-/// While nothing calls for a connection's upkeep, that may come this much later. So it shares the visit for a new seal.
-const UPKEEP_SLACK: Duration = Duration::from_millis(850);
-/// A view that has moved by this part of a zone calls for it, since it may have other zones ahead.
-const MOVES_A_ZONE: i32 = 64;
+/// While nothing calls for a connection's upkeep, that may come this much later. A longer gap would look like a pause.
+const UPKEEP_SLACK: Duration = Duration::from_millis(1600);
 
-/// All that a parked connection's turn needs. A call reads only the first cache line.
+/// All that a parked connection's turn needs. A call reads the fields before `id`.
 #[repr(C, align(64))]
 pub struct Parked {
     pub client: ClientId,
-    pub promptness: Promptness,
+    pub standing: Standing,
     pub rhythm: Rhythm,
     /// When its next visit is due at the latest.
     visit_due: Moment,
     /// Whether the connection has answers that wait for its turn.
     pub has_answers: bool,
-    pub is_postponed: bool,
-    pub is_guest: bool,
     pub id: ConnectionId,
     pub edge: EdgeId,
     next_upkeep: Moment,
-    /// Where its centre was at its last upkeep or later.
-    parked_at: Point,
-    pub unbilled: Cost,
+    /// While its centre is here, its last upkeep has asked for the zones ahead of it.
+    foreseen: Rect,
+    /// The memory that the connection holds, less its handles.
+    held_bytes: usize,
     pub member: Member,
 }
 
@@ -48,27 +46,42 @@ impl Parked {
     /// Announces a call or an answer.
     #[inline(always)]
     pub fn prefetch_for_call(&self) {
-        const { assert!(offset_of!(Self, id) <= 64) };
-        preload(&self.client.slot);
+        const { assert!(offset_of!(Self, id) <= 128) };
+        prefetch(&self.standing);
     }
 
     /// `is_troubled` says whether some zone of its group is late.
     #[inline]
     pub fn is_due_for_visit(&self, cx: &Context, is_troubled: bool) -> bool {
-        let has_moved = || {
-            let far = cx.map().world.grid.zone_mm / MOVES_A_ZONE;
-            self.parked_at.distance_squared(self.member.centre()) > (far as u64).pow(2)
-        };
         cx.now >= self.visit_due
-            || self.unbilled.time >= UNBILLED_MAX
+            || self.standing.is_heavy
             || cx.now >= self.next_upkeep
-                && (is_troubled || self.next_upkeep <= cx.routes_changed_at + UPKEEP_EVERY || has_moved())
+                && (is_troubled
+                    || self.next_upkeep <= cx.routes_changed_at + UPKEEP_EVERY
+                    || !self.foreseen.contains(self.member.centre()))
+    }
+
+    /// Bills it for work that has been counted in the metrics.
+    #[inline(always)]
+    pub fn charge(&mut self, cx: &mut Context, cost: Cost) {
+        cx.scheduler.charge(cx.now, &mut self.standing, cost);
+    }
+
+    /// See [`Connection::survey`].
+    pub fn survey(&mut self, cx: &mut Context) -> (u64, &mut Standing) {
+        cx.scheduler.settle(cx.now, &mut self.standing);
+        (place_in_sweep(self.member.shards().iter(), true, Some(self.member.centre())), &mut self.standing)
+    }
+
+    /// See [`Connection::holding`].
+    pub fn holding(&self) -> Holding {
+        super::holding(&self.standing, self.held_bytes + self.member.held_bytes())
     }
 
     /// Whether its answers should go now, although it has had no frame.
     #[inline]
     pub fn has_answers_due(&self, now: Moment) -> bool {
-        self.has_answers && (!self.is_postponed || now - self.rhythm.beat > POSTPONED_ANSWERS_WAIT)
+        self.has_answers && (!self.standing.is_postponed || now - self.rhythm.beat > POSTPONED_ANSWERS_WAIT)
     }
 }
 
@@ -111,12 +124,11 @@ impl<'c> Seat<'c> {
         work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
     ) -> Result<(), Farewell> {
         let Self { connection, parked } = self;
-        (connection.standing.promptness, connection.pace.rhythm) = (parked.promptness, parked.rhythm);
+        (connection.standing, connection.pace.rhythm) = (parked.standing, parked.rhythm);
         let outcome = work(connection, cx, services);
         cx.charge(&mut connection.standing, services.feeds.work.take());
-        (parked.promptness, parked.has_answers) =
-            (connection.standing.promptness, connection.has_waiting_answers());
-        if connection.unfit.is_some() || connection.standing.is_heavy {
+        (parked.standing, parked.has_answers) = (connection.standing, connection.has_waiting_answers());
+        if connection.unfit.is_some() {
             parked.visit_due = cx.now;
         }
         outcome
@@ -126,17 +138,6 @@ impl<'c> Seat<'c> {
     pub fn tell_answers(self, cx: &mut Context) {
         self.parked.has_answers = false;
         self.connection.tell_answers(cx);
-    }
-
-    /// See [`Connection::survey`].
-    pub fn survey(self, cx: &mut Context) -> (u64, &'c mut Standing) {
-        let Self { connection, parked } = self;
-        connection.standing.unbilled += std::mem::take(&mut parked.unbilled);
-        let found = connection.survey(cx, Some(parked.member.centre()));
-        if found.1.is_heavy {
-            parked.visit_due = cx.now;
-        }
-        found
     }
 }
 
@@ -150,34 +151,32 @@ impl Connection {
             && !self.standing.is_heavy
             && self.pace.is_plain(cx.now);
         let hand_over_due = self.steering.next_hand_over().filter(|_| is_plain)?;
-        let member = self.stream.park(&mut self.handles, &services.feeds, &mut services.groups)?;
+        let member =
+            self.stream.park(&mut self.handles, &services.feeds, &mut services.groups, &cx.token_keys)?;
+        self.standing.zone = self.zone();
         let next_upkeep = self.pace.next_upkeep;
         let visit_due = match hand_over_due {
             Some(due) => due.min(next_upkeep),
-            None if self.is_stalled() => next_upkeep,
+            None if self.is_stalled() || self.pace.centre_at_upkeep.is_none() => next_upkeep,
             None => next_upkeep + UPKEEP_SLACK,
         };
         Some(Parked {
             client: self.client,
-            promptness: self.standing.promptness,
+            standing: self.standing,
             rhythm: self.pace.rhythm,
             visit_due,
             has_answers: self.has_waiting_answers(),
-            is_postponed: self.standing.is_postponed,
-            is_guest: self.is_guest,
             id: self.id,
             edge: self.edge,
             next_upkeep,
-            parked_at: member.centre(),
-            unbilled: Cost::default(),
+            foreseen: member.same_zones_ahead(self.pace.centre_at_upkeep.unwrap_or(member.centre())),
+            held_bytes: self.holding().bytes,
             member,
         })
     }
 
-    pub fn unpark(&mut self, Parked { promptness, rhythm, is_postponed, unbilled, member, .. }: Parked) {
-        (self.standing.promptness, self.standing.is_postponed) = (promptness, is_postponed);
-        self.standing.unbilled += unbilled;
-        (self.pace.rhythm, self.handles) = (rhythm, self.stream.unpark(member));
+    pub fn unpark(&mut self, Parked { standing, rhythm, member, .. }: Parked) {
+        (self.standing, self.pace.rhythm, self.handles) = (standing, rhythm, self.stream.unpark(member));
     }
 
     /// Ends a turn in a group that waits for the `unclosed` zones. It seals and sends the turn's frame, unless that has

@@ -12,8 +12,9 @@ use zonedb_format::FeedFilter;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, rare};
 use zonedb_protocol::binary::WrittenFrame;
-use zonedb_views::stream::Closing;
-use zonedb_views::stream::group::{Advance, Group, Roster};
+use zonedb_protocol::{Frame, ServerMessage};
+use zonedb_views::stream::group::{Advance, Group, Roster, Sealing};
+use zonedb_views::stream::{Closing, Sealer};
 use zonedb_views::work::Step;
 use zonedb_views::{Mirrors, Want};
 
@@ -41,6 +42,13 @@ pub struct Agenda {
     /// Those that are due for a visit, each with its frame if that needs a seal.
     visits: Vec<(ClientId, Option<WrittenFrame>)>,
     refused: Vec<ClientId>,
+}
+
+/// A member's frame.
+enum Made {
+    Ready(Effect),
+    /// Its connection must seal it.
+    Unsealed(WrittenFrame),
 }
 
 impl Gateway {
@@ -80,7 +88,7 @@ impl Gateway {
         let (mut spent, mut closing) = (Duration::ZERO, None);
         if let Some(roster) = roster {
             let is_troubled = roster.shards().any(|it| feeds.is_late(it) || feeds.is_lagging(cx.now, it));
-            let is_guest = clients.parked(agenda.members[0].1).expect("it is enrolled").is_guest;
+            let is_guest = clients.parked(agenda.members[0].1).expect("it is enrolled").standing.is_guest;
             let limits = cx.config.limits_of(is_guest).of_views();
             if let Some(mut group) = groups.begin(&roster, feeds, limits) {
                 let stopped_at = agenda.advance(cx, clients, feeds, &mut group, most);
@@ -123,12 +131,24 @@ impl Gateway {
     }
 }
 
+/// An edge must decode a frame with a whole seal, so that is not sent as it was written.
+#[inline(never)]
+fn seal(cx: &Context, group: &Group, parked: &mut Parked, frame: WrittenFrame) -> Effect {
+    let sealer = Sealer { keys: &cx.token_keys, history: cx.history(), caller: parked.standing.identity };
+    let seal = group.seal(&mut parked.member, &sealer);
+    Effect::Tell(parked.id, ServerMessage::Frame(Frame { seal, ..frame.decode(&cx.frames) }))
+}
+
 /// A group keeps the mirrors that its members read or will soon, since their own upkeep is rare.
 fn keep_mirrors(now: Moment, feeds: &mut Feeds, roster: &Roster, closing: Option<&Closing>) {
     for shard in roster.zones_around(feeds.grid()) {
         if feeds.has_asked_for(&Want { shard, since: None, feed_filter: FeedFilter::ALL }) {
             feeds.keep(now, shard, FeedFilter::ALL);
         }
+    }
+    let shared = feeds.grid().shared_shard();
+    if roster.shards().any(|shard| shard == shared) {
+        feeds.keep(now, shared, roster.shared_filter);
     }
     let requests = closing.map_or(0, |closing| feeds.want_closing(now, closing));
     feeds.work.add(Step::Message, requests);
@@ -154,9 +174,9 @@ impl Agenda {
                 may_wait.then(|| cx.edges.waiting_list(parked.edge, false, false)).flatten()
             {
                 rare!("gateway: a parked stream waits for room on an edge's link");
-                let has_place = parked.is_postponed && !matches!(occasion, Occasion::RoomAtEdge);
+                let has_place = parked.standing.is_postponed && !matches!(occasion, Occasion::RoomAtEdge);
                 waiting.extend((!has_place).then_some(client));
-                parked.is_postponed = true;
+                parked.standing.is_postponed = true;
                 note_turn(parked, occasion, true);
                 self.end_turn(cx, parked, None, true);
                 continue;
@@ -179,7 +199,7 @@ impl Agenda {
     #[inline]
     fn advance(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         clients: &mut Clients,
         feeds: &Feeds,
         group: &mut Group,
@@ -196,8 +216,9 @@ impl Agenda {
             let next = self.members.get(index + 1).and_then(|(_, client)| clients.parked(*client));
             next.inspect(|next| next.member.prefetch_rims());
             let parked = clients.parked(client).expect("it is enrolled");
-            let budget = cx.scheduler.budget(cx.now, &parked.promptness, &cx.config).max(cx.config.slice);
-            match group.advance(&mut parked.member, &limits[usize::from(parked.is_guest)], budget) {
+            let budget =
+                cx.scheduler.budget(cx.now, &parked.standing.promptness, &cx.config).max(cx.config.slice);
+            match group.advance(&mut parked.member, &limits[usize::from(parked.standing.is_guest)], budget) {
                 Some(mut advance) => {
                     advance.cost += share;
                     spent += advance.cost.time + Step::Frame.times(usize::from(advance.is_news));
@@ -205,7 +226,7 @@ impl Agenda {
                 }
                 None => {
                     let cost = feeds.work.take();
-                    parked.unbilled += cost;
+                    parked.charge(cx, cost);
                     spent += cost.time + budget;
                     self.refused.push(client);
                 }
@@ -235,7 +256,11 @@ impl Agenda {
                 let age = advance.oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
                 count_frame(cx, &feeds.work, encoded.op_bytes as usize, encoded.head_bytes as usize, age);
                 cx.metrics.frames_in_groups += 1;
-                frame = Some((encoded, group.may_need_seal(&parked.member, &cx.token_keys)));
+                frame = Some(match group.sealing(&parked.member, &cx.token_keys) {
+                    Sealing::Nothing => Made::Ready(Effect::TellEncoded(parked.id, encoded)),
+                    Sealing::ByGroup => Made::Ready(seal(cx, group, parked, encoded)),
+                    Sealing::ByStream => Made::Unsealed(encoded),
+                });
             }
             if has_advanced {
                 parked.rhythm.is_ahead_of_client = frame.is_none();
@@ -245,11 +270,11 @@ impl Agenda {
             }
             let mut cost = feeds.work.take();
             cost += advance.cost;
-            parked.unbilled += cost;
+            parked.charge(cx, cost);
             all += cost;
-            parked.is_postponed &= !matches!(occasion, Occasion::RoomAtEdge);
-            if !parked.is_postponed {
-                parked.promptness.note_served(cx.now, &cx.config);
+            parked.standing.is_postponed &= !matches!(occasion, Occasion::RoomAtEdge);
+            if !parked.standing.is_postponed {
+                parked.standing.promptness.note_served(cx.now, &cx.config);
             }
             note_turn(parked, occasion, frame.is_some());
             if parked.has_answers {
@@ -264,20 +289,23 @@ impl Agenda {
         all.total()
     }
 
-    /// Lists what is left of a turn, whose frame may need a seal. Returns whether that is a visit.
+    /// Lists what is left of a turn. Returns whether that is a visit.
     #[inline(always)]
     fn end_turn(
         &mut self,
         cx: &mut Context,
         parked: &Parked,
-        frame: Option<(WrittenFrame, bool)>,
+        frame: Option<Made>,
         is_troubled: bool,
     ) -> bool {
-        if let Some((frame, true)) = frame {
-            self.visits.push((parked.client, Some(frame)));
-            return true;
-        }
-        let effect = frame.map(|(frame, _)| Effect::TellEncoded(parked.id, frame));
+        let effect = match frame {
+            Some(Made::Unsealed(frame)) => {
+                self.visits.push((parked.client, Some(frame)));
+                return true;
+            }
+            Some(Made::Ready(effect)) => Some(effect),
+            None => None,
+        };
         if parked.has_answers && (effect.is_some() || parked.has_answers_due(cx.now)) {
             self.frames.push((parked.client, effect));
         } else if let Some(effect) = effect {
@@ -303,6 +331,6 @@ impl Agenda {
 #[inline(always)]
 fn note_turn(parked: &mut Parked, occasion: Occasion, has_frame: bool) {
     if let Occasion::Sweep { calls_often } = occasion {
-        parked.rhythm.answers_wait = calls_often && (has_frame || parked.is_postponed);
+        parked.rhythm.answers_wait = calls_often && (has_frame || parked.standing.is_postponed);
     }
 }

@@ -120,10 +120,9 @@ impl Gateway {
     /// Finds the next places in the sweep for the clients that have those from `first` on.
     fn survey(&mut self, line: Line, first: usize, clients: &[ClientId]) {
         for (index, &client) in clients.iter().enumerate() {
-            clients.get(index + 2).inspect(|it| self.clients.prefetch_for_call(it.slot));
             let found = match self.clients.parked(client) {
-                Some(_) => self.clients.seat(client).map(|seat| seat.survey(&mut self.cx)),
-                None => self.clients.get(client).map(|connection| connection.survey(&mut self.cx, None)),
+                Some(parked) => Some(parked.survey(&mut self.cx)),
+                None => self.clients.get(client).map(|connection| connection.survey(&mut self.cx)),
             };
             self.cx.scheduler.survey(self.cx.now, line, first + index, found);
         }

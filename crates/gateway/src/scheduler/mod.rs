@@ -54,18 +54,18 @@ const ROOM_FOR_ANYONE: f64 = 0.5;
 /// An identity that takes this share of a core, as an ordinary player does, is refused at half of that.
 const USUAL_SHARE: f64 = 100e-6;
 /// Costs add up in a connection until they come to this, which spares most turns a look at the accounts.
-pub const UNBILLED_MAX: Duration = Duration::from_micros(200);
+const UNBILLED_MAX: Duration = Duration::from_micros(200);
 /// A longer turn was a pause, which says nothing of the machine's speed.
 const TURN_COUNTED_MAX: Duration = Duration::from_secs(1);
 
-/// What the scheduler knows of one connection. The connection keeps it.
-#[derive(Default)]
+/// What the scheduler knows of one connection. The connection keeps it, or its record while it is parked.
+#[derive(Clone, Copy, Default)]
 pub struct Standing {
-    identity: Key,
-    is_guest: bool,
+    pub identity: Key,
+    pub is_guest: bool,
     /// The zone that is charged beside the identity.
     pub zone: Option<ShardId>,
-    pub unbilled: Cost,
+    unbilled: Cost,
     /// Its identity was heavy when it was last charged.
     pub is_heavy: bool,
     /// It has a place in one of the queues.
@@ -308,9 +308,11 @@ impl Scheduler {
             LineKind::HeavyQueue => HEAVY_WEIGHT,
             _ => 1,
         };
+        let mut lane =
+            |sweep: usize, tick| class.sweeps[sweep].next_lane(now, news, [tick, self.tick.beat()], config);
         let task = match kind {
-            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, self.tick.length(), config)),
-            LineKind::FastSweep => Task::Lane(class.sweeps[1].next_lane(now, news, fast_tick, config)),
+            LineKind::Sweep => Task::Lane(lane(0, self.tick.length())),
+            LineKind::FastSweep => Task::Lane(lane(1, fast_tick)),
             LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
             LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
         };

@@ -17,6 +17,8 @@ const FAST_CALLS_A_SECOND: Range<f64> = 5.0..8.0;
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// How often a round notes where each client is and how often it calls. The sweep is sorted after that round.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
+/// A group of more neighbours than so many lanes have would watch more changes, and share no more.
+const LANES_AT_ONCE_MAX: usize = 4;
 /// The ranks of a connection that is in no zone, and of one that has left the sweep.
 const NOWHERE: u64 = u64::MAX - 1;
 const GONE: u64 = u64::MAX;
@@ -65,16 +67,25 @@ impl Sweep {
         if self.next == 0 { self.last_round } else { self.last_round.max(now - self.began.0) }
     }
 
-    pub fn next_lane(&mut self, now: Moment, news: u64, tick: Duration, config: &Config) -> Lane {
+    /// Lanes that fall in the same `beat` of the thread are given as one, so that their groups are larger.
+    pub fn next_lane(
+        &mut self,
+        now: Moment,
+        news: u64,
+        [tick, beat]: [Duration; 2],
+        config: &Config,
+    ) -> Lane {
         if self.next == 0 {
             self.begin_round(now, news);
         }
-        let places =
-            self.next..self.order.len().min((self.next + 1).next_multiple_of(config.lane_connections));
+        let (length, first) = (config.lane_connections, self.next / config.lane_connections);
+        let lanes = self.order.len().div_ceil(length).max(1);
+        let in_a_beat = (lanes as f64 * beat.div_duration_f64(tick.max(self.round(now)))) as usize;
+        let count = in_a_beat.clamp(1, LANES_AT_ONCE_MAX).min(lanes - first);
+        let places = self.next..self.order.len().min((first + count) * length);
         // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
         let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
-        let lanes = self.order.len().div_ceil(config.lane_connections).max(1);
-        self.due = self.due.max(earliest) + tick / lanes as u32;
+        self.due = self.due.max(earliest) + tick / lanes as u32 * count as u32;
         self.next = places.end;
         if places.end == self.order.len() {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);

@@ -401,7 +401,9 @@ impl Stream {
                 self.live.insert(place, Query { answered: None, ..query });
             }
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
-                self.sealed_with.take_if(|_| !binding.has_token_state_of(&walk.binding));
+                if !binding.has_token_state_of(&walk.binding) {
+                    (self.sealed_with, self.query_state) = (None, None);
+                }
                 std::mem::swap(binding, &mut walk.binding);
             }
             let bands = &mut self.live[place].bands;

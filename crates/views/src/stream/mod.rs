@@ -116,6 +116,8 @@ pub struct Stream {
     is_dated: bool,
     /// The id of the keys of that seal, unless the token state has changed since.
     sealed_with: Option<u32>,
+    /// A part of that state, if it has been parked since. It is unset with `sealed_with`.
+    query_state: Option<token::QueryState>,
     /// The id of that seal, to which frontier tags refer.
     seal_id: u64,
     /// It began with a token, which has not yet been held against the mirrors.
@@ -228,7 +230,7 @@ impl Stream {
         self.starting.queries.iter().chain(&self.behind_reset).map(|query| &query.subscription)
     }
 
-    /// Announces a seal.
+    /// Announces an upkeep.
     #[inline]
     pub fn prefetch_queries(&self) {
         prefetch(&self.live[..]);

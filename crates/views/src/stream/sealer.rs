@@ -1,7 +1,7 @@
 //! Encrypts and authenticates the part of a token that only gateways may read.
 
 use crate::plan::Plan;
-use aes_gcm_siv::aead::{Aead, KeyInit, Payload};
+use aes_gcm_siv::aead::{Aead, AeadInOut, KeyInit, Payload};
 use aes_gcm_siv::{Aes128GcmSiv, Nonce};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use std::hash::Hasher;
@@ -100,20 +100,21 @@ impl<'a> Sealer<'a> {
     /// Seals any bytes as a token state, as a forger with a leaked secret could. Only fuzzers use it.
     #[doc(hidden)]
     pub fn forge(&self, frontier: &Frontier, plaintext: &[u8]) -> Vec<u8> {
-        let mut seal = self.encrypt(plaintext);
-        let id = seal_id(&seal).expect("a seal ends with the cipher's tag");
-        seal.extend(self.keys.tag_frontier(id, frontier).to_le_bytes());
-        seal
+        self.seal(frontier, plaintext.to_vec()).1
     }
 
-    pub(super) fn encrypt(&self, plaintext: &[u8]) -> Vec<u8> {
+    /// Turns a token state into a seal, and returns that after its id.
+    pub(super) fn seal(&self, frontier: &Frontier, mut bytes: Vec<u8>) -> (u64, Vec<u8>) {
         let (nonce, aad) = self.context();
-        let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: plaintext, aad: &aad });
-        ciphertext.expect("a token state is far below the cipher's limit")
+        let outcome = self.keys.cipher.encrypt_in_place(&nonce, &aad, &mut bytes);
+        outcome.expect("a token state is far below the cipher's limit");
+        let id = seal_id(&bytes).expect("a seal ends with the cipher's tag");
+        bytes.extend(self.keys.tag_frontier(id, frontier).to_le_bytes());
+        (id, bytes)
     }
 }
 
 /// Half of the cipher's authentication tag, which comes last.
-pub(super) fn seal_id(ciphertext: &[u8]) -> Option<u64> {
+fn seal_id(ciphertext: &[u8]) -> Option<u64> {
     ciphertext.last_chunk().copied().map(u64::from_le_bytes)
 }

@@ -7,7 +7,7 @@
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
-use super::sealer::{Sealer, TokenKeys, seal_id};
+use super::sealer::{Sealer, TokenKeys};
 use super::{Query, Request, Stream, Workbench};
 use crate::plan::{Plan, Requirement, Resolved};
 use bytes::Bytes;
@@ -39,7 +39,13 @@ impl Horizons {
         self.zones.max(self.shared)
     }
 
-    fn raise(&mut self, shard: ShardId, grid: &Grid, to: Stamp) {
+    /// Whether either side is later than the other's.
+    #[inline(always)]
+    pub fn passes(self, other: Self) -> bool {
+        (self.zones > other.zones) | (self.shared > other.shared)
+    }
+
+    pub fn raise(&mut self, shard: ShardId, grid: &Grid, to: Stamp) {
         let horizon = if shard == grid.shared_shard() { &mut self.shared } else { &mut self.zones };
         *horizon = to.max(*horizon);
     }
@@ -56,7 +62,8 @@ impl Horizons {
 }
 
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
-#[derive(Serialize, Deserialize)]
+/// [`ShardState::seal`] writes it.
+#[derive(Deserialize)]
 struct TokenState {
     /// That of the sealed frame. A token's has the same shards, and is nowhere earlier.
     frontier: Frontier,
@@ -70,6 +77,35 @@ struct TokenState {
     entangled: SmallVec<[bool; 8]>,
     /// The subscriptions that the token may lack.
     maybe_forgotten: Vec<SubscriptionId>,
+}
+
+/// The encoded `queries` and `maybe_forgotten` of a token state. They last from one seal to the next.
+pub struct QueryState {
+    bytes: Box<[u8]>,
+    /// Where the second begins.
+    split: usize,
+}
+
+/// The rest of a token state.
+pub struct ShardState<'a> {
+    pub frontier: &'a Frontier,
+    pub horizons: Horizons,
+    pub is_dated: bool,
+    pub anchors: &'a [Anchor],
+    pub entangled: SmallVec<[bool; 8]>,
+}
+
+impl ShardState<'_> {
+    /// Returns the seal's id, and the seal with its frontier tag.
+    pub fn seal(&self, QueryState { bytes, split }: &QueryState, sealer: &Sealer) -> (u64, Vec<u8>) {
+        let anchors: SmallVec<[_; 1]> = self.anchors.iter().map(SealedAnchor::from).collect();
+        let mut state = Vec::with_capacity(bytes.len() + 128);
+        codec::append(&(self.frontier, self.horizons, self.is_dated, anchors), &mut state);
+        state.extend_from_slice(&bytes[..*split]);
+        codec::append(&self.entangled, &mut state);
+        state.extend_from_slice(&bytes[*split..]);
+        sealer.seal(self.frontier, state)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -216,7 +252,7 @@ impl Stream {
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
     pub fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
-        let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
+        let Request { mirrors, sealer, .. } = request;
         let (grid, mut renewed) = (mirrors.grid(), None::<Horizons>);
         let (mut is_certain, mut has_passed) = (true, false);
         for (shard, position) in self.frontier.iter().filter(|_| !self.is_unverified) {
@@ -232,39 +268,43 @@ impl Stream {
         if renewed.is_some() {
             self.find_entangled(*mirrors);
         }
-        out.clear();
-        if self.sealed_with != Some(sealer.keys.id) || has_passed {
-            self.is_dated = is_certain && renewed.is_some();
-            let renewed = renewed.unwrap_or_default();
-            self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
-            let state = self.token_state(sealer.keys, out);
-            out.clear();
-            codec::append(&state, out);
-            let ciphertext = sealer.encrypt(out);
-            out.clone_from(&ciphertext);
-            self.sealed_with = Some(sealer.keys.id);
-            self.seal_id = seal_id(out).expect("a seal ends with the cipher's tag");
+        if self.sealed_with == Some(sealer.keys.id) && !has_passed {
+            return workbench
+                .shelf
+                .put(&sealer.keys.tag_frontier(self.seal_id, &self.frontier).to_le_bytes());
         }
-        out.extend(sealer.keys.tag_frontier(self.seal_id, &self.frontier).to_le_bytes());
-        workbench.shelf.put(out)
+        self.outdate_seal();
+        self.is_dated = is_certain && renewed.is_some();
+        let renewed = renewed.unwrap_or_default();
+        self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
+        let state = ShardState {
+            frontier: &self.frontier,
+            horizons: self.horizons,
+            is_dated: self.is_dated,
+            anchors: &self.anchors,
+            entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
+        };
+        let (id, seal) = state.seal(&self.encode_queries(sealer.keys), sealer);
+        (self.seal_id, self.sealed_with) = (id, Some(sealer.keys.id));
+        seal.into()
     }
 
     /// Call it when the token state changes. The next frame then has a whole seal.
     pub(super) fn outdate_seal(&mut self) {
-        self.sealed_with = None;
+        (self.sealed_with, self.query_state) = (None, None);
     }
 
-    fn token_state(&self, keys: &TokenKeys, scratch: &mut Vec<u8>) -> TokenState {
-        let queries = self.live.iter().map(|query| SealedQuery::new(query, keys, scratch));
-        TokenState {
-            frontier: self.frontier.clone(),
-            horizons: self.horizons,
-            is_dated: self.is_dated,
-            anchors: self.anchors.iter().map(SealedAnchor::from).collect(),
-            queries: queries.collect(),
-            entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
-            maybe_forgotten: self.maybe_forgotten.iter().copied().filter(|id| self.is_live(*id)).collect(),
-        }
+    pub(super) fn encode_queries(&self, keys: &TokenKeys) -> QueryState {
+        let (mut bytes, mut scratch) = (Vec::with_capacity(128), Vec::with_capacity(64));
+        let queries: SmallVec<[_; 4]> =
+            self.live.iter().map(|it| SealedQuery::new(it, keys, &mut scratch)).collect();
+        codec::append(&queries, &mut bytes);
+        let split = bytes.len();
+        codec::append(
+            &Vec::from_iter(self.maybe_forgotten.iter().filter(|id| self.is_live(**id))),
+            &mut bytes,
+        );
+        QueryState { bytes: bytes[..].into(), split }
     }
 
     /// Takes up a token, which is `None` if it could not be opened. If it is not good for these queries, the stream is

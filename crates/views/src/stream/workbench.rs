@@ -22,8 +22,6 @@ pub struct Workbench {
     pub(super) spare_parts: Vec<Part>,
     pub(super) spare_walks: Vec<Vec<Walk>>,
     pub(super) shelf: Shelf,
-    /// Room for a seal.
-    pub(super) scratch: Vec<u8>,
     pub(super) crowds: Crowds,
 }
 

@@ -4,8 +4,10 @@ use super::super::area::{Reach, Region};
 use super::super::band::Band;
 use super::super::binding::Target;
 use super::super::follow::Whereabouts;
-use super::super::{Query, Stream};
+use super::super::wants::LOOKAHEADS_A_ZONE;
+use super::super::{Query, Stream, TokenKeys};
 use super::Groups;
+use super::seal::Seal;
 use super::shape::Shape;
 use crate::Mirrors;
 use crate::ring::distance;
@@ -13,7 +15,7 @@ use smallvec::SmallVec;
 use std::cell::Cell;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
-use zonedb_model::{Point, Position, RowId, ShardId, Stamp, prefetch};
+use zonedb_model::{Point, Position, Rect, RowId, ShardId, prefetch};
 use zonedb_protocol::Handles;
 
 /// A view that is no wider than a zone overlaps four. The fifth is the shared shard.
@@ -62,17 +64,6 @@ pub struct Member {
     pub(super) answered: Positions,
 }
 
-/// What its last seal is good for.
-pub(super) struct Seal {
-    pub id: u64,
-    /// Those of the zones, and of the shared shard.
-    pub horizons: [Stamp; 2],
-    /// The id of its keys, unless it is out of date.
-    pub keys: Option<u32>,
-    /// A bit for each shard that it calls entangled.
-    pub entangled: u8,
-}
-
 /// Where a nearest K ends.
 pub(super) struct Rank {
     pub reach: Option<Reach>,
@@ -86,6 +77,18 @@ impl Member {
 
     pub fn centre(&self) -> Point {
         self.centre
+    }
+
+    /// Centres for which [`Stream::zones_ahead`] gives the same zones as for this one.
+    pub fn same_zones_ahead(&self, centre: Point) -> Rect {
+        let zone = self.shape.grid.zone_mm;
+        let reach = self.shape.radius + zone / LOOKAHEADS_A_ZONE;
+        let room = |at: i32| {
+            let [low, high] = [at - reach, at + reach].map(|edge| edge.rem_euclid(zone));
+            [at - low.min(high), at + zone - low.max(high)]
+        };
+        let [[left, right], [top, bottom]] = [centre.x, centre.y].map(room);
+        Rect { min: Point { x: left, y: top }, max: Point { x: right, y: bottom } }
     }
 
     /// The memory that its handles take.
@@ -159,6 +162,7 @@ impl Stream {
         handles: &mut Handles,
         mirrors: &dyn Mirrors,
         groups: &mut Groups,
+        keys: &TokenKeys,
     ) -> Option<Member> {
         let (&[anchor], grid) = (&self.anchors[..], mirrors.grid()) else { return None };
         let (Whereabouts::Held(home), Some(centre)) = (anchor.whereabouts, anchor.point) else { return None };
@@ -175,17 +179,11 @@ impl Stream {
         }
         let (home, shape) =
             (self.frontier.index_of(home)?.0 as u8, groups.shapes.of(&self.live, anchor.row, grid)?);
-        let (mut shards, mut at, mut entangled) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default(), 0);
+        let (mut shards, mut at) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default());
         for (index, (shard, position)) in self.frontier.iter().enumerate() {
             (shards.0[index], at[index]) = (shard, position);
-            entangled |= u8::from(self.entangled.contains(&shard)) << index;
         }
-        let seal = Seal {
-            id: self.seal_id,
-            horizons: [shards.0[0], grid.shared_shard()].map(|shard| self.horizons.of(shard, grid)),
-            keys: self.sealed_with.filter(|_| entangled.count_ones() as usize == self.entangled.len()),
-            entangled,
-        };
+        let seal = self.lend_seal(shards, keys);
         let mut member = Member {
             shards,
             home,
@@ -211,7 +209,11 @@ impl Stream {
     }
 
     /// Takes the stream to where its member is, and returns its client's handles.
-    pub fn unpark(&mut self, Member { shape, centre, at, ranks, handles, .. }: Member) -> Handles {
+    pub fn unpark(
+        &mut self,
+        Member { shards, shape, centre, at, seal, ranks, handles, .. }: Member,
+    ) -> Handles {
+        self.take_seal_back(seal, shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
         self.anchors[0].point = Some(centre);
         let mut ranks = ranks.into_iter();

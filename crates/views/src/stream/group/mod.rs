@@ -12,13 +12,16 @@ mod circle;
 mod member;
 mod nearest;
 mod pass;
+mod seal;
 mod shape;
 mod transits;
 mod window;
 
 pub use member::{Member, Shards};
+pub use seal::Sealing;
 
 use super::cut::Cut;
+use super::token::Horizons;
 use super::wants::LOOKAHEADS_A_ZONE;
 use super::{Closing, TokenKeys};
 use crate::work::Step;
@@ -34,7 +37,7 @@ use window::{Index, Window};
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::usage::Cost;
-use zonedb_model::{Frontier, Grid, Moment, Position, Rect, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Grid, Moment, Position, Rect, ShardId, rare};
 use zonedb_protocol::SubscriptionId;
 use zonedb_protocol::binary::{FrameHead, WrittenFrame};
 
@@ -62,6 +65,8 @@ pub struct Roster {
     bounds: Rect,
     widest_radius: i32,
     centres: Rect,
+    /// What they read of the shared shard.
+    pub shared_filter: FeedFilter,
 }
 
 impl Roster {
@@ -69,7 +74,15 @@ impl Roster {
     pub fn new(first: &Member) -> Self {
         let (shards, low, high) = (first.shards, first.at, first.at);
         let [bounds, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
-        Self { shards, low, high, bounds, widest_radius: first.shape.radius, centres }
+        Self {
+            shards,
+            low,
+            high,
+            bounds,
+            widest_radius: first.shape.radius,
+            centres,
+            shared_filter: first.shape.shared_filter,
+        }
     }
 
     /// Returns false, and adds nothing, if the member reads other shards.
@@ -88,6 +101,9 @@ impl Roster {
         }
         self.centres = self.centres.joined(Rect::around(member.centre, 0));
         self.widest_radius = self.widest_radius.max(member.shape.radius);
+        if !member.shape.is_plain {
+            self.shared_filter = self.shared_filter | member.shape.shared_filter;
+        }
         true
     }
 
@@ -114,7 +130,7 @@ pub struct Group<'a> {
     end: Positions,
     heads: Positions,
     /// The stamps of the cut's last transactions in its zones, and in the shared shard.
-    latest: [Stamp; 2],
+    latest: Horizons,
     /// In each zone, a position beyond the cut at which some member's call has been answered.
     answered: Frontier,
     /// Where the last member began.
@@ -162,10 +178,10 @@ impl Groups {
         let start = Frontier::from_iter(roster.shards().zip(roster.high));
         let cut = Cut::latest(mirrors, &start, &start, None, |_| true).ok();
         let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?;
-        let (mut end, mut latest) = (Positions::default(), [Stamp(0); 2]);
+        let (mut end, mut latest) = (Positions::default(), Horizons::default());
         for (index, (mirror, position)) in cut.iter().enumerate() {
-            let side = &mut latest[usize::from(mirror.shard == grid.shared_shard())];
-            (end[index], *side) = (position, mirror.history.stamp_at(position).max(*side));
+            end[index] = position;
+            latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
         }
         let Self { index, sheet, head, sections, .. } = self;
         let window = Window::new(index, &cut, &roster.low, roster.bounds, grid, limits)?;
@@ -248,7 +264,7 @@ impl Group<'_> {
         let shared = self.mirrors.grid().shared_shard();
         self.cut.iter().zip(*at).all(|((mirror, _), at)| {
             let is_at_rest = || {
-                mirror.feed_filter.includes(FeedFilter::of(shape.shared_tables.iter().copied()))
+                mirror.feed_filter.includes(shape.shared_filter)
                     && !mirror.history.has_changed(&shape.shared_tables, at)
             };
             (mirror.shard != shared || is_at_rest())
@@ -337,15 +353,6 @@ impl Group<'_> {
         }
         member.handles.note_positions(&self.end);
         frame.finish()
-    }
-
-    /// Whether the frame of a member that has been advanced may need a whole seal, which only its stream can make.
-    #[inline]
-    pub fn may_need_seal(&self, member: &Member, keys: &TokenKeys) -> bool {
-        let seal = &member.seal;
-        seal.keys != Some(keys.id)
-            || (self.latest[0] > seal.horizons[0]) | (self.latest[1] > seal.horizons[1])
-            || self.transits.entangled_with(member) != seal.entangled
     }
 
     /// What the members that have been advanced lack to pass all that their mirrors have. See [`Stream::closing`](super::Stream::closing).

@@ -4,6 +4,7 @@ use super::super::Query;
 use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use std::sync::Arc;
+use zonedb_format::FeedFilter;
 use zonedb_model::schema::MinRevision;
 use zonedb_model::{FastMap, Grid, RowId, TableId, codec};
 use zonedb_protocol::SubscriptionId;
@@ -20,9 +21,10 @@ pub struct Shape {
     pub circle_radius: Option<i32>,
     /// The radius of each nearest K.
     pub nearest_radii: SmallVec<[i32; 2]>,
-    /// Whether both lists below are empty.
+    /// Whether it has neither shared tables nor requirements.
     pub is_plain: bool,
     pub shared_tables: Vec<TableId>,
+    pub shared_filter: FeedFilter,
     pub requirements: Vec<(TableId, MinRevision)>,
     pub grid: Grid,
 }
@@ -129,6 +131,7 @@ impl Shape {
             circle_radius: radii(false).max(),
             nearest_radii: radii(true).collect(),
             is_plain: shared_tables.is_empty() && requirements.is_empty(),
+            shared_filter: FeedFilter::of(shared_tables.iter().copied()),
             queries,
             shared_tables,
             requirements,
