@@ -4,12 +4,14 @@ use super::index::Stripes;
 use super::verdicts::Verdicts;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use fearless_simd::{Level, dispatch};
+use smallvec::SmallVec;
 use std::cell::OnceCell;
 use zonedb_model::{Point, Position, Rect, RowId, prefetch};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
 const ROWS_A_BUCKET: usize = 16;
 const LONGEST_SIDE: usize = 256;
+const FOUND_AT_ONCE: usize = 32;
 const PREFETCHED_SIDE: usize = 3;
 /// The searches of a zone's players keep a smaller table in the cache.
 const PREFETCHED_COUNT_MIN: usize = 1024;
@@ -160,6 +162,8 @@ impl Buckets {
                 bucket.blocks.iter().take(64 / Points::COUNT).for_each(|block| prefetch(&block.points));
             }
         }
+        // So are the ids of the rows that are found, which are in other lines than their points.
+        let mut found = SmallVec::<[(&Bucket, usize); FOUND_AT_ONCE]>::new();
         dispatch!(Level::new(), simd => for buckets in near {
             for bucket in buckets {
                 tested += bucket.blocks.len();
@@ -167,11 +171,16 @@ impl Buckets {
                     let Sifted { inside, near } = sieve.sift(simd, blocks.iter().map(|block| &block.points));
                     let slots = near & !inside & lowest(bucket.len - 64 * word);
                     for bit in bits(test.filter(|_| slots != 0).map_or(slots, |test| bucket.passing(64 * word, slots, test))) {
-                        visit(bucket.get(64 * word + bit));
+                        if found.len() == FOUND_AT_ONCE {
+                            found.drain(..).for_each(|(bucket, slot)| visit(bucket.get(slot)));
+                        }
+                        prefetch(&blocks[bit / Points::COUNT].rows[bit % Points::COUNT].0);
+                        found.push((bucket, 64 * word + bit));
                     }
                 }
             }
         });
+        found.iter().for_each(|(bucket, slot)| visit(bucket.get(*slot)));
         tested
     }
 

@@ -11,9 +11,11 @@ use crate::plan::Selection;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
+use std::hint::select_unpredictable;
 use std::ops::Range;
-use zonedb_model::{Grid, Point, Rect, RowId, ShardId};
+use zonedb_model::{Grid, Point, Rect, RowId, ShardId, Stamp, TableId};
 
+const USUAL_ENTRIES: usize = 256;
 /// Ends a chain.
 const END: u32 = u32::MAX;
 
@@ -22,8 +24,9 @@ const END: u32 = u32::MAX;
 pub struct Entry<'a> {
     pub mark: &'a Mark,
     pub event: &'a Event,
-    /// Its number in its zone's history.
-    number: usize,
+    stamp: Stamp,
+    /// How many of its zone's changes lie between the window's start and it.
+    offset: u32,
     shard: ShardId,
     /// The place of that zone in the cut.
     pub zone: u8,
@@ -32,7 +35,7 @@ pub struct Entry<'a> {
 impl Entry<'_> {
     #[inline(always)]
     pub fn time(&self) -> Time {
-        Time::new(self.mark.stamp, self.shard)
+        Time::new(self.stamp, self.shard)
     }
 }
 
@@ -47,6 +50,8 @@ pub struct Index {
     chains: Vec<u32>,
     /// Each with an entry, and the next link.
     links: Vec<(u32, u32)>,
+    /// The bits of the entries' tables.
+    tables: u64,
     /// The hashes of the projections that have been asked for, each with whether it reads any entry.
     projections: Vec<(u64, bool)>,
     /// For each of those, and each 64 entries.
@@ -82,6 +87,8 @@ pub struct Window<'a> {
     /// It has every change that begins or ends here, and every change of an owned row.
     pub bounds: Rect,
     world: Rect,
+    /// For each zone, the number of the first change after its start.
+    firsts: [usize; SHARDS_MAX],
     pub entries: Vec<Entry<'a>>,
     index: &'a mut Index,
     work: &'a Work,
@@ -98,27 +105,34 @@ impl<'a> Window<'a> {
         limits: Limits,
     ) -> Option<Self> {
         let (world, work) = (grid.world(), cut.work);
-        let (bounds, mut entries) = (bounds.within(world), Vec::with_capacity(128));
-        let mut runs = 0;
+        let (bounds, mut firsts) = (bounds.within(world), [0; SHARDS_MAX]);
+        let [mut entries, mut later] = [(); 2].map(|()| Vec::with_capacity(USUAL_ENTRIES));
         for (zone, (mirror, end)) in
             cut.iter().enumerate().filter(|(_, (it, _))| it.shard != grid.shared_shard())
         {
-            let (numbers, before) = (mirror.history.numbers(start[zone], end), entries.len());
+            let numbers = mirror.history.numbers(start[zone], end);
             if numbers.len() > STRIDE_TIMES_LIMIT * limits.changes_a_frame {
                 return None;
             }
             work.add(Step::Point, 2 * numbers.len());
+            firsts[zone] = numbers.start;
+            let run = if entries.is_empty() { &mut entries } else { &mut later };
             mirror.history.visit_in_or_owned(numbers, bounds, |number, mark, event| {
-                entries.push(Entry { mark, event, number, shard: mirror.shard, zone: zone as u8 })
+                let offset = (number - firsts[zone]) as u32;
+                run.push(Entry {
+                    mark,
+                    event,
+                    stamp: mark.stamp,
+                    offset,
+                    shard: mirror.shard,
+                    zone: zone as u8,
+                })
             });
-            runs += usize::from(entries.len() > before);
-        }
-        if runs > 1 {
-            entries = in_order(&entries);
+            merge(&mut entries, &mut later);
         }
         work.add(Step::Change, entries.len());
         index.fill(&entries);
-        Some(Self { bounds, world, entries, index, work })
+        Some(Self { bounds, world, firsts, entries, index, work })
     }
 
     #[inline]
@@ -128,7 +142,9 @@ impl<'a> Window<'a> {
 
     /// The first entry whose number is at least its zone's in `numbers`, if all that follow it are such too.
     pub fn first_from(&self, numbers: &[usize; SHARDS_MAX]) -> Option<usize> {
-        let is_later = |entry: &Entry| entry.number >= numbers[usize::from(entry.zone)];
+        let is_later = |&Entry { zone, offset, .. }: &Entry| {
+            self.firsts[usize::from(zone)] + offset as usize >= numbers[usize::from(zone)]
+        };
         let first = self.entries.iter().position(is_later).unwrap_or(self.len());
         self.entries[first..].iter().all(is_later).then_some(first)
     }
@@ -193,9 +209,11 @@ impl<'a> Window<'a> {
 
     #[inline(never)]
     fn add_sight(&mut self, selection: &Selection) -> usize {
+        let may_read = selection.tables.iter().any(|table| self.index.tables & bit_of(*table) != 0);
         let mut reads_any = false;
         for entries in self.entries.chunks(64) {
             let (mut read, mut moves) = (0, 0);
+            let entries = if may_read { entries } else { &[] };
             for (bit, Entry { mark, .. }) in entries.iter().enumerate() {
                 let is_placed = (mark.from.point().y | mark.to.point().y) >= 0;
                 read |= u64::from(selection.reads(mark.id)) << bit;
@@ -255,12 +273,23 @@ impl<'a> Window<'a> {
     }
 }
 
-/// Merges the zones' entries, which follow each other in the order of their shards.
-fn in_order<'a>(entries: &[Entry<'a>]) -> Vec<Entry<'a>> {
-    let key = |(index, entry): (usize, &Entry)| u128::from(entry.mark.stamp.0) << 64 | index as u128;
-    let mut keys = Vec::from_iter(entries.iter().enumerate().map(key));
-    keys.sort();
-    keys.into_iter().map(|key| entries[key as usize]).collect()
+/// Merges a further zone's entries into those of the zones with lower numbers, and leaves `later` empty.
+#[inline]
+fn merge<'a>(entries: &mut Vec<Entry<'a>>, later: &mut Vec<Entry<'a>>) {
+    let (mut left, mut right) = (entries.len(), later.len());
+    entries.extend_from_slice(later);
+    while left > 0 && right > 0 {
+        let is_left = entries[left - 1].stamp > later[right - 1].stamp;
+        entries[left + right - 1] = *select_unpredictable(is_left, &entries[left - 1], &later[right - 1]);
+        (left, right) = (left - usize::from(is_left), right - usize::from(!is_left));
+    }
+    entries[..right].copy_from_slice(&later[..right]);
+    later.clear();
+}
+
+#[inline(always)]
+fn bit_of(table: TableId) -> u64 {
+    1 << (table.0 % 64)
 }
 
 /// `count` is a power of two.
@@ -271,7 +300,8 @@ fn chain_of(row: Spot, count: usize) -> usize {
 
 impl Index {
     fn fill(&mut self, entries: &[Entry]) {
-        let Self { points, lone, chains, links, projections, masks } = self;
+        let Self { points, lone, chains, links, tables, projections, masks } = self;
+        *tables = 0;
         let blocks = entries.len().div_ceil(64);
         points.resize(points.len().max(blocks), Default::default());
         (_, _, _, _, _) = (lone.clear(), chains.clear(), links.clear(), projections.clear(), masks.clear());
@@ -290,6 +320,7 @@ impl Index {
                 links.push((index as u32, next));
             };
             link(Spot::with(mark.id));
+            *tables |= bit_of(mark.id.table());
             [mark.from, mark.to].into_iter().filter(|spot| spot.is_owner()).for_each(link);
         }
     }
