@@ -5,8 +5,9 @@ use crate::client_id::ClientId;
 use crate::clients::Clients;
 use crate::connection::{Connection, Parked, count_frame, passed_before};
 use crate::context::{Context, Services};
-use crate::effects::Effect;
+use crate::effects::{ConnectionId, Effect};
 use crate::feeds::Feeds;
+use bytes::Bytes;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_model::usage::Cost;
@@ -38,17 +39,26 @@ pub struct Agenda {
     members: Vec<(usize, ClientId)>,
     advanced: Vec<(ClientId, Advance)>,
     /// Those whose frames are on their way, after their answers.
-    frames: Vec<(ClientId, Option<Effect>)>,
+    frames: Vec<(ClientId, Option<Made>)>,
     /// Those that are due for a visit, each with its frame if that needs a seal.
     visits: Vec<(ClientId, Option<WrittenFrame>)>,
     refused: Vec<ClientId>,
 }
 
-/// A member's frame.
-enum Made {
-    Ready(Effect),
-    /// Its connection must seal it.
-    Unsealed(WrittenFrame),
+/// A member's frame, with the whole seal that takes the place of its tag if it needs one.
+struct Made(ConnectionId, WrittenFrame, Option<Bytes>);
+
+impl Made {
+    /// An edge must decode a frame with a whole seal, so that is not sent as it was written.
+    #[inline(always)]
+    fn send(self, cx: &mut Context) {
+        match self {
+            Self(id, frame, None) => cx.effects.0.push(Effect::TellEncoded(id, frame)),
+            Self(id, frame, Some(seal)) => {
+                cx.effects.tell(id, ServerMessage::Frame(Frame { seal, ..frame.decode(&cx.frames) }))
+            }
+        }
+    }
 }
 
 impl Gateway {
@@ -129,14 +139,6 @@ impl Gateway {
         }
         spent
     }
-}
-
-/// An edge must decode a frame with a whole seal, so that is not sent as it was written.
-#[inline(never)]
-fn seal(cx: &Context, group: &Group, parked: &mut Parked, frame: WrittenFrame) -> Effect {
-    let sealer = Sealer { keys: &cx.token_keys, history: cx.history(), caller: parked.standing.identity };
-    let seal = group.seal(&mut parked.member, &sealer);
-    Effect::Tell(parked.id, ServerMessage::Frame(Frame { seal, ..frame.decode(&cx.frames) }))
 }
 
 /// A group keeps the mirrors that its members read or will soon, since their own upkeep is rare.
@@ -256,11 +258,15 @@ impl Agenda {
                 let age = advance.oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
                 count_frame(cx, &feeds.work, encoded.op_bytes as usize, encoded.head_bytes as usize, age);
                 cx.metrics.frames_in_groups += 1;
-                frame = Some(match group.sealing(&parked.member, &cx.token_keys) {
-                    Sealing::Nothing => Made::Ready(Effect::TellEncoded(parked.id, encoded)),
-                    Sealing::ByGroup => Made::Ready(seal(cx, group, parked, encoded)),
-                    Sealing::ByStream => Made::Unsealed(encoded),
+                let (sealing, caller) =
+                    (group.sealing(&parked.member, &cx.token_keys), parked.standing.identity);
+                let seal = (sealing == Sealing::ByGroup).then(|| {
+                    group.seal(
+                        &mut parked.member,
+                        &Sealer { keys: &cx.token_keys, history: cx.history(), caller },
+                    )
                 });
+                frame = Some((Made(parked.id, encoded, seal), sealing));
             }
             if has_advanced {
                 parked.rhythm.is_ahead_of_client = frame.is_none();
@@ -295,21 +301,18 @@ impl Agenda {
         &mut self,
         cx: &mut Context,
         parked: &Parked,
-        frame: Option<Made>,
+        frame: Option<(Made, Sealing)>,
         is_troubled: bool,
     ) -> bool {
-        let effect = match frame {
-            Some(Made::Unsealed(frame)) => {
+        match frame {
+            Some((Made(_, frame, _), Sealing::ByStream)) => {
                 self.visits.push((parked.client, Some(frame)));
                 return true;
             }
-            Some(Made::Ready(effect)) => Some(effect),
-            None => None,
-        };
-        if parked.has_answers && (effect.is_some() || parked.has_answers_due(cx.now)) {
-            self.frames.push((parked.client, effect));
-        } else if let Some(effect) = effect {
-            cx.effects.0.push(effect);
+            Some((frame, _)) if parked.has_answers => self.frames.push((parked.client, Some(frame))),
+            Some((frame, _)) => frame.send(cx),
+            None if parked.has_answers_due(cx.now) => self.frames.push((parked.client, None)),
+            None => {}
         }
         let is_due = parked.is_due_for_visit(cx, is_troubled);
         if is_due {
@@ -322,7 +325,7 @@ impl Agenda {
     fn send(&mut self, cx: &mut Context, clients: &mut Clients) {
         for (client, frame) in self.frames.drain(..) {
             clients.seat(client).expect("it is parked").tell_answers(cx);
-            cx.effects.0.extend(frame);
+            frame.into_iter().for_each(|frame| frame.send(cx));
         }
     }
 }
