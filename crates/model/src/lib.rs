@@ -33,7 +33,7 @@ pub mod usage;
 mod value;
 
 pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
-pub use cow_map::CowMap;
+pub use cow_map::{CowMap, Segments, Walk, take_entries_passed};
 pub use faults::Faults;
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};

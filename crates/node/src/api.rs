@@ -1,6 +1,7 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, Write};
+use crate::offload::Job;
 use zonedb_format::feed::LONG_HISTORY_BYTES;
 use zonedb_format::map::Holds;
 use zonedb_format::operator::Weight;
@@ -79,6 +80,8 @@ pub enum Effect {
     Checkpoint(CheckpointJob),
     /// In order with `Checkpoint`. It needs no answer.
     DropCheckpoint(GroupId),
+    /// Run it soon, on another thread if there is one, whatever has become of the disk. It needs no answer.
+    Offload(Job),
     /// A line that the game logged.
     Log(ShardId, String),
 }

@@ -69,6 +69,9 @@ pub struct Budgets {
     pub feed_slice: usize,
     /// Transactions that followers may apply in this poll.
     pub applies: usize,
+    /// How many writers have gone on with a walk over their shards in this poll, and in the one before.
+    pub walkers: usize,
+    pub earlier_walkers: usize,
     /// Writers that may be handed over for no better reason than balance.
     pub handovers: usize,
     pub demotions: usize,

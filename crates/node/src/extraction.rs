@@ -71,7 +71,7 @@ impl Extraction {
         let (rows, version) = self.unread.as_mut()?;
         let changed = version.map_or(self.position, |version| version.position);
         rows.by_ref().take(ROWS_PER_POLL).for_each(|row| self.draft.put(changed, row.id, Some(row.cells)));
-        let (_, version) = self.unread.take_if(|(rows, _)| rows.len() == 0)?;
+        let (_, version) = self.unread.take_if(|(rows, _)| rows.is_empty())?;
         self.draft.complete(version?);
         Some(self.draft.clone())
     }

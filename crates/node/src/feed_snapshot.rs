@@ -7,23 +7,20 @@ use std::iter::successors;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_consensus::Log;
-use zonedb_format::FeedFilter;
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
 use zonedb_format::log::Lull;
 use zonedb_format::record::Payload;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{Position, Row, codec, prefetch};
-use zonedb_shard::{Rows, Scan, Shard};
+use zonedb_shard::{Rows, Shard};
 
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
 const EXTRA_PAST: Duration = Duration::from_secs(2);
-/// What looking at a row is counted as, in a scan.
+/// What looking at a row is counted as, whether or not it passes the feed filter.
 const SCANNED_BYTES: usize = OVERHEAD_BYTES / 2;
 
 pub struct FeedSnapshot {
     detail: Detail,
-    /// Instead of `rows`, for an auditor with a feed filter. No player waits while its rows are picked, a part at a time.
-    scan: Option<Scan>,
     rows: Rows,
     condemned: Rows,
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
@@ -37,18 +34,12 @@ impl FeedSnapshot {
     /// `applied` is the last entry in the shard's committed state, and `start` the first of the past to be sent.
     pub fn take(shard: &Shard, log: &Log, applied: u64, start: u64, detail: Detail) -> Self {
         let past = start.min(applied + 1)..applied + 1;
-        let is_scanned = detail.stories && detail.feed_filter != FeedFilter::ALL && past.is_empty();
-        let ((mut outline, rows, condemned), scan) = if is_scanned {
-            let (outline, scan) = shard.feed_scan();
-            ((outline, Rows::default(), Rows::default()), Some(scan))
-        } else {
-            (shard.feed_snapshot(detail.feed_filter), None)
-        };
+        let (mut outline, rows, condemned) = shard.feed_snapshot(detail.feed_filter);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
         let lulls = lulls_before(shard, log, past.clone()).unwrap_or_default();
-        Self { detail, scan, rows, condemned, lulls, past, outline, parts: 0 }
+        Self { detail, rows, condemned, lulls, past, outline, parts: 0 }
     }
 
     pub fn has_lull_at(&self, position: Position) -> bool {
@@ -64,7 +55,7 @@ impl FeedSnapshot {
 
     /// In bytes, like all work on feeds.
     pub fn work_to_take(&self) -> usize {
-        (self.rows.len() + self.condemned.len() + 100) * OVERHEAD_BYTES
+        (self.rows.ready() + self.condemned.ready() + 100) * OVERHEAD_BYTES
     }
 
     pub fn next_entry(&self) -> u64 {
@@ -74,11 +65,9 @@ impl FeedSnapshot {
     /// Returns the part's number, the part, and the work that it took.
     pub fn next_part(&mut self, log: &Log, limit: usize) -> (u32, Part, usize) {
         let mut work = 0;
-        let part = if let Some(rows) = self.next_scanned(limit, &mut work) {
-            Part::Rows(rows)
-        } else if self.rows.len() > 0 {
+        let part = if !self.rows.is_empty() {
             Part::Rows(next_rows(&mut self.rows, limit, &mut work))
-        } else if self.condemned.len() > 0 && !self.past.is_empty() {
+        } else if !self.condemned.is_empty() && !self.past.is_empty() {
             Part::Condemned(next_rows(&mut self.condemned, limit, &mut work))
         } else if let Some(lull) = self.lulls.pop_front() {
             Part::Lull(lull)
@@ -88,21 +77,6 @@ impl FeedSnapshot {
         };
         self.parts += 1;
         (self.parts - 1, part, work)
-    }
-
-    /// The rows that pass the feed filter among the scan's next ones, which may be none.
-    fn next_scanned(&mut self, limit: usize, work: &mut usize) -> Option<Vec<Row>> {
-        let (mut scan, filter, mut rows) = (self.scan.take()?, self.detail.feed_filter, Vec::new());
-        let has_more = scan.visit_while(|id, cells| {
-            *work += SCANNED_BYTES;
-            if filter.passes(id) || filter.has_in_window(id, cells.view()) {
-                *work += cells.view().bytes().len() + OVERHEAD_BYTES;
-                rows.push(Row { id, cells: cells.clone() });
-            }
-            *work < limit
-        });
-        self.scan = has_more.then_some(scan);
-        Some(rows)
     }
 
     fn next_past(&mut self, log: &Log, limit: usize, work: &mut usize) -> Option<Part> {
@@ -139,14 +113,18 @@ pub fn noted_lull(log: &Log, mut entries: Range<u64>) -> Option<Lull> {
     codec::each(notes?).find_map(|note| if let Ok(SystemChange::Lull(lull)) = note { lull } else { None })
 }
 
+/// There may be none, if none of those that it has looked at passes the feed filter.
 fn next_rows(rows: &mut Rows, limit: usize, work: &mut usize) -> Vec<Row> {
+    let looked_at = rows.copy_more();
     let next = || {
-        let row = if *work < limit { rows.next()? } else { return None };
+        let row = if *work < limit && rows.ready() > 0 { rows.next()? } else { return None };
         prefetch(row.cells.view().bytes());
         *work += row.cells.view().bytes().len() + OVERHEAD_BYTES;
         Some(row)
     };
-    std::iter::from_fn(next).collect()
+    let rows = std::iter::from_fn(next).collect();
+    *work += looked_at * SCANNED_BYTES;
+    rows
 }
 
 /// What was asked for and about as much again, but only within the retention. An entry from `retained` on is within it

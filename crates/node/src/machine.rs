@@ -26,7 +26,11 @@ impl Machine {
         let cover = Cover { members: cover.members.checked()?, ..cover };
         let machine = match group.shard() {
             _ if cover.group != group => return Err(Malformed),
-            Some(shard) => Self::Shard(Box::new(Shard::restore(shard, grid, checkpoint)?)),
+            Some(shard) => {
+                let mut shard = Shard::restore(shard, grid, checkpoint)?;
+                shard.warm_up();
+                Self::Shard(Box::new(shard))
+            }
             None if checkpoint.is_empty() => Self::Directory(None),
             None => Self::Directory(Some(Box::new(Directory::restore(checkpoint)?))),
         };

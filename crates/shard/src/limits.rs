@@ -35,6 +35,9 @@ pub struct Limits {
     pub dead_letter_bytes: usize,
     /// How many failed calls and messages a shard logs each second. Without a limit, any client could flood the log.
     pub failures_logged_a_second: usize,
+    /// The unit in which a writer walks over its rows, timers and records. A shard with no more than so many is walked at
+    /// once. See `writer::slices`.
+    pub slice_rows: usize,
 }
 
 impl Default for Limits {
@@ -52,6 +55,7 @@ impl Default for Limits {
             transaction_bytes: 32 << 20,
             dead_letter_bytes: 64 << 20,
             failures_logged_a_second: 20,
+            slice_rows: 4096,
         }
     }
 }
@@ -149,13 +153,14 @@ pub const ROOM_DIVISOR: usize = 64;
 
 // Records of calls
 
-/// One pruning may drop this many pointers, and as many of each kind of record.
-pub const ROWS_PER_PRUNING: usize = 16_384;
+/// One pruning looks at so many times `Limits::slice_rows` pointers, and at as many of each kind of record.
+pub const SLICES_PER_PRUNING: usize = 4;
 
-/// How many of so many pointers or records one pruning may drop. It keeps up, however fast they are made.
-pub fn rows_per_pruning(count: usize) -> usize {
-    (count / 16).max(ROWS_PER_PRUNING)
-}
+/// A shard that has more goes on after this long. That keeps up, however fast they are made.
+pub const PRUNING_PAUSE: Duration = Duration::from_millis(25);
+
+/// The age of records is noted so many times in a session's life, which is about once a second.
+pub const AGE_NOTES_PER_PERIOD: u32 = 512;
 
 /// No step of the clock adds more to the age of a call's record. So records age slowly in a quiet shard, which has few.
 pub const AGE_STEP_MAX: Duration = Duration::from_secs(1);
@@ -349,6 +354,9 @@ pub const CHORES_PER_TICK: usize = 128;
 
 /// The most rows of deleted rooms that one transaction deletes.
 pub const STRANDED_ROWS_PER_TRANSACTION: usize = 256;
+
+/// In one turn of a node, its writers together walk over so many times `Limits::slice_rows`. That takes 3 to 15 ms.
+pub const SLICES_PER_TURN: usize = 8;
 
 /// A follower prefetches this many rows. More would push each other out of the cache.
 pub const EXPECTED_MAX: usize = 256;

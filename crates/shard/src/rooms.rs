@@ -112,7 +112,7 @@ fn delete_some(state: &mut State, writer: &mut Writer, context: &mut Context) {
             continue;
         }
         bytes += length(&state.rows[&row]) + state.travelling_bytes(row);
-        bytes += writer.indexes.bytes_owned_by(state, row);
+        bytes += writer.owners.bytes_of(row);
         rows.push(row);
         emptying.push(room);
     }

@@ -158,6 +158,7 @@ impl Cluster {
                     self.node.on_checkpointed(now, group, bytes);
                 }
                 Effect::DropCheckpoint(group) => self.disk.groups.entry(group).or_default().checkpoint = None,
+                Effect::Offload(job) => job.run(),
                 Effect::Log(shard, line) => self.log.push(format!("[zone {shard}] {line}")),
             }
         }

@@ -164,6 +164,7 @@ impl Sim {
                 self.fail(format!("in shard {shard}, {line}"))
             }
             Effect::Log(shard, line) => trace!(self, "shard {shard} logs: {line}"),
+            Effect::Offload(job) => job.run(),
             _ if node.disk_failed => {}
             Effect::Write(write) => node.disk.writes.push_back(write),
             Effect::Checkpoint(job) => self.add_job(index, Job::Write(job)),

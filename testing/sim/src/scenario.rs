@@ -661,5 +661,7 @@ fn tight_limits(dice: &mut Dice) -> zonedb_shard::Limits {
         ..Default::default()
     };
     // Nothing is drawn for this, so that old seeds keep their faults. At 200 bytes nearly every record is archived.
-    zonedb_shard::Limits { carried_call_bytes: 200 * limits.sessions_kept, ..limits }
+    // Nor for the slices, in which even a few rows then take several turns.
+    let slice_rows = limits.sessions_kept;
+    zonedb_shard::Limits { carried_call_bytes: 200 * limits.sessions_kept, slice_rows, ..limits }
 }

@@ -180,6 +180,7 @@ impl Sim {
                         );
                     }
                 }
+                Effect::Offload(job) => job.run(),
                 Effect::DropCheckpoint(_) | Effect::Log(..) => {}
             }
         }

@@ -1,5 +1,6 @@
 //! The values that a shard stores in its log and checkpoints, or sends to other shards.
 
+pub mod age;
 pub mod archives;
 pub mod borders;
 pub mod calls;

@@ -4,6 +4,7 @@ use crate::log::{DeadLetter, Expected, Lull, RowMessage, RowTransfer};
 use crate::minting::KeyHistory;
 use crate::registry::Fingerprint;
 use crate::request::{Answer, Outcome};
+use crate::shard::age::Age;
 use crate::shard::calls::{Called, Calls};
 use crate::shard::leases::Leases;
 use crate::shard::mail::{DeferredTask, Envelope};
@@ -113,6 +114,7 @@ pub enum SystemChange {
     /// An entry of `SystemState::earlier_lulls`. It takes cluster version 2.
     EarlierLull(Position, Option<Lull>),
     LastTurns(TickDef, Splice),
+    Age(Option<Age>),
 }
 
 /// What a shard keeps for a call that ran in it and asked.

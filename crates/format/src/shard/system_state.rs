@@ -3,6 +3,7 @@
 use crate::log::{DeadLetter, Expected, Lull, RowMessage, RowTransfer};
 use crate::minting::KeyHistory;
 use crate::registry::Fingerprint;
+use crate::shard::age::Age;
 use crate::shard::calls::{Archive, Called, Calls};
 use crate::shard::delayed::Delayed;
 use crate::shard::leases::Leases;
@@ -54,15 +55,15 @@ pub struct SystemState {
     /// The messages that cannot go on yet.
     pub parked: Parked,
     /// The call records of rows that have left, oldest first.
-    pub archives: FastMap<RowId, VecDeque<Archive>>,
+    pub archives: CowMap<RowId, VecDeque<Archive>>,
     /// The start hooks that have succeeded in this zone.
     pub started: Vec<String>,
     /// One for each tick that has ever changed something in this zone.
     pub ticks: Vec<LastRun>,
     /// The calls that ran here and asked, by their positions.
-    pub exchanges: FastMap<Position, Arc<Exchange>>,
+    pub exchanges: CowMap<Position, Arc<Exchange>>,
     /// For the rows that have ordered messages under way. None is empty.
-    pub orders: FastMap<RowId, Order>,
+    pub orders: CowMap<RowId, Order>,
     /// The latest version of the shared tables that this zone has used or, in the shared shard, that there is.
     pub shared_version: Version,
     pub upload: Option<UploadProgress>,
@@ -109,6 +110,8 @@ pub struct SystemState {
     pub givers: BTreeSet<(RowId, Option<CallId>)>,
     /// For each of the game's ticks: when the zone and its rows have last had their turns. None is empty.
     pub last_turns: BTreeMap<TickDef, TurnSpans>,
+    /// How old the records of calls are, as a writer has last noted it.
+    pub age: Option<Age>,
 }
 
 /// How to take back one step. They are applied last first.
@@ -166,7 +169,7 @@ impl SystemState {
                 Undo::SystemChange(SystemChange::Leases(row, self.leases.put(row, leases)))
             }
             SystemChange::Exchange(at, new) => {
-                Undo::SystemChange(SystemChange::Exchange(at, put(&mut self.exchanges, at, new)))
+                Undo::SystemChange(SystemChange::Exchange(at, self.exchanges.put(at, new)))
             }
             SystemChange::Order(row, slot, new) => {
                 Undo::SystemChange(SystemChange::Order(row, slot, self.put_order(row, slot, new)))
@@ -174,6 +177,7 @@ impl SystemState {
             SystemChange::Forgotten(born) => {
                 Undo::SystemChange(SystemChange::Forgotten(replace(&mut self.forgotten, born)))
             }
+            SystemChange::Age(age) => Undo::SystemChange(SystemChange::Age(replace(&mut self.age, age))),
             SystemChange::Minted(count) => {
                 Undo::SystemChange(SystemChange::Minted(replace(&mut self.minted, count)))
             }

@@ -392,6 +392,7 @@ impl Node {
         // A busy node polls seldom. With the least slice it could not keep up with teleports, let alone a dead gateway.
         budgets.feed_slice = (earned / 2).max(FEED_BYTES_PER_POLL);
         budgets.applies = APPLIES_PER_POLL;
+        budgets.earlier_walkers = std::mem::take(&mut budgets.walkers);
     }
 
     fn tick(&mut self) {

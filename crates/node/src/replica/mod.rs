@@ -170,7 +170,7 @@ impl Replica {
         }
         self.drive(node, |consensus, host| consensus.tend(host));
         if self.has_started() {
-            self.tend_fetch(node);
+            self.tend_snapshots(node);
             if let Some(mut writing) = self.writing() {
                 writing.tend_outbox_senders(node);
             }
@@ -189,7 +189,7 @@ impl Replica {
         } else {
             self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
         };
-        quiet && !self.snapshots.is_fetching() && self.consensus.is_settled(&self.view(node))
+        quiet && self.snapshots.is_idle() && self.consensus.is_settled(&self.view(node))
     }
 
     fn upkeep(&mut self, node: &mut NodeContext) {

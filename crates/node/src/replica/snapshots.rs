@@ -12,6 +12,7 @@ use super::checkpoints::GRACE;
 use crate::context::NodeContext;
 use crate::disk::CheckpointJob;
 use crate::machine::Machine;
+use crate::offload::Awaited;
 use bytes::Bytes;
 use std::time::Duration;
 use zonedb_consensus::RETRY_AFTER;
@@ -31,6 +32,8 @@ const MISSES_MAX: u8 = 15;
 pub struct Snapshots {
     /// Who asked while there was nothing to give.
     asker: Option<GroupMember>,
+    /// The checkpoint for that asker, while its checksum is computed.
+    summing: Option<(Bytes, Awaited<SnapshotId>)>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
 }
@@ -57,6 +60,16 @@ enum Incoming {
         /// When it last said that pieces were late.
         inquired: Moment,
     },
+    /// It gives `None` if the snapshot is damaged.
+    Decoding {
+        decoded: Awaited<Option<(Cover, Machine)>>,
+        bytes: Bytes,
+        base: Base,
+        from: GroupMember,
+        id: SnapshotId,
+        /// When it last told the leader that it is still at work.
+        told: Moment,
+    },
     Storing {
         cover: Cover,
         machine: Machine,
@@ -67,6 +80,10 @@ enum Incoming {
 impl Snapshots {
     pub fn is_fetching(&self) -> bool {
         self.incoming.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.incoming.is_none() && self.summing.is_none()
     }
 
     pub fn expire(&mut self, now: Moment) {
@@ -108,9 +125,11 @@ impl Replica {
         let base = self.log().base();
         self.snapshots.outgoing.take_if(|outgoing| outgoing.id.index < base.id.index.max(applied));
         let Some(outgoing) = &mut self.snapshots.outgoing else {
-            if self.consensus.is_leader() {
+            if self.consensus.is_leader() && count > 0 {
                 self.snapshots.asker = Some(from);
-                self.begin_checkpoint(node);
+                if self.snapshots.summing.is_none() {
+                    self.begin_checkpoint(node);
+                }
             }
             return;
         };
@@ -139,9 +158,19 @@ impl Replica {
     }
 
     pub(super) fn offer_checkpoint(&mut self, node: &mut NodeContext, index: u64, bytes: Bytes) {
-        if let Some(asker) = self.snapshots.asker.take() {
-            self.snapshots.outgoing =
-                Some(Outgoing { id: SnapshotId::of(index, &bytes), bytes, used: node.now });
+        if self.snapshots.asker.is_some() {
+            let whole = bytes.clone();
+            let id = node.compute(bytes.len(), move || SnapshotId::of(index, &whole));
+            self.snapshots.summing = Some((bytes, id));
+            self.offer_if_summed(node);
+        }
+    }
+
+    fn offer_if_summed(&mut self, node: &mut NodeContext) {
+        let Some(id) = self.snapshots.summing.as_ref().and_then(|(_, id)| id.take()) else { return };
+        if let (Some((bytes, _)), Some(asker)) = (self.snapshots.summing.take(), self.snapshots.asker.take())
+        {
+            self.snapshots.outgoing = Some(Outgoing { id, bytes, used: node.now });
             self.on_fetch(node, asker, (SnapshotId::default(), 0), 0, 1);
         }
     }
@@ -188,7 +217,22 @@ impl Replica {
         }
     }
 
-    pub(super) fn tend_fetch(&mut self, node: &mut NodeContext) {
+    pub(super) fn tend_snapshots(&mut self, node: &mut NodeContext) {
+        self.offer_if_summed(node);
+        self.store_if_decoded(node);
+        self.tend_fetch(node);
+        // A request for no pieces has the leader keep the entries that follow the snapshot.
+        if let Some(Incoming::Decoding { from, id, told, .. }) = &mut self.snapshots.incoming
+            && node.now - *told >= RETRY_AFTER
+        {
+            *told = node.now;
+            let (from, fetch) =
+                (*from, ReplicaMessage::Fetch { snapshot: *id, offset: 0, applied: self.applied, count: 0 });
+            self.tell(node, from, fetch);
+        }
+    }
+
+    fn tend_fetch(&mut self, node: &mut NodeContext) {
         let (leader, leaderless) = (self.leader(), self.consensus.leaderless_for(node.now));
         let Some(Incoming::Fetching { from, id, asked, heard, misses, ref mut inquired, .. }) =
             self.snapshots.incoming
@@ -237,6 +281,8 @@ impl Replica {
             self.stop_fetching(node);
             return;
         }
+        // To grow would copy all that has come, in one turn.
+        _ = bytes.try_reserve_exact((piece.total as usize).saturating_sub(bytes.len()));
         bytes.extend_from_slice(&piece.bytes);
         (*heard, *misses, *awaited) = (node.now, 0, awaited.saturating_sub(1));
         if (bytes.len() as u64) < piece.total {
@@ -247,36 +293,50 @@ impl Replica {
             }
             return;
         }
-        let bytes = Bytes::from(std::mem::take(bytes));
-        if SnapshotId::of(id.index, &bytes) != *id {
-            tracing::warn!(group = %self.group, "a snapshot arrived damaged, and will be fetched again");
-            self.stop_fetching(node);
-            return;
-        }
-        match Machine::restore(self.group, node.map().world.grid, &bytes) {
+        let (bytes, id, group, grid) =
+            (Bytes::from(std::mem::take(bytes)), *id, self.group, node.map().world.grid);
+        let whole = bytes.clone();
+        let decoded = node.compute(bytes.len(), move || {
+            (SnapshotId::of(id.index, &whole) == id).then(|| Machine::restore(group, grid, &whole).ok())?
+        });
+        self.snapshots.incoming =
+            Some(Incoming::Decoding { decoded, bytes, base: piece.base, from: sender, id, told: node.now });
+        self.store_if_decoded(node);
+    }
+
+    fn store_if_decoded(&mut self, node: &mut NodeContext) {
+        let Some(Incoming::Decoding { decoded, bytes, base, .. }) = &self.snapshots.incoming else { return };
+        let (Some(decoded), bytes, base) = (decoded.take(), bytes.clone(), *base) else { return };
+        match decoded {
             // An older checkpoint must not replace one that the log has been trimmed to.
-            Ok((cover, machine))
-                if cover.index >= self.applied.max(piece.base.id.index)
+            Some((cover, machine))
+                if cover.index >= self.applied.max(base.id.index)
                     && !node.checkpointing.contains(&self.group) =>
             {
-                self.snapshots.incoming = Some(Incoming::Storing { cover, machine, base: piece.base });
-                node.store_checkpoint(CheckpointJob::new(self.group, move || bytes));
+                self.snapshots.incoming = Some(Incoming::Storing { cover, machine, base });
+                return node.store_checkpoint(CheckpointJob::new(self.group, move || bytes));
             }
-            _ => _ = self.stop_fetching(node),
+            Some(useless) => node.discard(useless),
+            None => {
+                tracing::warn!(group = %self.group, "a snapshot arrived damaged, and will be fetched again")
+            }
         }
+        self.stop_fetching(node);
     }
 
     /// The snapshot is durable, so the log may now start afresh.
     pub(super) fn install_snapshot(&mut self, node: &mut NodeContext, bytes: usize) {
-        let Some(Incoming::Storing { cover, machine, base }) = self.stop_fetching(node) else { return };
+        let Some(Incoming::Storing { cover, mut machine, base }) = self.stop_fetching(node) else { return };
         rare!("node: a snapshot was installed");
         tracing::debug!(group = %self.group, index = cover.index, "installed a snapshot");
         node.metrics.snapshots_installed += 1;
         self.checkpoints.stored(cover.index, bytes);
         if cover.index > self.applied {
-            (self.machine, self.applied, self.caught_up) = (machine, cover.index, false);
+            std::mem::swap(&mut self.machine, &mut machine);
+            (self.applied, self.caught_up) = (cover.index, false);
             self.feeds.end_all(node, None);
         }
+        node.discard(machine);
         self.drive(node, |consensus, host| consensus.on_snapshot_stored(host, base, cover.members));
     }
 }

@@ -102,5 +102,6 @@ impl Replica {
         tracing::info!(group = %self.group, replica = %self.id, "deleted a replica that has left its group");
         self.end_feeds(node);
         node.erase(self.group);
+        node.discard((self.machine, self.snapshots, self.backup));
     }
 }

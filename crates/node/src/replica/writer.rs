@@ -123,6 +123,7 @@ impl Replica {
                 rare!("node: a writer was deposed with a tail");
             }
             shard.step_down();
+            shard.take_garbage().into_iter().for_each(|garbage| node.discard(garbage));
         }
     }
 
@@ -274,6 +275,7 @@ impl Writing<'_> {
         self.hold_outcomes(node.now);
         let shard = &mut *self.shard;
         node.effects.extend(shard.take_lines().into_iter().map(|line| Effect::Log(shard.id(), line)));
+        shard.take_garbage().into_iter().for_each(|garbage| node.discard(garbage));
         node.search.want(shard.take_wanted_rows(), shard.take_rows_wanted_first());
         let Bill { work, kept } = shard.take_bill();
         work.into_iter().for_each(|(caller, cost)| node.accounts.charge_identity(caller, cost));
@@ -339,6 +341,10 @@ impl Writing<'_> {
             // Whatever is in the way, its end will advance this replica.
             self.admit(node, None).ok()?;
             self.set_terms(node);
+            if self.shard.is_walking() {
+                node.budgets.walkers += 1;
+                self.shard.share_turn(node.budgets.walkers.max(node.budgets.earlier_walkers));
+            }
             self.shard.set_clock(node.peers.stamp());
             let gateways = node.gateways.view(node.now, node.wall, node.atlas.map()?);
             let mut context =
@@ -353,6 +359,7 @@ impl Writing<'_> {
             }
         }
         match self.shard.next_deadline(node.wall)? - node.wall {
+            _ if self.shard.is_walking() => Some(node.now),
             Duration::ZERO => Some(node.game.as_ref()?.scheduler.retry_at(id, node.now)),
             wait => Some(node.now + wait),
         }

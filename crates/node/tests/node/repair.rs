@@ -247,6 +247,25 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
     rig.finish();
 }
 
+#[test]
+fn a_snapshot_that_another_thread_takes_long_to_decode_is_fetched_once() {
+    let mut rig = begin_a_slow_snapshot(0, 50, zonedb_node::Limits::default().log_bytes);
+    let wiped = (0..3).find(|node| rig.hosts[*node].disk.groups.is_empty()).unwrap();
+    rig.lose_nothing();
+    rig.hosts[wiped].held_jobs = Some(Vec::new());
+    rig.run(ms(60_000));
+    assert_eq!(rig.total(|metrics| metrics.snapshots_installed), 0);
+    rig.hosts[wiped].held_jobs.take().unwrap().into_iter().for_each(zonedb_node::Job::run);
+    let (requests, counted) = std::sync::mpsc::channel();
+    rig.lose(move |_, _, message| {
+        matches!(message, zonedb_format::replication::ReplicaMessage::Fetch { count: 1.., .. })
+            && requests.send(()).is_err()
+    });
+    rig.until("it has caught up", ms(5000), Rig::is_ready);
+    assert_eq!(counted.try_iter().count(), 0);
+    rig.finish();
+}
+
 fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
     let mut rig = begin_a_slow_snapshot(megabytes, pieces, log_bytes);
     let took = rig.until("it has caught up", ms(2400) * pieces as u32, |rig| rig.is_ready());

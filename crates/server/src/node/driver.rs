@@ -81,6 +81,7 @@ pub struct Driver {
     /// Why the node cannot go on at the cluster's version. No effect is carried out once this is set.
     version_error: Option<anyhow::Error>,
     effects: Vec<Effect>,
+    worker: super::worker::Worker,
 }
 
 enum Storage {
@@ -157,6 +158,7 @@ impl Driver {
             stop_by: None,
             version_error: None,
             effects: Vec::new(),
+            worker: super::worker::Worker::start()?,
         })
     }
 
@@ -361,6 +363,7 @@ impl Driver {
                 (Effect::Log(shard, line), _) => {
                     tracing::info!(target: "game", %shard, "{}", one_line(&line))
                 }
+                (Effect::Offload(job), _) => self.worker.run(job),
                 (Effect::Write(write), Some(disk)) => disk.write(write),
                 (Effect::Checkpoint(job), Some(disk)) => disk.checkpoint(job),
                 (Effect::DropCheckpoint(group), Some(disk)) => disk.drop_checkpoint(group),

@@ -7,6 +7,7 @@ mod metrics;
 mod stopwatch;
 mod watchdog;
 mod welcome;
+mod worker;
 
 pub use driver::RUN_LIMIT;
 

@@ -85,7 +85,7 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
             );
         }
         tx.writer.stays.on_arrived(id, tx.wall);
-        let full = owner_of(cells).filter(|owner| tx.writer.has_been_given_too_much(tx.state, *owner));
+        let full = owner_of(cells).filter(|owner| tx.writer.has_been_given_too_much(*owner));
         tx.writer.payers.full_owners.extend(full);
         let home = tx.state.grid.home(id.key());
         if home != tx.state.id && home != source {

@@ -124,7 +124,7 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
         return Err(Decline::Early);
     }
     leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {
-        Obstacle::Unserved | Obstacle::Undated => Decline::Early,
+        Obstacle::Unindexed | Obstacle::Unserved | Obstacle::Undated => Decline::Early,
         Obstacle::Quota | Obstacle::RowNotReady | Obstacle::FailedMigration | Obstacle::Stay => {
             Decline::Overloaded
         }

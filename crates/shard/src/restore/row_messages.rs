@@ -32,7 +32,9 @@ pub fn reconcile(shards: &mut [Shard]) -> FastMap<RowId, Order> {
     });
     for state in shards.iter_mut().map(Shard::state_to_restore) {
         let has_message = |position| calls.contains(&CallSite { shard: state.id, position });
-        state.system_state.exchanges.retain(|at, exchange| **exchange != Exchange::Open || has_message(*at));
+        let exchanges = state.system_state.exchanges.iter().map(|(at, exchange)| (*at, exchange.clone()));
+        state.system_state.exchanges =
+            exchanges.filter(|(at, it)| **it != Exchange::Open || has_message(*at)).collect();
     }
     let mut orders = FastMap::<_, Order>::default();
     for ((from, to), row_messages) in chains {
@@ -97,7 +99,8 @@ fn retain_row_messages(shards: &mut [Shard], mut keep: impl FnMut(&RowMessage) -
                 keep(row_message);
             }
         }
-        orders.values_mut().for_each(|order| order.retain(|slot, _| !is_for_messages(*slot)));
-        orders.retain(|_, order| !order.is_empty());
+        let mut kept = Vec::from_iter(orders.iter().map(|(row, order)| (*row, order.clone())));
+        kept.iter_mut().for_each(|(_, order)| order.retain(|slot, _| !is_for_messages(*slot)));
+        *orders = kept.into_iter().filter(|(_, order)| !order.is_empty()).collect();
     }
 }

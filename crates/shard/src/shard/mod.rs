@@ -5,16 +5,17 @@ mod delays;
 mod envelopes;
 mod lost_history;
 mod requests;
+mod walks;
 
-use crate::limits::{EXPECTED_MAX, Limits, STAMP_MAX};
+use crate::limits::{EXPECTED_MAX, Limits, SLICES_PER_TURN, STAMP_MAX};
 use crate::migrations;
 use crate::outputs::{Held, News, Reception};
 use crate::presence::gateways::Gateways;
 use crate::presence::news;
 use crate::state::State;
-use crate::state::image::{Image, Rows, Scan};
+use crate::state::image::{Image, Rows};
+use crate::state::owners::Owners;
 use crate::state::shared_tables::SharedTables;
-use crate::timers::firing::skip_unlogged_times;
 use crate::timers::ticks::{Ticks, run_start_hooks};
 use crate::txn::context::Context;
 use crate::txn::migrating;
@@ -22,9 +23,9 @@ use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::txn::versions::needs_game;
 use crate::writer::Writer;
-use crate::writer::age::Age;
+use crate::writer::age::AgeCounter;
 use crate::writer::agenda::Agenda;
-use crate::writer::borders::{BorderReception, Borders};
+use crate::writer::borders::BorderReception;
 use crate::writer::dead_letters::DeadLetterCounts;
 use crate::writer::detours::Detours;
 use crate::writer::index::Indexes;
@@ -32,11 +33,10 @@ use crate::writer::lease_watch::LeaseWatch;
 use crate::writer::lines::Lines;
 use crate::writer::move_budgets::MoveBudgets;
 use crate::writer::payers::{Bill, Payers};
-use crate::writer::rooms::Rooms;
+use crate::writer::slices::Garbage;
 use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
-use crate::writer::unmigrated::Unmigrated;
 use crate::writer::waits::Waits;
 use bytes::Bytes;
 use rand::SeedableRng;
@@ -45,7 +45,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
-use zonedb_format::log::{Batch, LoneUpdate, Story};
+use zonedb_format::log::{Batch, LoneUpdate};
 use zonedb_format::registry::Fingerprint;
 use zonedb_format::request::{Answer, Call, Decline, Presence, Request};
 use zonedb_format::shard::borders::BorderUpdate;
@@ -55,7 +55,7 @@ use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
-use zonedb_model::codec::{self, Malformed};
+use zonedb_model::codec::Malformed;
 use zonedb_model::logic::Edition;
 use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
@@ -72,6 +72,9 @@ pub struct Shard {
     ticks: Ticks,
     /// Those of the last batch that a follower with timers has applied. They have the time by its writer's clock.
     last_stories: Bytes,
+    /// A follower works them out when it first needs them.
+    owners: Option<Owners>,
+    garbage: Vec<Garbage>,
 }
 
 impl Shard {
@@ -81,13 +84,31 @@ impl Shard {
     }
 
     fn following(state: State) -> Self {
-        Self { state, writer: None, ticks: Ticks::default(), last_stories: Bytes::new() }
+        Self {
+            state,
+            writer: None,
+            ticks: Ticks::default(),
+            last_stories: Bytes::new(),
+            owners: None,
+            garbage: Vec::new(),
+        }
     }
 
     /// A follower, from `Image::encode`. The caller checks the checksum.
     pub fn restore(id: ShardId, grid: Grid, checkpoint: &[u8]) -> Result<Self, Malformed> {
         let Image(state) = Image::decode(checkpoint)?;
         if state.id == id && state.grid == grid { Ok(Self::following(state)) } else { Err(Malformed) }
+    }
+
+    /// Follower: works out now what `apply` and `lead` would otherwise have to, which takes as long as a walk over its rows.
+    pub fn warm_up(&mut self) {
+        self.owners.get_or_insert_with(|| Owners::of(&self.state));
+    }
+
+    /// Whether what it has kept up about owners is what its rows say. It walks over them all, so only tests ask.
+    pub fn are_owners_right(&self) -> bool {
+        let kept = self.writer.as_ref().map(|writer| &writer.owners).or(self.owners.as_ref());
+        kept.is_none_or(|kept| *kept == Owners::of(&self.state))
     }
 
     pub(crate) fn state(&self) -> &State {
@@ -102,6 +123,7 @@ impl Shard {
     /// For a restore, which changes a state that no log has yet been begun from.
     pub(crate) fn state_to_restore(&mut self) -> &mut State {
         assert!(!self.is_writer(), "a writer logs every change");
+        self.owners = None;
         &mut self.state
     }
 
@@ -227,23 +249,14 @@ impl Shard {
     /// What a reader with this feed filter sees at `committed()`. It copies far less than an image. The last part is the rows
     /// that are condemned, which it would see only in the past.
     pub fn feed_snapshot(&self, feed_filter: FeedFilter) -> (Outline, Rows, Rows) {
-        let image = self.visible_image(feed_filter);
-        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows());
-        (outline, rows, condemned)
-    }
-
-    /// The same for a reader that picks its rows a few at a time, and needs no condemned ones.
-    pub fn feed_scan(&self) -> (Outline, Scan) {
-        let image = self.visible_image(FeedFilter::ALL);
-        (image.outline(), image.into_scan())
-    }
-
-    fn visible_image(&self, feed_filter: FeedFilter) -> Image {
         let mut state = self.state.visible(feed_filter);
         if let Some(writer) = &self.writer {
             writer.tail.rewind_visible(&mut state, feed_filter);
         }
-        Image(state)
+        let (image, unapplied) =
+            (Image(state), if self.state.rows.is_large() { feed_filter } else { FeedFilter::ALL });
+        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows(unapplied));
+        (outline, rows, condemned)
     }
 
     /// Its latest lull, of which a writer may not have committed all.
@@ -280,7 +293,8 @@ impl Shard {
     /// Follower: takes the next committed batch. After an error the shard must be thrown away.
     pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
         assert!(!self.is_writer(), "a writer applies only its own transactions");
-        self.state.apply(batch)?;
+        let owners = self.owners.get_or_insert_with(|| Owners::of(&self.state));
+        self.state.apply(batch, owners)?;
         let has_timers = !self.state.system_state.timers.is_empty();
         self.last_stories = if has_timers { batch.stories.clone() } else { Bytes::new() };
         Ok(())
@@ -289,12 +303,16 @@ impl Shard {
     /// Becomes the writer, once every batch of earlier writers has been applied.
     pub fn lead(&mut self, limits: Limits, seed: u64) {
         assert!(!self.is_writer(), "shard {} is the writer already", self.id());
+        let owners = self.owners.take().unwrap_or_else(|| Owners::of(&self.state));
         self.writer = Some(Box::new(Writer {
             limits,
             clock: None,
             first_clock: None,
             tail: Tail::new(&self.state),
-            indexes: Indexes::default(),
+            survey: None,
+            rows_per_turn: SLICES_PER_TURN * limits.slice_rows,
+            owners,
+            indexes: Indexes::new(limits.slice_rows),
             agenda: Agenda::of(&self.state),
             waits: Waits::default(),
             stays: Default::default(),
@@ -315,8 +333,8 @@ impl Shard {
             has_been_unserved: false,
             is_clock_unchecked: false,
             is_clock_disputed: false,
-            last_pruned: Timestamp(0),
-            age: Age::default(),
+            pruning: Default::default(),
+            age: AgeCounter::of(&self.state),
             move_budgets: MoveBudgets::default(),
             dead_letters: DeadLetterCounts::of(&self.state),
             ended_exchanges: Vec::new(),
@@ -330,12 +348,15 @@ impl Shard {
 
     /// Undoes everything after `committed()`, and becomes a follower. What does commit later goes to `apply`.
     pub fn step_down(&mut self) {
-        let Some(writer) = self.writer.take() else { return };
+        let Some(mut writer) = self.writer.take() else { return };
         self.ticks = Ticks::default();
         if self.state.position > writer.tail.committed() {
             rare!("shard: uncommitted tail undone");
         }
-        writer.tail.rewind(&mut self.state);
+        writer.tail.rewind_with(&mut self.state, self.owners.insert(std::mem::take(&mut writer.owners)));
+        if self.state.is_large(&writer.limits) {
+            self.garbage.push(writer);
+        }
     }
 
     /// Writer: lets what waits for the shared tables run, once there is a copy and they have been filled.
@@ -367,9 +388,8 @@ impl Shard {
             ticks.reschedule(state, schema);
             writer.tick_health.forget();
             writer.end_all_rests(state);
-            writer.borders = Borders::for_game(writer.borders.take(), state, schema);
-            writer.unmigrated = Unmigrated::for_game(state, schema);
-            writer.rooms = Rooms::for_game(state, schema);
+            writer.begin_survey(state, schema);
+            writer.survey(state, writer.limits.slice_rows);
         }
     }
 
@@ -446,7 +466,7 @@ impl Shard {
             Some(row_message) => writer.turn_of_row_message(state, context, row_message),
             None => Turn::Now,
         };
-        if state.is_deleting() || turn == Turn::Later {
+        if state.is_deleting() || writer.is_preparing() || turn == Turn::Later {
             return Reception::Later;
         }
         if let (Some(row_message), Turn::Now) = (envelope.row_message(), turn) {
@@ -484,9 +504,14 @@ impl Shard {
             let (state, writer, ticks) = self.ticking();
             chores::tick(state, writer, ticks, context, gateways);
         }
-        // A start hook may be waiting for this.
+        // A start hook may be waiting for these.
+        if self.is_walking() {
+            self.walk(context.wall);
+        }
         let (state, writer) = self.writing();
-        migrations::sweep(state, writer, context);
+        if !writer.is_preparing() {
+            migrations::sweep(state, writer, context);
+        }
         true
     }
 
@@ -527,6 +552,9 @@ impl Shard {
 
     /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        if self.is_walking() {
+            return Some(wall);
+        }
         chores::next_deadline(&self.state, self.writer.as_ref()?, &self.ticks, wall)
     }
 
@@ -575,9 +603,9 @@ impl Shard {
     }
 
     /// The version of the game that it has taken up, and the tables that have rows which are behind that game. Only a
-    /// writer can tell.
+    /// writer can tell, once it has looked at them all.
     pub fn migration_progress(&self) -> Option<(u64, Vec<MigrationProgress>)> {
-        let writer = self.writer.as_ref()?;
+        let writer = self.writer.as_ref().filter(|writer| writer.survey.is_none())?;
         let tables = writer.unmigrated.as_ref().map(|unmigrated| unmigrated.progress(&self.state));
         Some((writer.followed_game, tables.unwrap_or_default()))
     }
@@ -685,7 +713,7 @@ impl Shard {
 
     /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run,
     /// and that nothing runs on a row which has yet to reach its owner.
-    /// Returns false if that logic must wait: for a later game, or for a start hook to have its turn.
+    /// Returns false if that logic must wait: for a later game, for a walk, or for a start hook to have its turn.
     #[inline]
     fn enter_game(&mut self, context: &mut Context) -> bool {
         if context.is_behind(self.game_version()) {
@@ -695,7 +723,7 @@ impl Shard {
             context.shared = None;
         }
         if self.writing().1.agenda.began.is_none() {
-            self.begin_timers(context.wall);
+            self.begin_walks(context.wall);
         }
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
@@ -703,17 +731,11 @@ impl Shard {
         writer.edition = context.logic.edition();
         writer.is_paused = context.logic.is_paused() || writer.is_clock_disputed;
         writer.follow_ticks(state, context.game_version, context.schema);
+        if writer.is_preparing() {
+            return false;
+        }
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
-    }
-
-    #[cold]
-    fn begin_timers(&mut self, wall: Timestamp) {
-        let stories = std::mem::take(&mut self.last_stories);
-        let last = codec::each::<Story>(&stories).map_while(Result::ok).map(|story| story.time).max();
-        let (state, writer) = self.writing();
-        writer.agenda.began = Some(wall);
-        skip_unlogged_times(state, &mut writer.agenda, last.unwrap_or(wall));
     }
 
     /// The note commits with the next transaction, which is the first that can need it.

@@ -3,14 +3,14 @@
 //! An image shares its large maps with the shard, which copies only the entries that it changes meanwhile.
 //! The slow part, encoding, can then run on another thread.
 
-use crate::state::State;
-use std::collections::hash_map::IntoIter;
+use crate::state::{State, is_seen};
+use zonedb_format::FeedFilter;
 use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::DeadLetter;
 use zonedb_format::shared::Version;
 use zonedb_model::codec::Malformed;
-use zonedb_model::{Cells, CowMap, FastMap, Position, Row, RowId, Seq, Stamp};
+use zonedb_model::{Cells, CowMap, Position, Row, RowId, Segments, Seq, Stamp};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Image(pub(crate) State);
@@ -70,23 +70,14 @@ impl Image {
 
     /// The same rows, for a reader that takes a few at a time.
     pub fn into_rows(self) -> Rows {
-        Rows(self.0.rows.into_table().into_iter())
+        Rows::new(self.0.rows, FeedFilter::ALL)
     }
 
-    /// The rows that queries see, and those that are condemned.
-    pub(crate) fn into_snapshotted_rows(mut self) -> [Rows; 2] {
+    /// Of the rows that pass a filter: those that queries see, and those that are condemned.
+    pub(crate) fn into_snapshotted_rows(mut self, feed_filter: FeedFilter) -> [Rows; 2] {
         let ids: Vec<_> = self.0.condemned().collect();
-        let condemned: FastMap<_, _> =
-            ids.iter().filter_map(|id| Some((*id, self.0.rows.remove(id)?))).collect();
-        [self.into_rows(), Rows(condemned.into_iter())]
-    }
-
-    /// The rows that queries see. Unlike `into_snapshotted_rows`, it takes no time that grows with their number.
-    pub(crate) fn into_scan(mut self) -> Scan {
-        for id in Vec::from_iter(self.0.condemned()) {
-            self.0.rows.remove(&id);
-        }
-        Scan::new(self.0.rows, |rows| Box::new(rows.iter()))
+        let condemned = ids.iter().filter_map(|id| Some((*id, self.0.rows.remove(id)?))).collect();
+        [self.0.rows, condemned].map(|rows| Rows::new(rows, feed_filter))
     }
 
     pub fn dead_letters(&self) -> impl Iterator<Item = &DeadLetter> {
@@ -94,37 +85,49 @@ impl Image {
     }
 }
 
-#[derive(Default)]
-pub struct Rows(IntoIter<RowId, Cells>);
+/// Frozen rows, which are copied from the shard a few thousand at a time.
+pub struct Rows {
+    ready: std::vec::IntoIter<Row>,
+    rest: Segments<RowId, Cells>,
+    feed_filter: FeedFilter,
+}
 
-impl ExactSizeIterator for Rows {}
+impl Rows {
+    fn new(rows: CowMap<RowId, Cells>, feed_filter: FeedFilter) -> Self {
+        let mut rows = Self { ready: Vec::new().into_iter(), rest: rows.into_segments(), feed_filter };
+        rows.copy_more();
+        rows
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ready() == 0 && self.rest.is_empty()
+    }
+
+    /// How many have been copied, and can be taken at next to no cost.
+    pub fn ready(&self) -> usize {
+        self.ready.len()
+    }
+
+    /// Copies the next few thousand if none are ready. Returns how many it has looked at, of which none may have passed.
+    pub fn copy_more(&mut self) -> usize {
+        if self.ready() > 0 {
+            return 0;
+        }
+        let (mut rows, is_wanted) =
+            (Vec::new(), |id: &RowId, cells: &Cells| is_seen(self.feed_filter, *id, cells));
+        let count = self.rest.drain_next(is_wanted, |id, cells| rows.push(Row { id, cells }));
+        self.ready = rows.into_iter();
+        count
+    }
+}
 
 impl Iterator for Rows {
     type Item = Row;
 
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        self.0.size_hint()
-    }
-
     fn next(&mut self) -> Option<Row> {
-        self.0.next().map(|(id, cells)| Row { id, cells })
-    }
-}
-
-type Entries<'a> = Box<dyn Iterator<Item = (&'a RowId, &'a Cells)> + Send + 'a>;
-
-self_cell::self_cell! {
-    /// A walk over frozen rows, which the shard still shares. A reader can look at a few at a time, and copy fewer.
-    pub struct Scan {
-        owner: CowMap<RowId, Cells>,
-        #[not_covariant]
-        dependent: Entries,
-    }
-}
-
-impl Scan {
-    /// Shows `visit` further rows for as long as it returns true. Returns false once there are no more.
-    pub fn visit_while(&mut self, mut visit: impl FnMut(RowId, &Cells) -> bool) -> bool {
-        self.with_dependent_mut(|_, entries| entries.any(|(id, cells)| !visit(*id, cells)))
+        while self.ready() == 0 && !self.is_empty() {
+            self.copy_more();
+        }
+        self.ready.next()
     }
 }

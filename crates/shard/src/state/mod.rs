@@ -4,11 +4,13 @@
 //! a follower takes a batch's transactions and then its notes, in whatever order the writer mixed them.
 
 pub mod image;
+pub mod owners;
 mod queries;
 pub mod shared_tables;
 pub mod sizes;
 pub mod sort_key;
 
+use crate::state::owners::{Owners, share_of};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
@@ -18,7 +20,9 @@ use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::queue::Queue;
 use zonedb_format::shard::system_state::{SystemState, Undo, put};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{Cells, CowMap, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
+use zonedb_model::{
+    Cells, CellsRef, ColumnSet, CowMap, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct State {
@@ -31,6 +35,10 @@ pub struct State {
     /// By source: the last envelope taken.
     pub inbox: FastMap<ShardId, Ack>,
     pub system_state: SystemState,
+}
+
+fn is_seen(feed_filter: FeedFilter, id: RowId, cells: &Cells) -> bool {
+    feed_filter.passes(id) || feed_filter.has_in_window(id, cells.view())
 }
 
 impl State {
@@ -48,15 +56,17 @@ impl State {
     }
 
     /// A copy of just what a reader with this feed filter sees. Of the system state, that is the rows in transit, the expected
-    /// owners, the row transfers, and the deferred tasks, which say which rows are condemned.
+    /// owners, the row transfers, and the deferred tasks, which say which rows are condemned. A large shard shares all its
+    /// rows instead, and they are filtered as they are read.
     pub fn visible(&self, feed_filter: FeedFilter) -> Self {
-        let passing = self
-            .rows
-            .iter()
-            .filter(|(id, cells)| feed_filter.passes(**id) || feed_filter.has_in_window(**id, cells.view()));
-        let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect::<FastMap<_, _>>().into();
+        let passing = || self.rows.iter().filter(|(id, cells)| is_seen(feed_filter, **id, cells));
+        let passing = || passing().map(|(id, cells)| (*id, cells.clone())).collect();
         Self {
-            rows: if feed_filter == FeedFilter::ALL { self.rows.clone() } else { passing() },
+            rows: if feed_filter == FeedFilter::ALL || self.rows.is_large() {
+                self.rows.clone()
+            } else {
+                passing()
+            },
             dependencies: self.dependencies.clone(),
             inbox: self.inbox.clone(),
             system_state: SystemState {
@@ -108,7 +118,7 @@ impl State {
         }
     }
 
-    pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
+    pub fn apply(&mut self, batch: &Batch, owners: &mut Owners) -> Result<(), Malformed> {
         let start = self.position;
         if batch.first != start.next() {
             return Err(Malformed);
@@ -118,19 +128,45 @@ impl State {
             match LoneUpdate::take(&mut txns) {
                 Some(LoneUpdate { stamp, id, old, new }) => {
                     (self.position, self.stamp) = (self.position.next(), stamp);
-                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.columns(), new);
+                    self.update(id, old.columns(), new, owners)?;
                 }
-                None => self.apply_txn(codec::take(&mut txns)?)?,
+                None => self.apply_txn(codec::take(&mut txns)?, owners)?,
             }
         }
         for system_change in codec::each(&batch.system_state) {
-            self.system_state.take(system_change?)?;
+            let system_change = system_change?;
+            owners.expect(self, &system_change);
+            self.system_state.take(system_change)?;
         }
         let whole = self.position.0 - start.0 == u64::from(batch.count) && self.stamp == batch.stamp;
         if whole { Ok(()) } else { Err(Malformed) }
     }
 
-    fn apply_txn(&mut self, txn: Txn) -> Result<(), Malformed> {
+    #[inline]
+    fn update(
+        &mut self,
+        id: RowId,
+        removed: ColumnSet,
+        patch: CellsRef,
+        owners: &mut Owners,
+    ) -> Result<(), Malformed> {
+        let cells = self.rows.get_mut(&id).ok_or(Malformed)?;
+        let old = share_of(Some(cells));
+        cells.replace(removed, patch);
+        let new = share_of(Some(cells));
+        owners.update(self, id, old, new);
+        Ok(())
+    }
+
+    /// Sets or removes a row, and returns its old value.
+    #[inline]
+    pub fn put_row(&mut self, id: RowId, cells: Option<Cells>, owners: &mut Owners) -> Option<Cells> {
+        let (new, old) = (share_of(cells.as_ref()), self.rows.put(id, cells));
+        owners.update(self, id, share_of(old.as_ref()), new);
+        old
+    }
+
+    fn apply_txn(&mut self, txn: Txn, owners: &mut Owners) -> Result<(), Malformed> {
         self.position = self.position.next();
         self.stamp = txn.stamp;
         for dependency in txn.dependencies {
@@ -142,12 +178,14 @@ impl State {
         for change in txn.changes {
             let fitted = match change {
                 Change::Update { id, old, new } => {
-                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.view().columns(), new.view());
+                    self.update(id, old.view().columns(), new.view(), owners)?;
                     true
                 }
-                Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
-                Change::Delete(row) | Change::Purge(row) => self.rows.remove(&row.id).is_some(),
-                Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
+                Change::Insert(row) | Change::Arrive(row) => {
+                    self.put_row(row.id, Some(row.cells), owners).is_none()
+                }
+                Change::Delete(row) | Change::Purge(row) => self.put_row(row.id, None, owners).is_some(),
+                Change::Depart { transit, old } => self.put_row(transit.row.id, None, owners) == old,
                 Change::Condemn(id) => self.rows.contains_key(&id),
                 Change::Expect(_) | Change::Complete(_) | Change::Give(_) | Change::Land(_) => true,
                 Change::Release(_) | Change::Emit(_) | Change::Tombstone(_) => true,
@@ -163,6 +201,16 @@ impl State {
     pub fn take_receipt(&mut self, Receipt { from, seq }: Receipt) -> Undo {
         let ack = Ack { from: self.id, to: from, seq, position: self.position, stamp: self.stamp };
         Undo::Inbox(from, self.inbox.insert(from, ack))
+    }
+
+    /// The same as `undo`, for the state that `owners` is of.
+    pub fn undo_with(&mut self, undo: Undo, owners: &mut Owners) {
+        match undo {
+            Undo::Row(id, cells) => return drop(self.put_row(id, cells, owners)),
+            Undo::SystemChange(ref system_change) => owners.expect(self, system_change),
+            _ => {}
+        }
+        self.undo(undo);
     }
 
     pub fn undo(&mut self, undo: Undo) {

@@ -1,6 +1,6 @@
 //! Questions that the layers above ask of a shard's state. None of them changes it.
 
-use crate::limits::{POINTER_FRESH_FOR, UNACKNOWLEDGED_ORDERED_MESSAGES};
+use crate::limits::{Limits, POINTER_FRESH_FOR, UNACKNOWLEDGED_ORDERED_MESSAGES};
 use crate::state::State;
 use crate::state::sizes::{FRAMING_BYTES, encoded_bytes, owner_of, timer_bytes};
 use zonedb_format::log::RowMessageId;
@@ -156,6 +156,11 @@ impl State {
             self.system_state.deferred_tasks.front().map(|deferred_task| &**deferred_task),
             Some(DeferredTask::ApplyUpload { .. })
         )
+    }
+
+    /// Whether it has more rows than a writer walks over at once.
+    pub fn is_large(&self, limits: &Limits) -> bool {
+        self.rows.len() > limits.slice_rows
     }
 
     pub fn timers_of(&self, row: RowId) -> &[Timer] {

@@ -4,6 +4,9 @@ use std::ops::RangeInclusive;
 use zonedb_model::logic::Paging;
 use zonedb_model::{RowId, Value};
 
+/// So many of a search's rows are sorted before any is known to be wanted.
+const FIRST_SORTED: usize = 16_384;
+
 /// Orders numbers by value, text as JavaScript does, and bytes one by one. Other values are only equal or not.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SortKey {
@@ -25,9 +28,24 @@ pub fn rows_in_order<'a, K: Ord + 'a, I: Iterator<Item = &'a (K, RowId)>>(
     let is_one_key = min == max;
     let entries = entries_from((min, paging.start())).take_while(move |(key, _)| *key <= max);
     let mut rows = entries.map(|(_, id)| *id);
-    let mut sorted: Vec<_> = if is_one_key { Vec::new() } else { rows.by_ref().collect() };
-    sorted.sort_unstable();
-    sorted.into_iter().chain(is_one_key.then_some(rows).into_iter().flatten())
+    let unsorted = if is_one_key { Vec::new() } else { rows.by_ref().collect() };
+    ascending(unsorted).chain(is_one_key.then_some(rows).into_iter().flatten())
+}
+
+/// Sorts rows only as far as they are taken, since a search with a limit may match millions.
+pub fn ascending(mut rows: Vec<RowId>) -> impl Iterator<Item = RowId> {
+    let (mut next, mut sorted) = (0, 0);
+    std::iter::from_fn(move || {
+        if next == sorted {
+            let (rest, count) = (&mut rows[next..], (4 * next).max(FIRST_SORTED));
+            let first = if count < rest.len() { rest.select_nth_unstable(count).0 } else { rest };
+            first.sort_unstable();
+            sorted += first.len();
+        }
+        let row = *rows.get(next)?;
+        next += 1;
+        Some(row)
+    })
 }
 
 /// UTF-16 puts U+E000 to U+FFFF after all higher characters, so their first bytes become two that UTF-8 leaves unused.
@@ -57,5 +75,15 @@ impl SortKey {
                 Self::Bytes(packed.into())
             }
         }
+    }
+}
+
+#[test]
+fn rows_come_in_order_however_many_there_are() {
+    use zonedb_model::{Key, TableId};
+    for count in [0, 1, FIRST_SORTED as u64, FIRST_SORTED as u64 + 1, 100_000] {
+        let row = |key| RowId::new(TableId(0), Key(key));
+        let shuffled = (0..count).map(|key| row(key * 7919 % count)).collect();
+        assert!(ascending(shuffled).eq((0..count).map(row)));
     }
 }

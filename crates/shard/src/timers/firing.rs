@@ -17,7 +17,6 @@ use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
-use crate::writer::agenda::Agenda;
 use crate::writer::idle_runs::fired_through;
 use crate::writer::stays::Follower;
 use crate::writer::waits::{Rest, Step};
@@ -30,31 +29,32 @@ use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
 
-/// For a new writer: passes over the times for which an earlier one may have fired a timer without logging it.
-/// No transaction was made after the time `last`, so a later run has left no more trace than one that did not commit.
-#[cold]
-pub fn skip_unlogged_times(state: &State, agenda: &mut Agenda, last: Timestamp) {
-    for (&row, stored) in state.system_state.timers.iter() {
-        let skipped = |(index, timer): (usize, &Timer)| {
-            let interval = Duration::from_micros(timer.repeat_micros?);
-            let last = if interval < SLOW_INTERVAL_MIN { last } else { fired_through(state, row, index)? };
-            (timer.due <= last).then(|| gaps::advanced(timer, last, interval).0)
-        };
-        if stored.iter().enumerate().any(|it| skipped(it).is_some()) {
-            let mut timers = Vec::new();
-            for it in stored.iter().enumerate() {
-                insert_timer(&mut timers, skipped(it).unwrap_or_else(|| it.1.clone()));
-            }
-            agenda.replace_unlogged(state, row, timers);
-        } else {
-            agenda.idle_runs.track(state, row, &[], stored);
-        }
+/// For a new writer: a row's timers past the times for which an earlier one may have fired them without logging it, if
+/// there are any. No transaction was made after the time `last`, so a later run has left no more trace than one that did
+/// not commit.
+pub fn past_unlogged_times(
+    state: &State,
+    row: RowId,
+    stored: &[Timer],
+    last: Timestamp,
+) -> Option<Vec<Timer>> {
+    let fired = |(index, timer): (usize, &Timer)| {
+        let interval = Duration::from_micros(timer.repeat_micros?);
+        let last = if interval < SLOW_INTERVAL_MIN { last } else { fired_through(state, row, index)? };
+        (timer.due <= last).then_some((last, interval))
+    };
+    stored.iter().enumerate().find_map(fired)?;
+    let mut timers = Vec::with_capacity(stored.len());
+    for (index, timer) in stored.iter().enumerate() {
+        let advanced = |(last, interval)| gaps::advanced(timer, last, interval).0;
+        insert_timer(&mut timers, fired((index, timer)).map_or_else(|| timer.clone(), advanced));
     }
+    Some(timers)
 }
 
 /// Sets a bounded number of the repeating timers again that have been due too late for a whole interval.
 pub fn review_timers(state: &mut State, writer: &mut Writer, wall: Timestamp) {
-    writer.agenda.follow_clock(state, wall);
+    writer.agenda.follow_clock(state, wall, writer.limits.slice_rows);
     for _ in 0..CHORES_PER_TICK {
         let Some(&(at, row, due)) = writer.agenda.reviews.first().filter(|(at, ..)| *at <= wall) else {
             break;

@@ -73,8 +73,10 @@ struct Tick {
 /// One round of a tick over its rows.
 #[derive(Default)]
 struct Pass {
-    /// The rows that have yet to run, in descending order.
+    /// The next rows to run, in descending order. It is empty only once the pass is over.
     rows: Vec<RowId>,
+    /// If there are more than those: the last that has been listed, and the table's last when the pass began.
+    unlisted: Option<(RowId, RowId)>,
     /// The periods in which it has run its rows.
     turns: Turns,
     /// The same, for the previous pass.
@@ -198,24 +200,17 @@ impl Tick {
             writer.tick_health.on_begun(&self.declared.name, wall - (began + interval), interval, wall);
         }
         let mut done = None;
-        let mut rows = match self.table {
-            Some(_) if period < ticks_from => {
-                done = Some(RowId::LAST);
-                if ticks_from > wall + interval {
-                    let why =
-                        "it waits, because the clock has gone back to before the world's upgrade".into();
-                    writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
-                }
-                Vec::new()
+        if self.table.is_some() && period < ticks_from {
+            done = Some(RowId::LAST);
+            if ticks_from > wall + interval {
+                let why = "it waits, because the clock has gone back to before the world's upgrade".into();
+                writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
             }
-            Some(table) => writer.indexes.of_table(state, table).iter().copied().collect(),
-            None => vec![RowId::of_zone(state.id)],
-        };
+        }
         if self.period.replace(period) != Some(period)
             && let Some(last) = self.last_row_run(state, period)
         {
             rare!("shard: a tick's period was begun by an earlier writer");
-            rows.retain(|row| *row > last);
             done = done.max(Some(last));
             if state
                 .system_state
@@ -227,13 +222,27 @@ impl Tick {
                 writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
             }
         }
-        rows.reverse();
         self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
         let turns = vec![(RowId::default(), period)];
-        self.pass = Pass { rows, turns, previous, done, advanced: wall, ..Pass::default() };
+        self.pass = Pass { turns, previous, done, advanced: wall, ..Pass::default() };
+        match self.table {
+            Some(_) if done == Some(RowId::LAST) => {}
+            Some(_) => self.list_rows(state, writer, done, None),
+            None => self.pass.rows.extend(Some(RowId::of_zone(state.id)).filter(|row| Some(*row) > done)),
+        }
         if self.pass.rows.is_empty() {
             self.come_by(writer, RowId::LAST, wall);
         }
+    }
+
+    /// Lists a slice of the table's rows that are `after` one, as far as `end` or the last that there is now.
+    fn list_rows(&mut self, state: &State, writer: &Writer, after: Option<RowId>, end: Option<RowId>) {
+        let index = writer.indexes.of_table(state, self.table.expect("only a table has rows"));
+        let end = end.or(index.last()).unwrap_or_default();
+        let later = index.rows_from(after.unwrap_or_default()).skip_while(|row| Some(*row) == after);
+        self.pass.rows.extend(later.take_while(|row| *row <= end).take(writer.limits.slice_rows));
+        self.pass.unlisted = self.pass.rows.last().filter(|last| **last < end).map(|last| (*last, end));
+        self.pass.rows.reverse();
     }
 
     /// Counts the present period as the last turn of the rows up to this one, or of all if it is the pass's last. That does
@@ -285,8 +294,12 @@ impl Tick {
     }
 
     /// Takes the pass's next row, unless the rest have had their turn in this period.
-    fn next_row(&mut self, state: &State, wall: Timestamp) -> Option<RowId> {
+    fn next_row(&mut self, state: &State, writer: &Writer, wall: Timestamp) -> Option<RowId> {
         let (row, mut period) = (self.pass.rows.pop()?, self.period?);
+        if let Some((last, end)) = self.pass.unlisted.take_if(|_| self.pass.rows.is_empty()) {
+            rare!("shard: a pass lists more of its rows");
+            self.list_rows(state, writer, Some(last), Some(end));
+        }
         if wall >= period + self.interval.duration() {
             rare!("shard: a pass went on into a later period");
             period = self.interval.period_at(wall);
@@ -353,7 +366,8 @@ impl Tick {
             {
                 return count;
             }
-            if self.table.is_some() && context.ticks_from.is_none() {
+            let lacks_rows = |table| self.pass.rows.is_empty() && !writer.indexes.has_table(state, table);
+            if self.table.is_some_and(|table| context.ticks_from.is_none() || lacks_rows(table)) {
                 self.wait = context.wall..context.wall + TICK_RETRY;
                 return count;
             }
@@ -367,7 +381,7 @@ impl Tick {
                     .filter_map(|row| state.rows.get(row))
                     .for_each(|cells| prefetch(cells.view().bytes()));
             }
-            if let Some(row) = self.next_row(state, context.wall) {
+            if let Some(row) = self.next_row(state, writer, context.wall) {
                 self.visit(state, writer, context, row, suspended);
             }
         }

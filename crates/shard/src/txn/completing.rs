@@ -53,6 +53,8 @@ pub enum Obstacle {
     FailedMigration,
     /// A row that the run would send on has to stay for a moment. See `writer::stays`.
     Stay,
+    /// An index that the writer has yet to finish. See `writer::index`.
+    Unindexed,
     /// The zone has no copy of the shared tables, or an index is of a table that is being migrated.
     Unserved,
     /// The run has read the clock, which the node cannot check against any other machine's.
@@ -70,7 +72,7 @@ impl Obstacle {
             Self::RowNotReady | Self::FailedMigration => {
                 is_completing || scene.sender.is_some() || matches!(entry, Entry::Admit)
             }
-            Self::Stay | Self::Unserved | Self::Undated => true,
+            Self::Stay | Self::Unindexed | Self::Unserved | Self::Undated => true,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Leaves the rows of a large owner for later transactions. `moves::large_owners` explains why, and runs those.
 
 use crate::limits::FOLLOWING_STEPS;
-use crate::state::sizes::{owned_bytes, owner_of};
+use crate::state::sizes::owned_bytes;
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
@@ -54,22 +54,18 @@ impl Transaction<'_> {
     ) -> BTreeMap<RowId, Steps> {
         let (state, step_bytes) = (&*self.state, self.writer.limits.carried_bytes / FOLLOWING_STEPS);
         let mut steps: BTreeMap<_, _> = owners.map(|&owner| (owner, Steps::default())).collect();
-        if steps.is_empty() {
-            return steps;
-        }
-        // One pass over the rows is several times faster than building the index of owners, which a new writer lacks.
-        for (&id, cells) in state.rows.iter().filter(|(id, _)| !effects.writes.contains_key(id)) {
-            let Some(Steps { groups, room }) = owner_of(cells).and_then(|it| steps.get_mut(&it)) else {
-                continue;
-            };
-            match groups.last_mut() {
-                Some(group) if *room > 0 => group.push(id),
-                _ => {
-                    groups.push(vec![id]);
-                    *room = step_bytes;
+        for (owner, Steps { groups, room }) in &mut steps {
+            for id in self.writer.owners.rows_of(*owner).filter(|id| !effects.writes.contains_key(id)) {
+                match groups.last_mut() {
+                    Some(group) if *room > 0 => group.push(id),
+                    _ => {
+                        groups.push(vec![id]);
+                        *room = step_bytes;
+                    }
                 }
+                let bytes = owned_bytes(&state.rows[&id], state.timers_of(id));
+                *room = room.saturating_sub(bytes.max(state.trail_bytes(id)));
             }
-            *room = room.saturating_sub(owned_bytes(cells, state.timers_of(id)).max(state.trail_bytes(id)));
         }
         steps
     }

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use zonedb_format::leg::{Leg, Waiting};
 use zonedb_format::shard::mail::{DeferredTask, Envelope, Origin};
 use zonedb_format::shard::parked::weight;
-use zonedb_model::{CallId, Cells, Holder, Row, RowId, Seq, ShardId, TableId};
+use zonedb_model::{CallId, Cells, Holder, Row, RowId, Seq, ShardId};
 
 #[derive(Default)]
 pub struct Plan {
@@ -139,7 +139,7 @@ impl Transaction<'_> {
                     continue;
                 }
                 if self.writer.takes_rows_along(self.state, id, is_completing, &mut carried_bytes) {
-                    let owned = self.writer.indexes.owned_by(self.state, id, TableId(0)..=TableId(u16::MAX));
+                    let owned = self.writer.owners.rows_of(id);
                     let unwritten = owned.filter(|owned| !effects.writes.contains_key(owned));
                     bundle.extend(unwritten.map(|id| Row { id, cells: self.state.rows[&id].clone() }));
                 } else {
@@ -152,7 +152,7 @@ impl Transaction<'_> {
             effects.writes.remove(&row.id);
         }
         // A move logs each row three times.
-        let later = large_owners.keys().map(|&id| 3 * self.writer.indexes.bytes_owned_by(self.state, id));
+        let later = large_owners.keys().map(|&id| 3 * self.writer.owners.bytes_of(id));
         let moved_bytes = self.measure(&effects, &departures, is_completing)? + later.sum::<usize>();
         Ok(Plan { effects, departures, following, detained: Vec::new(), origin: origin.into(), moved_bytes })
     }

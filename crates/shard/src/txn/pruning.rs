@@ -1,7 +1,9 @@
 //! Forgets the pointers and the records of calls that nobody will ask about again.
 
-use crate::limits::rows_per_pruning;
+use crate::limits::{PRUNING_PAUSE, SLICES_PER_PRUNING};
 use crate::txn::transaction::Transaction;
+use crate::writer::pruning::Pruning;
+use crate::writer::slices::walk;
 use std::collections::BTreeMap;
 use zonedb_format::shard::mail::Content;
 use zonedb_format::shard::system_change::{Exchange, SystemChange};
@@ -9,39 +11,55 @@ use zonedb_model::{Timestamp, rare};
 
 impl Transaction<'_> {
     /// Pruning rides on other transactions, so an idle shard logs nothing.
+    #[inline]
     pub fn prune_if_due(&mut self) {
-        self.writer.age.observe(self.wall, self.writer.limits.session_life);
-        let last = self.writer.last_pruned;
-        if (self.wall - last).max(last - self.wall) >= self.writer.limits.pointer_life / 4 {
-            self.writer.last_pruned = self.wall;
-            self.prune_pointers();
-            self.prune_calls();
-            self.prune_sessions();
-            self.prune_archives();
-            self.prune_exchanges();
-            self.prune_turns();
-            self.writer.move_budgets.prune(self.wall);
-            self.writer.payers.prune(self.wall);
+        // The transactions of one turn have the same time.
+        if self.writer.age.last_reading != Some(self.wall) {
+            self.prune();
         }
+    }
+
+    fn prune(&mut self) {
+        let (wall, limits) = (self.wall, &self.writer.limits);
+        let (life, round, count) =
+            (limits.session_life, limits.pointer_life / 4, SLICES_PER_PRUNING * limits.slice_rows);
+        self.writer.age.observe(wall, life);
+        if let Some(age) = self.writer.age.to_note(self.state, wall, life) {
+            self.spare_payer(|tx| tx.note(SystemChange::Age(Some(age))));
+        }
+        let pruning = &mut self.writer.pruning;
+        if (wall - pruning.last).max(pruning.last - wall)
+            < if pruning.is_over() { round } else { PRUNING_PAUSE }
+        {
+            return;
+        }
+        if pruning.is_over() {
+            *pruning = Pruning::START;
+            self.writer.move_budgets.prune(wall);
+            self.writer.payers.prune(wall);
+        }
+        self.writer.pruning.last = wall;
+        self.prune_pointers(count);
+        self.prune_calls(count);
+        self.prune_archives(count);
+        self.prune_exchanges(count);
+        self.prune_turns(count);
     }
 
     /// A row's home may still point here, if the row's next shard has stopped. It is therefore told what this shard
     /// forgets, or the two would pass whatever is for that row to and fro.
-    fn prune_pointers(&mut self) {
+    fn prune_pointers(&mut self, count: usize) {
         let state = &*self.state;
-        let expired = state.system_state.pointers.iter().filter(|(row, pointer)| {
+        let pointers = walk(&state.system_state.pointers, &mut self.writer.pruning.pointers, count);
+        let expired = pointers.into_iter().filter(|(row, pointer)| {
             let in_transit =
                 || pointer.seq.and_then(|seq| state.system_state.outbox.get(&pointer.to)?.get(seq)).is_some();
             self.wall - pointer.since >= self.writer.limits.pointer_life
-                && !state.is_home_of(**row)
+                && !state.is_home_of(*row)
                 && !in_transit()
         });
         let mut forwardings = BTreeMap::<_, Vec<_>>::new();
-        for (row, pointer) in expired
-            .map(|(&row, &it)| (row, it))
-            .take(rows_per_pruning(state.system_state.pointers.len()))
-            .collect::<Vec<_>>()
-        {
+        for (row, pointer) in Vec::from_iter(expired.map(|(row, it)| (row, *it))) {
             rare!("shard: pointer expired");
             self.note(SystemChange::Pointer(row, None));
             let home = self.state.home(row.key());
@@ -54,41 +72,36 @@ impl Transaction<'_> {
         }
     }
 
-    /// Anyone can call keys that have no row, so their records must not stay for ever.
-    fn prune_calls(&mut self) {
-        let state = &*self.state;
-        let absent = state.system_state.calls.iter().filter(|(row, _)| !state.rows.contains_key(row));
-        let births = absent.map(|(&row, calls)| (row, calls.latest_birth()));
-        let old = births.filter(|&(_, born)| born < self.writer.age.long_ago());
-        for (row, born) in old.take(rows_per_pruning(state.system_state.calls.len())).collect::<Vec<_>>() {
+    fn prune_calls(&mut self, count: usize) {
+        let (state, long_ago) = (&*self.state, self.writer.age.long_ago());
+        let (mut absent, mut expired) = (Vec::new(), Vec::new());
+        for (row, calls) in walk(&state.system_state.calls, &mut self.writer.pruning.calls, count) {
+            // Anyone can call keys that have no row, so their records must not stay for ever.
+            if !state.rows.contains_key(&row) && calls.latest_birth() < long_ago {
+                absent.push((row, calls.latest_birth()));
+            } else if let Some(through) = calls.expired_through(long_ago, self.writer.limits.sessions_kept) {
+                expired.push((row, through));
+            }
+        }
+        for (row, born) in absent {
             rare!("shard: calls to an absent row forgotten");
             self.note(SystemChange::Calls(row, None));
             self.forget_through(born);
         }
-    }
-
-    fn prune_sessions(&mut self) {
-        let (long_ago, limits) = (self.writer.age.long_ago(), &self.writer.limits);
-        let records = self.state.system_state.calls.iter();
-        let expired = records
-            .filter_map(|(&row, calls)| Some((row, calls.expired_through(long_ago, limits.sessions_kept)?)));
-        for (row, through) in
-            expired.take(rows_per_pruning(self.state.system_state.calls.len())).collect::<Vec<_>>()
-        {
+        for (row, through) in expired {
             rare!("shard: sessions forgotten");
             self.note(SystemChange::CallsExpired(row, through));
         }
     }
 
-    fn prune_archives(&mut self) {
+    fn prune_archives(&mut self, count: usize) {
         let long_ago = self.writer.age.long_ago();
-        let expired = self.state.system_state.archives.iter().flat_map(|(&row, archives)| {
+        let archives = walk(&self.state.system_state.archives, &mut self.writer.pruning.archives, count);
+        let expired = archives.into_iter().flat_map(|(row, archives)| {
             let births = archives.iter().map(move |archive| (row, archive.latest_birth));
             births.take_while(|(_, born)| *born < long_ago)
         });
-        for (row, born) in
-            expired.take(rows_per_pruning(self.state.system_state.archives.len())).collect::<Vec<_>>()
-        {
+        for (row, born) in Vec::from_iter(expired) {
             rare!("shard: archive expired");
             self.note(SystemChange::ArchiveExpired(row));
             self.forget_through(born);
@@ -102,16 +115,13 @@ impl Transaction<'_> {
     }
 
     /// Forgets the outcomes that nobody has settled, once they are as old as a session that a row would forget.
-    pub fn prune_exchanges(&mut self) {
+    fn prune_exchanges(&mut self, count: usize) {
         let long_ago = self.writer.age.long_ago();
         let is_old =
             |exchange: &Exchange| matches!(exchange, Exchange::Concluded { at, .. } if *at < long_ago);
-        let old = self.state.system_state.exchanges.iter().filter(|(_, exchange)| is_old(exchange));
-        for position in old
-            .map(|(position, _)| *position)
-            .take(rows_per_pruning(self.state.system_state.exchanges.len()))
-            .collect::<Vec<_>>()
-        {
+        let exchanges = walk(&self.state.system_state.exchanges, &mut self.writer.pruning.exchanges, count);
+        let old = exchanges.into_iter().filter(|(_, exchange)| is_old(exchange));
+        for position in Vec::from_iter(old.map(|(position, _)| position)) {
             rare!("shard: an exchange's outcome expired");
             self.note(SystemChange::Exchange(position, None));
         }

@@ -49,8 +49,6 @@ impl<'a> Transaction<'a> {
         if context.schema.is_dropped(scene.row.table()) && !scene.row.is_zone() {
             return Err(Failure::Rejected("its row's table has been dropped".into()));
         }
-        // Counting a large shard's rows could use up the time of the first run that deletes one.
-        self.writer.indexes.bytes_owned_by(self.state, scene.row);
         let mut has_migrated = false;
         loop {
             let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
@@ -79,8 +77,10 @@ impl<'a> Transaction<'a> {
                     self.writer.lines.truncate(lines);
                     self.writer.has_been_unserved = true;
                 }
-                _ if obstacle == Some(Obstacle::Undated) => self.writer.lines.truncate(lines),
-                // An index is built when a run first needs it, and that time is not the run's own.
+                _ if matches!(obstacle, Some(Obstacle::Undated | Obstacle::Unindexed)) => {
+                    self.writer.lines.truncate(lines)
+                }
+                // An index is begun when a run first needs it, and that time is not the run's own.
                 // Ticks and start hooks run in every zone, so they are not repeated where that time is next to none.
                 Err(why)
                     if why.kind == RunErrorKind::OutOfTime
@@ -130,7 +130,11 @@ impl<'a> Transaction<'a> {
         draft.sees_own_rows = sees_own_rows;
         draft.is_completing = scene.is_completing(entry);
         draft.is_for_zone = scene.is_for_zone(entry);
+        let misses = draft.writer.indexes.misses();
         let value = context.logic.run(entry, args, &mut draft);
+        if draft.writer.indexes.misses() > misses {
+            draft.meet(Obstacle::Unindexed, "it searches by an index that is still being built".into());
+        }
         let mut value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
         if draft.writer.is_clock_unchecked && draft.has_read_clock.get() {
             draft.meet(
@@ -275,7 +279,7 @@ impl<'a> Transaction<'a> {
         let placed = written.map(|(id, cells)| (id, cells, self.destination(effects, id, cells)));
         let sized = placed.filter(|(.., to)| *to != self.state.id).map(|(row, cells, to)| {
             let is_new = effects.emptied.contains(&row);
-            let owned = if is_new { 0 } else { self.writer.indexes.bytes_owned_by(self.state, row) };
+            let owned = if is_new { 0 } else { self.writer.owners.bytes_of(row) };
             // A move logs each row three times.
             let bytes = 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(row));
             let is_beyond_rate = self.writer.move_budgets.is_used_up(row.key(), Mover::Anybody, self.wall);

@@ -1,6 +1,6 @@
 //! A draft's searches of its own shard: the stored rows that the run has not written, merged with those that it has.
 
-use crate::state::sort_key::SortKey;
+use crate::state::sort_key::{SortKey, ascending};
 use crate::txn::draft::Draft;
 use crate::txn::overlay::{Listing, WrittenRows};
 use std::ops::RangeInclusive;
@@ -34,7 +34,7 @@ impl Draft<'_> {
     pub(super) fn rows_of_table(&self, table: TableId, paging: Paging) -> Vec<Row> {
         let (writes, mut stretches) = (&self.effects.writes, self.stretches.borrow_mut());
         let index = self.writer.indexes.of_table(self.state, table);
-        let from = |paging: Paging| index.range(paging.start()..).copied();
+        let from = |paging: Paging| index.rows_from(paging.start());
         self.merge(stretches.unwritten(Listing::Table(table), writes, paging, from), paging, |written| {
             self.page(written.by_table(writes).in_order(table..=table, paging), paging)
         })
@@ -44,7 +44,7 @@ impl Draft<'_> {
         let (writes, mut stretches, key) =
             (&self.effects.writes, self.stretches.borrow_mut(), (owner, table));
         let is_hidden = self.effects.emptied.contains(&owner) || self.is_withheld(owner);
-        let from = |paging| self.writer.indexes.by_owner(self.state).in_order(key..=key, paging);
+        let from = |paging: Paging| self.writer.owners.rows_from(owner, table, paging.start());
         let stored =
             (!is_hidden).then(|| stretches.unwritten(Listing::Owner(owner, table), writes, paging, from));
         self.merge(stored.into_iter().flatten(), paging, |written| {
@@ -89,7 +89,7 @@ impl Draft<'_> {
                 Some(room) => written.by_room_square(state, writes).around(state, (room, table), bounds),
                 None => written.by_square(state, writes, table).around(state, bounds),
             };
-            self.page(near.into_iter().filter(|id| self.cells(*id).is_some_and(|it| circle.has(it))), paging)
+            self.page(ascending(near).filter(|id| self.cells(*id).is_some_and(|it| circle.has(it))), paging)
         })
     }
 
@@ -108,7 +108,7 @@ impl Draft<'_> {
             (Some(room), Some(rooms)) => rooms.squares.around(self.state, (room, table), circle.bounds()),
             (Some(_), None) => Vec::new(),
         };
-        near.into_iter()
+        ascending(near)
             .filter(move |id| circle.has(&self.state.rows[id]) && !self.effects.writes.contains_key(id))
     }
 }

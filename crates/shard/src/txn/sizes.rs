@@ -38,7 +38,7 @@ impl Transaction<'_> {
         }
         let limit = self.writer.limits.owned_bytes;
         for (owner, (removed, added)) in changes {
-            let held = self.writer.indexes.bytes_owned_by(state, owner);
+            let held = self.writer.owners.bytes_of(owner);
             let is_deleted = effects.emptied.contains(&owner) || state.is_purging(owner);
             let removed = if is_deleted { held } else { removed };
             let is_full = !is_for_zone

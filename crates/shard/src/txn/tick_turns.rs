@@ -6,10 +6,11 @@
 //!
 //! That goes for every tick that has ever run for the table, since a later game may bring one back within the same period.
 
-use crate::limits::{CLOCK_TOLERANCE, ROWS_PER_PRUNING, TICK_TURN_KEPT_WITHIN, TICK_TURN_SPANS_MAX};
+use crate::limits::{CLOCK_TOLERANCE, TICK_TURN_KEPT_WITHIN, TICK_TURN_SPANS_MAX};
 use crate::state::State;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::slices::walk;
 use std::collections::BTreeMap;
 use zonedb_format::shard::order::{Order, OrderEntry, Slot};
 use zonedb_format::shard::system_change::SystemChange;
@@ -114,14 +115,14 @@ impl Transaction<'_> {
         order.extend((!turns.is_empty()).then_some((Slot::Turns, OrderEntry::Turns(turns))));
     }
 
-    pub fn prune_turns(&mut self) {
+    pub fn prune_turns(&mut self, count: usize) {
         let state = &*self.state;
         let is_over = |row: &RowId| {
             let turns = state.turns(*row);
             !turns.is_empty() && turns.iter().all(|turn| is_obsolete(turn, state, *row, self.wall))
         };
-        let over: Vec<_> =
-            state.system_state.orders.keys().copied().filter(is_over).take(ROWS_PER_PRUNING).collect();
+        let orders = walk(&state.system_state.orders, &mut self.writer.pruning.orders, count);
+        let over: Vec<_> = orders.into_iter().map(|(row, _)| row).filter(is_over).collect();
         let (mut pasts, mut tables) = (BTreeMap::new(), BTreeMap::new());
         let staying = over.iter().filter(|row| state.rows.contains_key(row));
         for (row, turn) in staying.flat_map(|row| state.turns(*row).iter().map(move |turn| (row, turn))) {

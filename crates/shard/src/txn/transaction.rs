@@ -101,7 +101,8 @@ impl<'a> Transaction<'a> {
 
     /// Sets or removes a row, and returns its old value. The caller adds the `Change`.
     pub fn put_row(&mut self, id: RowId, new: Option<Cells>) -> Option<Cells> {
-        let old = self.state.rows.put(id, new.clone());
+        debug_assert!(self.writer.survey.is_none(), "no row changes during a survey");
+        let old = self.state.put_row(id, new.clone(), &mut self.writer.owners);
         self.writer.indexes.update(self.state, id, old.as_ref(), new.as_ref());
         if let Some(unmigrated) = &mut self.writer.unmigrated {
             unmigrated.observe(id, new.as_ref());
@@ -117,7 +118,6 @@ impl<'a> Transaction<'a> {
     pub fn set_timers(&mut self, row: RowId, timers: Vec<Timer>) {
         let old = self.state.system_state.timers.get(&row).map_or(&[][..], Vec::as_slice);
         if old != timers {
-            self.writer.indexes.update_timers(self.state, row, old, &timers);
             if !self.writer.waits.is_empty() {
                 let ended =
                     self.writer.agenda.timers(self.state, row).iter().filter(|it| !timers.contains(it));
@@ -125,7 +125,9 @@ impl<'a> Transaction<'a> {
             }
             self.writer.agenda.replace(self.state, row, &timers);
             self.writer.agenda.watch(row, &timers, self.wall);
-            self.note(SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
+            let change = SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty()));
+            self.writer.owners.expect(self.state, &change);
+            self.note(change);
         }
     }
 

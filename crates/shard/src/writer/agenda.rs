@@ -3,10 +3,11 @@
 use crate::limits::CLOCK_TOLERANCE;
 use crate::state::State;
 use crate::writer::idle_runs::IdleRuns;
+use crate::writer::slices::{Sorter, walk};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::shard::timers::Timer;
-use zonedb_model::{FastMap, FastSet, RowId, Timestamp, rare};
+use zonedb_model::{CowMap, FastMap, FastSet, RowId, Timestamp, Walk, prefetch, rare};
 
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -16,10 +17,12 @@ pub struct Agenda {
     /// Each row that has timers, by the first that is due.
     queue: BTreeSet<(Timestamp, RowId)>,
     /// The timers of the rows on which a repeating one has fired without being logged. The system state has earlier times.
-    unlogged: FastMap<RowId, Vec<Timer>>,
+    unlogged: CowMap<RowId, Vec<Timer>>,
     pub idle_runs: IdleRuns,
     /// When this writer took its first input. A timer that was due before then is not late by its doing.
     pub began: Option<Timestamp>,
+    /// The time of the earlier writers' last transaction.
+    pub last_commit: Timestamp,
     /// The rows that have a later place in the queue than their first timer's time.
     put_off: FastMap<RowId, Timestamp>,
     /// Those of them whose first timer waits for its payer's turn. See `delays`.
@@ -31,6 +34,11 @@ pub struct Agenda {
     pub reviews: BTreeSet<(Timestamp, RowId, Timestamp)>,
     /// No timer was set by a later reading of the clock.
     latest_reading: Timestamp,
+    /// The rows that have yet to be watched since the clock was set back.
+    unwatched: Walk,
+    /// For a new writer: the rows that are not in `queue` yet. No timer may fire or change until there are none.
+    unlisted: Walk,
+    found: Sorter<(Timestamp, RowId)>,
 }
 
 /// A timer that is passed over until it is woken, or at most until a time.
@@ -54,18 +62,56 @@ pub fn outrun_interval(timer: &Timer, wall: Timestamp) -> Option<Duration> {
 }
 
 impl Agenda {
+    /// It is empty until `list` has been called often enough.
     pub fn of(state: &State) -> Self {
-        let firsts =
-            state.system_state.timers.iter().filter_map(|(&row, timers)| Some((timers.first()?.due, row)));
-        let latest_reading = Timestamp(if state.system_state.timers.is_empty() { 0 } else { u64::MAX });
-        Self { queue: firsts.collect(), latest_reading, idle_runs: IdleRuns::of(state), ..Self::default() }
+        let rows = if state.system_state.timers.is_empty() { Walk::OVER } else { Walk::START };
+        Self { unlisted: rows, idle_runs: IdleRuns::of(state), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn is_listing(&self) -> bool {
+        !self.unlisted.is_over() || !self.found.is_empty() || self.idle_runs.is_listing()
+    }
+
+    /// Lists about `count` more rows. `caught_up` gives a row's timers if their times are not those that are stored.
+    pub fn list(
+        &mut self,
+        state: &State,
+        wall: Timestamp,
+        count: usize,
+        caught_up: impl Fn(RowId, &[Timer]) -> Option<Vec<Timer>>,
+    ) {
+        let (rows, mut firsts, mut ahead) =
+            (walk(&state.system_state.timers, &mut self.unlisted, count), Vec::new(), Vec::new());
+        for rows in rows.chunks(256) {
+            rows.iter().for_each(|(_, stored)| prefetch(&stored[..]));
+            for &(row, stored) in rows {
+                let unlogged = caught_up(row, stored);
+                let timers = unlogged.as_deref().unwrap_or(stored);
+                firsts.extend(timers.first().map(|timer| (timer.due, row)));
+                ahead.extend(self.idle_runs.list(state, row, timers));
+                self.watch(row, timers, wall);
+                if let Some(timers) = unlogged {
+                    self.unlogged.insert(row, timers);
+                }
+            }
+        }
+        self.found.add(firsts);
+        self.idle_runs.found.add(ahead);
+        if self.unlisted.is_over() {
+            self.found.pour(&mut self.queue, count, |_| true);
+            self.idle_runs.sort(count);
+        }
     }
 
     /// When there is next a timer to fire or to review. It is at once if the clock has been set back.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
         let due = self.first().filter(|(due, _)| *due < NEVER)?.0;
-        let review =
-            if self.has_clock_gone_back(wall) { Some(wall) } else { self.reviews.first().map(|it| it.0) };
+        let review = if self.has_clock_gone_back(wall) || !self.unwatched.is_over() {
+            Some(wall)
+        } else {
+            self.reviews.first().map(|it| it.0)
+        };
         Some(review.map_or(due, |review| review.min(due)))
     }
 
@@ -86,16 +132,17 @@ impl Agenda {
         }
     }
 
-    /// Works out again all that rests on earlier readings, if the clock has been set back.
-    pub fn follow_clock(&mut self, state: &State, wall: Timestamp) {
+    /// Works out again all that rests on earlier readings, if the clock has been set back. It looks at about `count` rows.
+    pub fn follow_clock(&mut self, state: &State, wall: Timestamp, count: usize) {
         if self.has_clock_gone_back(wall) {
             (self.doubted, self.reviews, self.latest_reading) = Default::default();
-            for &row in state.system_state.timers.keys() {
-                let timers = self.timers(state, row).to_vec();
-                self.watch(row, &timers, wall);
-                if self.put_off.contains_key(&row) {
-                    self.replace_unlogged(state, row, timers);
-                }
+            self.unwatched = Walk::START;
+        }
+        for (row, _) in walk(&state.system_state.timers, &mut self.unwatched, count) {
+            let timers = self.timers(state, row).to_vec();
+            self.watch(row, &timers, wall);
+            if self.put_off.contains_key(&row) {
+                self.replace_unlogged(state, row, timers);
             }
         }
         self.latest_reading = self.latest_reading.max(wall);

@@ -8,6 +8,7 @@
 
 use crate::limits::{SLOW_INTERVAL_MIN, UNNOTED_ROWS_MAX};
 use crate::state::State;
+use crate::writer::slices::Sorter;
 use std::collections::BTreeSet;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::timers::Timer;
@@ -18,6 +19,8 @@ pub struct IdleRuns {
     cursor: Option<(Timestamp, RowId)>,
     /// The rows that have slow timers and do not lag, by the first that is due.
     ahead: BTreeSet<(Timestamp, RowId)>,
+    /// Those that a new writer has yet to put there.
+    pub found: Sorter<(Timestamp, RowId)>,
     /// The rows that lag or have lagged, and whose note may be out of date.
     unnoted: BTreeSet<RowId>,
 }
@@ -40,22 +43,38 @@ pub fn fired_through(state: &State, row: RowId, index: usize) -> Option<Timestam
 }
 
 impl IdleRuns {
-    /// Each row that has timers must then be tracked.
+    /// Each row that has timers must then be listed.
     pub fn of(state: &State) -> Self {
         Self { cursor: state.system_state.idle_cursor, ..Self::default() }
+    }
+
+    /// Takes note of a row's timers. Returns its place, if that belongs in `ahead`.
+    #[inline]
+    pub fn list(&mut self, state: &State, row: RowId, timers: &[Timer]) -> Option<(Timestamp, RowId)> {
+        if self.lags(row, timers) || state.system_state.lagging.contains_key(&row) {
+            self.unnoted.insert(row);
+        } else {
+            self.unnoted.remove(&row);
+        }
+        place(row, timers).filter(|place| Some(*place) > self.cursor)
+    }
+
+    /// Moves about `count` of the rows that have been `found`.
+    pub fn sort(&mut self, count: usize) {
+        self.found.pour(&mut self.ahead, count, |_| true);
+    }
+
+    #[inline]
+    pub fn is_listing(&self) -> bool {
+        !self.found.is_empty()
     }
 
     /// Follows a change of a row's timers in the agenda.
     #[inline]
     pub fn track(&mut self, state: &State, row: RowId, old: &[Timer], new: &[Timer]) {
         place(row, old).inspect(|old| _ = self.ahead.remove(old));
-        let place = place(row, new);
-        self.ahead.extend(place.filter(|_| place > self.cursor));
-        if self.lags(row, new) || state.system_state.lagging.contains_key(&row) {
-            self.unnoted.insert(row);
-        } else {
-            self.unnoted.remove(&row);
-        }
+        let place = self.list(state, row, new);
+        self.ahead.extend(place);
     }
 
     fn lags(&self, row: RowId, timers: &[Timer]) -> bool {

@@ -1,131 +1,205 @@
-//! A writer's ways to find rows: by table, by owner, by position, and by a column.
+//! A writer's ways to find rows: by table, by position, and by a column.
 //!
-//! Each index is built when it is first asked, and kept up from then on. They are no part of the state, so
-//! followers, and games that never ask, pay nothing.
+//! Each index is begun when it is first asked, and kept up from then on. They are no part of the state, so followers, and
+//! games that never ask, pay nothing. In a large shard an index takes many turns to build, and lacks rows until then.
+//! Whoever asks must therefore watch [`Indexes::misses`].
 
 use crate::limits::QUICKLY_INDEXED_BYTES;
 use crate::state::State;
-use crate::state::sizes::{owned_bytes, owner_of, timer_bytes};
+use crate::state::sizes::{length, owned_bytes, owner_of};
 use crate::state::sort_key::{SortKey, rows_in_order};
-use std::cell::{Cell, OnceCell, RefCell, RefMut};
+use crate::writer::slices::{Garbage, Sorter, walk};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::Field;
-use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId};
+use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId, Walk, prefetch, rare};
 
 /// A zone's side is cut into this many squares.
 const SQUARES_PER_SIDE: i32 = 64;
+/// A row counts as one more in a slice for each so many bytes, since its key may be as long.
+const BYTES_PER_ROW: usize = 1024;
+/// The rows whose bytes are counted together.
+const ROWS_AT_A_TIME: usize = 2048;
 
 type Lazy<K, V> = RefCell<FastMap<K, V>>;
 
 #[derive(Default)]
 pub struct Indexes {
-    by_table: Lazy<TableId, BTreeSet<RowId>>,
-    /// By owner and then table, so that one table's rows do not slow a search for another's.
-    by_owner: OnceCell<Index<(RowId, TableId)>>,
-    /// The sum of `owned_bytes` over the rows here that each owner has.
-    owned_bytes: OnceCell<FastMap<RowId, usize>>,
+    by_table: Lazy<TableId, Growing<()>>,
     /// By the row and then the column of a square.
-    by_square: Lazy<TableId, Index<(i32, i32)>>,
-    by_column: Lazy<(TableId, ColumnId), (Field, Index<SortKey>)>,
+    by_square: Lazy<TableId, Growing<(i32, i32)>>,
+    by_column: Lazy<(TableId, ColumnId), (Field, Growing<SortKey>)>,
+    /// How many rows an index is given when it is first asked.
+    first_slice: usize,
     builds: Cell<usize>,
+    misses: Cell<usize>,
+    is_building: Cell<bool>,
+    pub garbage: RefCell<Vec<Garbage>>,
+}
+
+/// An index of one table, and what is left to do until it has all the rows.
+struct Growing<K> {
+    index: Index<K>,
+    rows: Walk,
+    found: Sorter<(K, RowId)>,
+    /// The entries that changes have taken away, and that may still be in `found`.
+    stale: BTreeSet<(K, RowId)>,
+}
+
+impl<K: Ord> Growing<K> {
+    #[inline]
+    fn is_whole(&self) -> bool {
+        self.rows.is_over() && self.found.is_empty()
+    }
+
+    /// Goes on by about `count` rows. Returns false if there was nothing to do.
+    fn grow(
+        &mut self,
+        state: &State,
+        table: TableId,
+        count: usize,
+        key: impl Fn(&Cells) -> Option<K>,
+    ) -> bool {
+        if self.is_whole() {
+            return false;
+        }
+        let (mut run, mut work) = (Vec::new(), 0);
+        while work < count && !self.rows.is_over() {
+            let mut rows = walk(&state.rows, &mut self.rows, count.min(ROWS_AT_A_TIME));
+            work += rows.len();
+            rows.retain(|(id, _)| id.table() == table);
+            rows.iter().for_each(|(_, cells)| prefetch(cells.view().bytes()));
+            work += rows.iter().map(|(_, cells)| length(cells) / BYTES_PER_ROW).sum::<usize>();
+            run.extend(rows.into_iter().filter_map(|(id, cells)| Some((key(cells)?, id))));
+        }
+        self.found.add(run);
+        if self.rows.is_over() {
+            self.found.pour(&mut self.index.0, count, |entry| !self.stale.contains(entry));
+        }
+        if self.is_whole() {
+            self.stale.clear();
+        }
+        true
+    }
+
+    #[inline]
+    fn update(&mut self, id: RowId, old: Option<K>, new: Option<K>) {
+        if old != new {
+            if let Some(old) = old.map(|key| (key, id)) {
+                self.index.0.remove(&old);
+                self.stale.extend((!self.is_whole()).then_some(old));
+            }
+            self.index.0.extend(new.map(|key| (key, id)));
+        }
+    }
+}
+
+fn column_key(field: &Field, cells: &Cells) -> Option<SortKey> {
+    Some(SortKey::of(&field.read(cells)))
 }
 
 impl Indexes {
-    /// How many indexes have been built so far.
+    pub fn new(first_slice: usize) -> Self {
+        Self { first_slice, ..Self::default() }
+    }
+
+    /// How many indexes have been begun so far.
     pub fn builds(&self) -> usize {
         self.builds.get()
     }
 
-    /// The rows from which to build an index: those of one table, or all.
-    fn scan<'a>(&self, state: &'a State, table: Option<TableId>) -> impl Iterator<Item = (RowId, &'a Cells)> {
+    /// How often an index has been asked that still lacked rows.
+    #[inline]
+    pub fn misses(&self) -> usize {
+        self.misses.get()
+    }
+
+    #[inline]
+    pub fn is_building(&self) -> bool {
+        self.is_building.get()
+    }
+
+    /// Adds about `count` rows to one of the indexes that lack some. Returns whether that has made it whole.
+    pub fn build(&mut self, state: &State, count: usize) -> bool {
+        let before = self.unfinished();
+        let (tables, squares, columns) =
+            (self.by_table.get_mut(), self.by_square.get_mut(), self.by_column.get_mut());
+        _ = tables.iter_mut().any(|(table, it)| it.grow(state, *table, count, |_| Some(())))
+            || squares
+                .iter_mut()
+                .any(|(table, it)| it.grow(state, *table, count, |cells| square_of(state, cells)))
+            || columns
+                .iter_mut()
+                .any(|(at, (field, it))| it.grow(state, at.0, count, |cells| column_key(field, cells)));
+        self.is_building.set(self.unfinished() > 0);
+        self.unfinished() < before
+    }
+
+    fn unfinished(&self) -> usize {
+        self.by_table.borrow().values().filter(|it| !it.is_whole()).count()
+            + self.by_square.borrow().values().filter(|it| !it.is_whole()).count()
+            + self.by_column.borrow().values().filter(|(_, it)| !it.is_whole()).count()
+    }
+
+    #[cold]
+    fn begin<K: Ord>(&self, state: &State, table: TableId, key: impl Fn(&Cells) -> Option<K>) -> Growing<K> {
         self.builds.update(|builds| builds + 1);
-        let rows = state.rows.iter().map(|(&id, cells)| (id, cells));
-        rows.filter(move |(id, _)| table.is_none_or(|table| id.table() == table))
+        let (index, found, stale) = Default::default();
+        let mut growing = Growing { index, rows: Walk::START, found, stale };
+        growing.grow(state, table, self.first_slice, key);
+        growing
     }
 
-    /// All the rows of a table, in order.
-    pub fn of_table(&self, state: &State, table: TableId) -> RefMut<'_, BTreeSet<RowId>> {
-        let build = || self.scan(state, Some(table)).map(|(id, _)| id).collect();
-        RefMut::map(self.by_table.borrow_mut(), |tables| tables.entry(table).or_insert_with(build))
-    }
-
-    pub fn owned_by(
-        &self,
-        state: &State,
-        owner: RowId,
-        tables: RangeInclusive<TableId>,
-    ) -> impl Iterator<Item = RowId> {
-        self.by_owner(state).range((owner, *tables.start()), (owner, *tables.end()))
-    }
-
-    pub fn by_owner(&self, state: &State) -> &Index<(RowId, TableId)> {
-        self.by_owner.get_or_init(|| Index::build(self.scan(state, None), owner_and_table))
-    }
-
-    /// What the rows here that `owner` has count as, for `Limits::owned_bytes`.
-    pub fn bytes_owned_by(&self, state: &State, owner: RowId) -> usize {
-        let build = || {
-            let mut totals = FastMap::default();
-            for (&id, cells) in state.rows.iter() {
-                if let Some(owner) = owner_of(cells) {
-                    recount(&mut totals, owner, 0, owned_bytes(cells, state.timers_of(id)));
-                }
-            }
-            totals
-        };
-        self.owned_bytes.get_or_init(build).get(&owner).copied().unwrap_or(0)
-    }
-
-    /// A row's timers are about to be replaced.
-    pub fn update_timers(&mut self, state: &State, id: RowId, old: &[Timer], new: &[Timer]) {
-        if let Some(totals) = self.owned_bytes.get_mut()
-            && let Some(owner) = state.rows.get(&id).and_then(owner_of)
-        {
-            recount(totals, owner, timer_bytes(old), timer_bytes(new));
+    #[inline]
+    fn ask<'a, K: Ord>(&self, growing: &'a mut Growing<K>) -> &'a mut Index<K> {
+        if !growing.is_whole() {
+            rare!("shard: an index is asked before it is whole");
+            self.misses.update(|misses| misses + 1);
+            self.is_building.set(true);
         }
+        &mut growing.index
     }
 
-    /// The rows in `area`, and some near it, in order.
+    /// All the rows of a table.
+    pub fn of_table(&self, state: &State, table: TableId) -> RefMut<'_, Index<()>> {
+        let begin = || self.begin(state, table, |_| Some(()));
+        RefMut::map(self.by_table.borrow_mut(), |tables| self.ask(tables.entry(table).or_insert_with(begin)))
+    }
+
+    /// Whether `of_table` has all the rows. If not, it is being built.
+    pub fn has_table(&self, state: &State, table: TableId) -> bool {
+        let misses = self.misses();
+        self.of_table(state, table);
+        self.misses() == misses
+    }
+
+    /// The rows in `area`, and some near it, in no order.
     pub fn around(&self, state: &State, table: TableId, area: Rect) -> Vec<RowId> {
         let mut indexes = self.by_square.borrow_mut();
-        let build = || Index::build(self.scan(state, Some(table)), |_, cells| square_of(state, cells));
-        let index = indexes.entry(table).or_insert_with(build);
+        let begin = || self.begin(state, table, |cells| square_of(state, cells));
         let zone = state.grid.area(state.id);
-        index.around(state, Rect { min: zone.nearest(area.min), max: zone.nearest(area.max) })
+        let area = Rect { min: zone.nearest(area.min), max: zone.nearest(area.max) };
+        self.ask(indexes.entry(table).or_insert_with(begin)).around(state, area)
     }
 
     pub fn by_column(&self, state: &State, table: TableId, field: &Field) -> RefMut<'_, Index<SortKey>> {
-        let mut indexes = self.by_column.borrow_mut();
+        let (mut indexes, at) = (self.by_column.borrow_mut(), (table, field.id));
         // A newly published game may have given the column another default.
-        if indexes.get(&(table, field.id)).is_none_or(|(built_for, _)| built_for != field) {
-            let index =
-                Index::build(self.scan(state, Some(table)), |_, cells| Some(SortKey::of(&field.read(cells))));
-            indexes.insert((table, field.id), (field.clone(), index));
+        if indexes.get(&at).is_none_or(|(built_for, _)| built_for != field) {
+            let growing = self.begin(state, table, |cells| column_key(field, cells));
+            let old = indexes.insert(at, (field.clone(), growing));
+            self.garbage.borrow_mut().extend(old.map(|old| Box::new(old) as Garbage));
         }
-        RefMut::map(indexes, |indexes| &mut indexes.get_mut(&(table, field.id)).expect("it has been built").1)
+        RefMut::map(indexes, |indexes| self.ask(&mut indexes.get_mut(&at).expect("it has been begun").1))
     }
 
     pub fn update(&mut self, state: &State, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
         if old.is_some() != new.is_some()
-            && let Some(rows) = self.by_table.get_mut().get_mut(&id.table())
+            && let Some(index) = self.by_table.get_mut().get_mut(&id.table())
         {
-            _ = if new.is_some() { rows.insert(id) } else { rows.remove(&id) };
-        }
-        if let Some(index) = self.by_owner.get_mut() {
-            let key = |cells| owner_and_table(id, cells);
-            index.update(id, old.and_then(key), new.and_then(key));
-        }
-        if let Some(totals) = self.owned_bytes.get_mut() {
-            let counted = |cells| Some((owner_of(cells)?, owned_bytes(cells, state.timers_of(id))));
-            if let Some((owner, bytes)) = new.and_then(counted) {
-                recount(totals, owner, 0, bytes);
-            }
-            if let Some((owner, bytes)) = old.and_then(counted) {
-                recount(totals, owner, bytes, 0);
-            }
+            index.update(id, old.map(|_| ()), new.map(|_| ()));
         }
         if let Some(index) = self.by_square.get_mut().get_mut(&id.table()) {
             let key = |cells| square_of(state, cells);
@@ -133,8 +207,8 @@ impl Indexes {
         }
         for ((table, _), (field, index)) in self.by_column.get_mut() {
             if *table == id.table() {
-                let key = |cells| SortKey::of(&field.read(cells));
-                index.update(id, old.map(key), new.map(key));
+                let key = |cells| column_key(field, cells);
+                index.update(id, old.and_then(key), new.and_then(key));
             }
         }
     }
@@ -142,20 +216,12 @@ impl Indexes {
 
 /// Whether an index of all the shard's rows takes under a millisecond.
 pub fn is_quickly_indexed(state: &State) -> bool {
-    state.rows.values().map(|cells| owned_bytes(cells, &[])).sum::<usize>() < QUICKLY_INDEXED_BYTES
+    let bytes = || state.rows.values().map(|cells| owned_bytes(cells, &[])).sum::<usize>();
+    !state.rows.is_large() && bytes() < QUICKLY_INDEXED_BYTES
 }
 
 pub fn owner_and_table(id: RowId, cells: &Cells) -> Option<(RowId, TableId)> {
     Some((owner_of(cells)?, id.table()))
-}
-
-fn recount(totals: &mut FastMap<RowId, usize>, owner: RowId, removed: usize, added: usize) {
-    let total = totals.entry(owner).or_default();
-    *total = *total + added - removed;
-    if *total == 0 {
-        totals.remove(&owner);
-        zonedb_model::shrink_if_sparse(totals);
-    }
 }
 
 pub fn square_of(state: &State, cells: &Cells) -> Option<(i32, i32)> {
@@ -169,17 +235,30 @@ pub fn square(state: &State, point: Point) -> (i32, i32) {
 
 pub struct Index<K>(BTreeSet<(K, RowId)>);
 
+impl<K> Default for Index<K> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl Index<()> {
+    /// For an index of a table: its rows from this one on, in order.
+    pub fn rows_from(&self, first: RowId) -> impl Iterator<Item = RowId> {
+        self.0.range(((), first)..).map(|(_, id)| *id)
+    }
+
+    pub fn last(&self) -> Option<RowId> {
+        self.0.last().map(|(_, id)| *id)
+    }
+}
+
 impl Index<(i32, i32)> {
-    /// For an index by square: the rows in `area`, and some near it, in order.
+    /// For an index by square: the rows in `area`, and some near it, in no order.
     pub fn around(&self, state: &State, area: Rect) -> Vec<RowId> {
-        let (Some(((top, _), _)), Some(((bottom, _), _))) = (self.0.first(), self.0.last()) else {
-            return Vec::new();
-        };
+        let line = |entry: Option<&((i32, i32), RowId)>| entry.map_or(0, |((line, _), _)| *line);
         let (min, max) = (square(state, area.min), square(state, area.max));
-        let lines = min.0.max(*top)..=max.0.min(*bottom);
-        let mut rows: Vec<_> = lines.flat_map(|y| self.range((y, min.1), (y, max.1))).collect();
-        rows.sort_unstable();
-        rows
+        let lines = min.0.max(line(self.0.first()))..=max.0.min(line(self.0.last()));
+        lines.flat_map(|y| self.range((y, min.1), (y, max.1))).collect()
     }
 }
 
@@ -189,6 +268,12 @@ impl<K: Ord> Index<K> {
         key: impl Fn(RowId, &Cells) -> Option<K>,
     ) -> Self {
         Self(rows.filter_map(|(id, cells)| Some((key(id, cells)?, id))).collect())
+    }
+
+    /// Takes about `count` entries from a sorter. Returns whether that is then empty.
+    pub fn fill(&mut self, found: &mut Sorter<(K, RowId)>, count: usize) -> bool {
+        found.pour(&mut self.0, count, |_| true);
+        found.is_empty()
     }
 
     /// The entries from this one on.

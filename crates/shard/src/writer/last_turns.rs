@@ -10,6 +10,7 @@
 use crate::limits::TICK_TURN_KEPT_WITHIN;
 use crate::state::State;
 use crate::writer::Writer;
+use crate::writer::slices::walk;
 use std::collections::BTreeMap;
 use zonedb_format::shard::order::{Order, OrderEntry, Slot};
 use zonedb_format::shard::system_change::SystemChange;
@@ -17,7 +18,7 @@ use zonedb_format::shard::ticks::{Splice, TurnSpans};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule, TickDef};
-use zonedb_model::{RowId, Timestamp};
+use zonedb_model::{RowId, Timestamp, Walk};
 
 /// The last turn of a row that has had none.
 pub const NO_TURN: Timestamp = Timestamp(0);
@@ -30,6 +31,8 @@ pub struct LastTurns {
     game: Option<u64>,
     /// `SystemState::last_turns`, with the turns that have yet to be noted.
     ticks: BTreeMap<TickDef, TurnSpans>,
+    /// The rows that may have turns of their own from an earlier game.
+    pub unswept: Walk,
 }
 
 /// Whether a turn in the period `last` has stood for `period` too. One that is far ahead of `wall` came from a clock that
@@ -130,7 +133,14 @@ impl Writer {
         {
             self.tail.note(state, SystemChange::LastTurns(tick, splice));
         }
-        for row in Vec::from_iter(state.system_state.orders.keys().copied()) {
+        self.last_turns.unswept = Walk::START;
+        self.sweep_own_turns(state, self.limits.slice_rows);
+    }
+
+    /// Takes from about `count` more rows their turns in the ticks that the game no longer has.
+    pub fn sweep_own_turns(&mut self, state: &mut State, count: usize) {
+        let orders = walk(&state.system_state.orders, &mut self.last_turns.unswept, count);
+        for row in Vec::from_iter(orders.into_iter().map(|(row, _)| row)) {
             self.edit_own_turns(state, row, |_| {});
         }
     }

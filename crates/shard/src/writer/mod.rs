@@ -14,9 +14,12 @@ pub mod lease_watch;
 pub mod lines;
 pub mod move_budgets;
 pub mod payers;
+pub mod pruning;
 pub mod quotas;
 pub mod rooms;
+pub mod slices;
 pub mod stays;
+pub mod survey;
 pub mod table_changes;
 pub mod tail;
 pub mod tick_health;
@@ -28,7 +31,8 @@ pub mod withholdings;
 use crate::limits::{LINES_WAITING, Limits, shorten};
 use crate::outputs::Held;
 use crate::state::State;
-use crate::writer::age::Age;
+use crate::state::owners::Owners;
+use crate::writer::age::AgeCounter;
 use crate::writer::agenda::Agenda;
 use crate::writer::borders::Borders;
 use crate::writer::dead_letters::DeadLetterCounts;
@@ -46,7 +50,7 @@ use crate::writer::waits::Waits;
 use rand::rngs::SmallRng;
 use zonedb_format::shared::Version;
 use zonedb_model::logic::Edition;
-use zonedb_model::{Position, Stamp, Timestamp};
+use zonedb_model::{Position, Stamp, Timestamp, Walk};
 
 /// What only a writer has. None of it is needed by the next.
 pub struct Writer {
@@ -56,6 +60,12 @@ pub struct Writer {
     /// Its first reading.
     pub first_clock: Option<Stamp>,
     pub tail: Tail,
+    /// How far its survey has come, while one is under way.
+    pub survey: Option<Walk>,
+    /// How many rows its next turn may walk over.
+    pub rows_per_turn: usize,
+    /// It has them from its time as a follower, and gives them back.
+    pub owners: Owners,
     pub indexes: Indexes,
     pub agenda: Agenda,
     pub waits: Waits,
@@ -85,8 +95,8 @@ pub struct Writer {
     pub is_clock_unchecked: bool,
     /// See [`crate::Shard::set_clock_disputed`].
     pub is_clock_disputed: bool,
-    pub last_pruned: Timestamp,
-    pub age: Age,
+    pub pruning: pruning::Pruning,
+    pub age: AgeCounter,
     pub move_budgets: MoveBudgets,
     pub dead_letters: DeadLetterCounts,
     /// The exchanges that have ended since the node last asked, by their calls' positions.
@@ -104,6 +114,13 @@ impl Writer {
     pub fn close_batch(&mut self, state: &mut State) {
         self.note_last_turns(state);
         self.tail.close(state);
+    }
+
+    /// Frees something that may be as large as the shard, or leaves that to the node if the shard is large.
+    pub fn discard(&mut self, state: &State, garbage: impl Send + 'static) {
+        if state.is_large(&self.limits) {
+            self.indexes.garbage.get_mut().push(Box::new(garbage));
+        }
     }
 
     /// Has the steps tried again at once that have waited for rows, an index or the shared tables.

@@ -4,7 +4,7 @@ use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR, WAITING_ROOM_FACTOR};
 use crate::state::State;
 use crate::writer::Writer;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
-use zonedb_model::{Key, RowId, TableId};
+use zonedb_model::{Key, RowId};
 
 /// A zone has two rooms of equal size for messages that are set aside, so that a crowd elsewhere takes none of its own.
 #[derive(Clone, Copy)]
@@ -35,9 +35,9 @@ impl Writer {
         is_completing: bool,
         taken: &mut usize,
     ) -> bool {
-        let mut bytes = self.indexes.bytes_owned_by(state, owner);
+        let mut bytes = self.owners.bytes_of(owner);
         if (1..=self.limits.carried_bytes).contains(&bytes) {
-            let owned = self.indexes.owned_by(state, owner, TableId(0)..=TableId(u16::MAX));
+            let owned = self.owners.rows_of(owner);
             bytes = bytes.max(owned.map(|row| state.trail_bytes(row)).sum());
         }
         bytes += if is_completing { *taken } else { 0 };
@@ -109,15 +109,14 @@ impl Writer {
         self.detours.under_way.is_too_much_for(caller, &self.limits)
     }
 
-    pub fn has_been_given_too_much(&self, state: &State, owner: RowId) -> bool {
-        self.indexes.bytes_owned_by(state, owner)
-            > self.limits.carried_bytes.saturating_mul(ROW_TRANSFERS_FACTOR)
+    pub fn has_been_given_too_much(&self, owner: RowId) -> bool {
+        self.owners.bytes_of(owner) > self.limits.carried_bytes.saturating_mul(ROW_TRANSFERS_FACTOR)
     }
 
     /// The quota violations that this shard has, apart from outcomes, which its node adds up.
     pub fn quota_violations(&mut self, state: &State) -> Vec<QuotaViolation> {
         let mut owners = std::mem::take(&mut self.payers.full_owners);
-        owners.retain(|owner| self.has_been_given_too_much(state, *owner));
+        owners.retain(|owner| self.has_been_given_too_much(*owner));
         self.payers.full_owners = owners;
         let callers = state.system_state.delayed.payers().filter_map(|payer| match payer {
             Payer::Caller(key) if self.has_too_many_messages(state, key) => {

@@ -1,10 +1,11 @@
 //! What a writer knows of its rooms: the rows in each, and those that are stranded and have yet to be evicted or deleted.
 //!
 //! None of it is replicated. Whether a row is stranded follows from the rows alone, so a new writer, a restored world and a
-//! new game all take up the work from one scan.
+//! new game all take up the work from one survey.
 
 use crate::state::State;
 use crate::writer::index::{Index, square};
+use crate::writer::slices::Sorter;
 use crate::writer::waits::{Step, Waits};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -21,6 +22,7 @@ pub struct Rooms {
     /// By room and then table.
     pub contents: Index<(RowId, TableId)>,
     pub squares: Index<RoomSquare>,
+    found: Found,
     declared: Vec<Contents>,
     /// The work for each `Fate`. Its items take turns, so a large room holds up no other.
     queues: [VecDeque<Work>; 2],
@@ -30,6 +32,14 @@ pub struct Rooms {
     rested_at: Timestamp,
     /// Whether a run has met a deleted room that still had contents, since one was last emptied.
     pub is_awaited: bool,
+}
+
+/// What the survey has met, and `Rooms::sort` has yet to take up.
+#[derive(Default)]
+struct Found {
+    contents: Sorter<((RowId, TableId), RowId)>,
+    squares: Sorter<(RoomSquare, RowId)>,
+    missing_rooms: BTreeSet<RowId>,
 }
 
 /// What becomes of a stranded row.
@@ -62,23 +72,45 @@ pub fn missing_room(state: &State, row: RowId) -> Option<RowId> {
 }
 
 impl Rooms {
-    pub fn for_game(state: &State, schema: &Schema) -> Option<Box<Self>> {
-        let (declared, rows) = (schema.rooms()?, || state.rows.iter().map(|(id, cells)| (*id, cells)));
-        let mut rooms = Self {
-            contents: Index::build(rows(), room_and_table),
-            squares: Index::build(rows(), |id, cells| room_square_of(state, id, cells)),
+    /// It knows no row until it has been shown them all by `survey`, and `sort` has returned true.
+    pub fn for_game(schema: &Schema) -> Option<Box<Self>> {
+        let declared = schema.rooms()?;
+        let rooms = Self {
+            contents: Index::default(),
+            squares: Index::default(),
+            found: Found::default(),
             declared: declared.contents.clone(),
             queues: Default::default(),
             resting: BTreeSet::new(),
             rested_at: Timestamp(0),
             is_awaited: false,
         };
-        let named = rooms.contents.from(Default::default(), RowId::default()).map(|((room, _), _)| *room);
-        for room in BTreeSet::from_iter(named.filter(|room| !state.rows.contains_key(room))) {
-            rare!("shard: a writer takes up the emptying of a room");
-            rooms.close(room);
-        }
         Some(rooms.into())
+    }
+
+    pub fn survey(&mut self, state: &State, rows: &[(RowId, &Cells)]) {
+        let squares = Vec::from_iter(
+            rows.iter().filter_map(|(id, cells)| Some((room_square_of(state, *id, cells)?, *id))),
+        );
+        let rooms = squares.iter().map(|(((room, _), _), _)| *room);
+        self.found.missing_rooms.extend(rooms.filter(|room| !state.rows.contains_key(room)));
+        self.found.contents.add(squares.iter().map(|((key, _), id)| (*key, *id)).collect());
+        self.found.squares.add(squares);
+    }
+
+    /// Takes up about `count` more of the rows that `survey` has found. Returns whether that was all.
+    pub fn sort(&mut self, count: usize) -> bool {
+        if !(self.contents.fill(&mut self.found.contents, count)
+            & self.squares.fill(&mut self.found.squares, count))
+        {
+            return false;
+        }
+        for _ in 0..count {
+            let Some(room) = self.found.missing_rooms.pop_first() else { break };
+            rare!("shard: a writer takes up the emptying of a room");
+            self.close(room);
+        }
+        self.found.missing_rooms.is_empty()
     }
 
     /// Follows a row's change, which `state` has had.
@@ -183,7 +215,7 @@ impl Rooms {
 }
 
 impl Index<RoomSquare> {
-    /// The rows of one room and table in `area`, and some near it, in order. It passes over the lines that have none.
+    /// The rows of one room and table in `area`, and some near it, in no order. It passes over the lines that have none.
     pub fn around(&self, state: &State, key: (RowId, TableId), area: Rect) -> Vec<RowId> {
         let ((mut top, left), (bottom, right)) = (square(state, area.min), square(state, area.max));
         let mut rows = Vec::new();
@@ -194,7 +226,6 @@ impl Index<RoomSquare> {
             rows.extend(self.range((key, (line, left)), (key, (line, right))));
             top = line + 1;
         }
-        rows.sort_unstable();
         rows
     }
 }

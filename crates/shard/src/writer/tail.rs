@@ -3,6 +3,7 @@
 use crate::limits::BATCH_BYTES;
 use crate::outputs::News;
 use crate::state::State;
+use crate::state::owners::Owners;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -182,7 +183,13 @@ impl Tail {
         (state.position, state.stamp) = self.committed;
     }
 
-    /// Takes the writer's state, or a copy of it, back to the committed position.
+    /// Takes the writer's own state back to the committed position.
+    pub fn rewind_with(&self, state: &mut State, owners: &mut Owners) {
+        self.undos.iter().rev().for_each(|undo| state.undo_with(undo.clone(), owners));
+        (state.position, state.stamp) = self.committed;
+    }
+
+    /// The same for a copy of it.
     pub fn rewind(&self, state: &mut State) {
         self.undos.iter().rev().for_each(|undo| state.undo(undo.clone()));
         (state.position, state.stamp) = self.committed;

@@ -3,6 +3,7 @@
 //! The rows' marks are all the state that a migration has. Each new writer, and each new game, makes the list afresh.
 
 use crate::state::State;
+use crate::writer::slices::Sorter;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::planted::Bug;
@@ -28,6 +29,7 @@ pub struct Backlog {
     pub evolution: Evolution,
     /// No row here is behind more than the revisions from this index on.
     pub oldest: usize,
+    found: Sorter<RowId>,
     pub waiting: BTreeSet<RowId>,
     /// Those for which a migration of this game has failed.
     pub failed: BTreeSet<RowId>,
@@ -36,27 +38,26 @@ pub struct Backlog {
 }
 
 impl Unmigrated {
-    pub fn for_game(state: &State, schema: &Schema) -> Option<Box<Self>> {
+    /// It lists no row until it has been shown them all by `survey`, and `sort` has returned true.
+    pub fn for_game(schema: &Schema) -> Option<Box<Self>> {
         let changing = schema.evolutions().filter(|evolution| evolution.changes_rows());
-        let mut found: BTreeMap<_, _> =
-            changing.map(|it| (it.table, (Backlog::new(it), Vec::new()))).collect();
-        if found.is_empty() {
-            return None;
+        let tables: BTreeMap<_, _> = changing.map(|it| (it.table, Backlog::new(it))).collect();
+        let (runaways, rests_until, bytes_a_second) = Default::default();
+        (!tables.is_empty()).then(|| Box::new(Self { tables, runaways, rests_until, bytes_a_second }))
+    }
+
+    pub fn survey(&mut self, rows: &[(RowId, &Cells)]) {
+        for (table, backlog) in &mut self.tables {
+            let behind = rows.iter().filter(|(id, cells)| id.table() == *table && backlog.wants(cells));
+            let behind = behind.map(|(id, _)| *id).collect();
+            backlog.found.add(behind);
         }
-        for (&id, cells) in state.rows.iter() {
-            if let Some((backlog, rows)) = found.get_mut(&id.table()) {
-                rows.extend(backlog.wants(cells).then_some(id));
-            }
-        }
-        let filled =
-            |(table, (backlog, rows))| (table, Backlog { waiting: BTreeSet::from_iter(rows), ..backlog });
-        let tables = found.into_iter().map(filled).collect();
-        Some(Box::new(Self {
-            tables,
-            runaways: BTreeSet::new(),
-            rests_until: Timestamp(0),
-            bytes_a_second: None,
-        }))
+    }
+
+    /// Lists about `count` more of each table's rows that `survey` has found. Returns whether that was all.
+    pub fn sort(&mut self, count: usize) -> bool {
+        self.tables.values_mut().for_each(|it| it.found.pour(&mut it.waiting, count, |_| true));
+        self.tables.values().all(|it| it.found.is_empty())
     }
 
     /// Follows a row that is set or removed. Only one that arrives can be behind.
@@ -120,8 +121,15 @@ impl Unmigrated {
 
 impl Backlog {
     fn new(evolution: &Evolution) -> Self {
-        let (waiting, failed, failure) = Default::default();
-        Self { evolution: evolution.clone(), oldest: evolution.revisions.len(), waiting, failed, failure }
+        let (found, waiting, failed, failure) = Default::default();
+        Self {
+            evolution: evolution.clone(),
+            oldest: evolution.revisions.len(),
+            found,
+            waiting,
+            failed,
+            failure,
+        }
     }
 
     /// Whether a row is behind. It notes how far.

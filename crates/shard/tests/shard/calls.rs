@@ -61,6 +61,39 @@ fn a_forgotten_session_s_calls_do_not_run_again_but_its_new_ones_run() {
 }
 
 #[test]
+fn records_are_forgotten_although_no_writer_lasts_and_not_before_their_time() {
+    let mut world = World::new(Limits { session_life: Duration::from_secs(40), ..Limits::default() });
+    let key = world.join(A, A);
+    let calls: Vec<_> = (10..20).map(|session| mark(&mut world, key, session)).collect();
+    let first = calls.iter().map(|call| world.send(call)).collect::<Vec<_>>().remove(0);
+    for turn in 0..30 {
+        assert!(turn > 7 || world.send(&calls[0]) == first, "forgotten after {} s", 5 * turn);
+        world.keep_busy(A, 5);
+        world.fail_over(A);
+    }
+    assert_eq!(world.send(&calls[0]), Answer::Unknown);
+    calls.iter().for_each(|call| _ = world.send(call));
+    assert_eq!(marks(&world, key), 10);
+}
+
+#[test]
+fn the_clocks_of_successive_writers_that_differ_by_hours_make_no_record_older() {
+    let mut world = World::new(Limits { session_life: Duration::from_secs(40), ..Limits::default() });
+    let key = world.join(A, A);
+    let calls: Vec<_> = (10..20).map(|session| mark(&mut world, key, session)).collect();
+    let first: Vec<_> = calls.iter().map(|call| world.send(call)).collect();
+    for (session, hours) in (20..).zip([1, 5, 0, 9, 2, 30, 31, 32]) {
+        world.fail_over(A);
+        world.wall = calls[0].born + Duration::from_secs(3600 * hours + 5 * (session - 19));
+        let call = mark(&mut world, key, session);
+        assert!(matches!(world.send(&call), Answer::Done { .. }));
+        world.keep_busy(A, 4);
+    }
+    assert_eq!(calls.iter().map(|call| world.send(call)).collect::<Vec<_>>(), first);
+    assert_eq!(marks(&world, key), 18);
+}
+
+#[test]
 fn sessions_born_in_the_future_cannot_shut_others_out() {
     let mut world = World::new(Limits { session_life: Duration::from_secs(5), ..Limits::default() });
     let key = world.join(A, A);

@@ -16,7 +16,7 @@ const TABLES: &str = "import { event } from 'zonedb'; export const shout = event
 /// Runs `body` in a zone with so many notes and items. Returns the processor time that the call took.
 #[track_caller]
 fn commit(rows: u64, body: &str) -> Duration {
-    let mut world = world(Limits::default(), body, TABLES);
+    let mut world = world(Limits { slice_rows: 1 << 20, ..Limits::default() }, body, TABLES);
     let key = world.join(SHARDS[0], SHARDS[0]);
     world.call(key, "sow", &[number(rows)]).unwrap();
     let (ask, mut clock) = (Ask::Call(world.new_call(key, "go", &[])), zonedb_script::clock_of_this_thread());

@@ -213,12 +213,9 @@ impl Logic for Slow {
 
 #[test]
 fn a_run_is_made_again_if_it_used_up_its_time_while_an_index_was_built_for_it() {
-    for search in [
-        "ctx.find(player, 'count', 7)",
-        "ctx.all(player)",
-        "ctx.ownedBy(item, ctx.key)",
-        "ctx.within(player, ctx.zone.centre, 1)",
-    ] {
+    for search in
+        ["ctx.find(player, 'count', 7)", "ctx.all(player)", "ctx.within(player, ctx.zone.centre, 1)"]
+    {
         for (slow_runs, fired) in [(1, 1), (2, 0)] {
             let mut world = world(limits(), &format!("{search}; ctx.log('ran'); add(ctx, 1);"), "");
             let key = world.join(A, A);

@@ -1,5 +1,6 @@
 //! A few shards wired together in memory, each with a follower that must always agree with its writer.
 
+mod allocator;
 mod borders;
 mod call_records;
 mod calls;
@@ -12,6 +13,7 @@ mod every_quota;
 mod exchanges;
 mod game;
 mod hostile;
+mod large_zones;
 mod leases;
 mod loads;
 mod migrations;

@@ -1,38 +1,12 @@
 //! A room that has been deleted leaves nothing behind in its writer or in a follower.
 
+use crate::allocator::HELD;
 use crate::rooms::{GAME, compile};
 use crate::world::Reports;
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::time::Duration;
 use zonedb_format::request::{Answer, Ask, Call, Outcome, Request};
 use zonedb_model::{CallId, Cells, Grid, Key, Point, RowId, SessionId, ShardId, TableId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};
-
-thread_local! {
-    /// The bytes that this thread has allocated, less those that it has freed.
-    static HELD: Cell<isize> = const { Cell::new(0) };
-}
-
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-// SAFETY: it passes everything on to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        HELD.set(HELD.get() + layout.size() as isize);
-        // SAFETY: the caller's promises are the same.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        HELD.set(HELD.get() - layout.size() as isize);
-        // SAFETY: the caller's promises are the same.
-        unsafe { System.dealloc(block, layout) }
-    }
-}
 
 struct Zone<'a> {
     writer: Shard,

@@ -844,10 +844,11 @@ fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     assert_eq!(counts(&world, B).iter().sum::<i64>(), 3);
 }
 
-/// The shard as a release would have it that did not record how far its passes had come.
+/// The shard as a release would have it that recorded neither how far its passes had come, nor its records' age.
 fn without_last_turns(shard: &Shard) -> Shard {
     let mut checkpoint = Checkpoint::decode(&shard.image().encode()).unwrap();
     checkpoint.system_state.last_turns.clear();
+    checkpoint.system_state.age = None;
     Shard::restore(shard.id(), GRID, &checkpoint.encode()).unwrap()
 }
 

@@ -70,7 +70,9 @@ fn a_checkpoint_keeps_the_games_version_and_one_from_before_that_was_kept_is_rea
     let version_in = |bytes| Shard::restore(A, GRID, bytes).map(|shard| shard.game_version());
     assert_eq!(version_in(&checkpoint), Ok(7));
     let earlier = include_bytes!("format-4/game-7.bin");
-    assert_eq!(Shard::restore(A, GRID, earlier).unwrap().image(), world.zone(A).follower.image());
+    let mut ageless = Checkpoint::decode(&checkpoint).unwrap();
+    ageless.system_state.age = None;
+    assert_eq!(Shard::restore(A, GRID, earlier).unwrap().image().encode(), ageless.encode());
     assert_eq!(version_in(&earlier[..earlier.len() - 1]), Ok(0));
 }
 

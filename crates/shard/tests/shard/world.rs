@@ -40,15 +40,10 @@ impl Zone {
     fn check_window(&self, shard: ShardId) {
         let feed_filter = FeedFilter::of_window([player(0).table()], GRID.area(shard));
         let all: Vec<_> = self.writer.image().into_rows().collect();
-        let ((outline, _, condemned), committed) =
+        let ((outline, rows, condemned), committed) =
             (self.writer.feed_snapshot(FeedFilter::ALL), self.follower.feed_snapshot(FeedFilter::ALL));
-        assert_eq!((outline.expected, condemned.len()), (committed.0.expected, committed.2.len()));
-        let (mut scan, mut scanned) = (self.writer.feed_scan().1, Vec::new());
-        while scan.visit_while(|id, cells| {
-            scanned.push(zonedb_model::Row { id, cells: cells.clone() });
-            false
-        }) {}
-        let mut visible = Vec::from_iter(committed.1);
+        assert_eq!((outline.expected, condemned.count()), (committed.0.expected, committed.2.count()));
+        let (mut scanned, mut visible) = (Vec::from_iter(rows), Vec::from_iter(committed.1));
         [&mut scanned, &mut visible].into_iter().for_each(|rows| rows.sort_by_key(|row| row.id));
         assert_eq!(scanned, visible);
         let shown: Vec<_> = self.writer.feed_snapshot(feed_filter).1.collect();
@@ -203,10 +198,16 @@ impl World {
         self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
     }
 
-    /// One attempt, committed.
+    /// One attempt, committed. One that is early only for a walk of a large zone is made again when that is over.
     pub fn ask(&mut self, shard: ShardId, ask: Ask) -> Result<Answer, Decline> {
         let request = Request { ticket: 0, shard, awaiting: None, ask };
-        let held = self.request(&request);
+        let mut held = self.request(&request);
+        while held.result == Err(Decline::Early) && self.zone(shard).writer.is_walking() {
+            while self.zone(shard).writer.is_walking() {
+                self.tick(shard);
+            }
+            held = self.request(&request);
+        }
         if let Ask::Presence(news) = request.ask {
             self.declined.retain(|other| (other.row, other.session) != (news.row, news.session));
             // A gateway closes the connection of a player who is turned away.
@@ -308,6 +309,7 @@ impl World {
             zone.log.push(batch);
         }
         assert_eq!(zone.writer.image(), zone.follower.image());
+        assert!(zone.writer.are_owners_right() && zone.follower.are_owners_right());
         let (outline, rows, condemned) = zone.writer.feed_snapshot(FeedFilter::ALL);
         let by_id = |rows: zonedb_shard::Rows| {
             rows.map(|row| (row.id, row.cells)).collect::<zonedb_model::FastMap<_, _>>()
@@ -326,6 +328,7 @@ impl World {
         let zone = self.zone(shard);
         zone.writer.step_down();
         assert_eq!(zone.writer.image(), zone.follower.image(), "an undone tail left a trace");
+        assert!(zone.writer.are_owners_right(), "an undone tail left a trace among the owners");
         let restored = Shard::restore(shard, GRID, &zone.writer.image().encode()).unwrap();
         zone.writer = std::mem::replace(&mut zone.follower, restored);
         zone.writer.lead(limits, 0);

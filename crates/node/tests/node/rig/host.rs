@@ -42,6 +42,8 @@ pub struct Host {
     pub load_time: Rc<Cell<Duration>>,
     /// When it last ran.
     clock: Rc<Cell<Moment>>,
+    /// While it is set, the jobs for other threads wait here.
+    pub held_jobs: Option<Vec<zonedb_node::Job>>,
     /// What its games have logged.
     pub lines: Vec<String>,
     pub inbox: Vec<(Peer, Message)>,
@@ -151,6 +153,7 @@ impl Host {
             loads_to_fail: Rc::default(),
             load_time: Rc::default(),
             clock: Rc::default(),
+            held_jobs: None,
             lines: Vec::new(),
             inbox: Vec::new(),
             writes: VecDeque::new(),
@@ -260,6 +263,10 @@ impl Host {
                     self.checkpoints.push_back((done + self.sync_time, job.group, Some(job)))
                 }
                 Effect::DropCheckpoint(group) => self.checkpoints.push_back((done, group, None)),
+                Effect::Offload(job) => match &mut self.held_jobs {
+                    Some(held) => held.push(job),
+                    None => job.run(),
+                },
                 Effect::Log(_, line) => self.lines.push(line),
             }
         }

@@ -19,7 +19,7 @@ use crate::writer::borders::outbound::Outbound;
 use zonedb_format::log::{Change, Receipt, Transit, Txn};
 use zonedb_format::shard::borders::{BorderUpdate, Reaches, RowCopy, Slot};
 use zonedb_model::schema::Schema;
-use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
+use zonedb_model::{CowMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
 
 /// What became of a [`BorderUpdate`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,9 +37,11 @@ pub struct Borders {
     reaches: Reaches,
     neighbours: Vec<Neighbour>,
     /// This shard's rows that some neighbour has a copy of, committed or not.
-    shown: FastMap<Slot, RowCopy>,
+    shown: CowMap<Slot, RowCopy>,
     /// This shard's rows in transit, as it sees them itself.
     departed: Copies,
+    /// Whether it has been shown all the rows. Until then it makes no snapshot, and the neighbours ask again.
+    pub is_surveyed: bool,
 }
 
 struct Neighbour {
@@ -53,12 +55,17 @@ struct Neighbour {
 }
 
 impl Borders {
-    /// Returns what a writer needs for this game. It keeps `before` if the game's reaches have not changed.
-    pub fn for_game(before: Option<Box<Self>>, state: &State, schema: &Schema) -> Option<Box<Self>> {
+    /// Whether these will do for a later game.
+    pub fn fit(&self, state: &State, schema: &Schema) -> bool {
+        self.reaches == reaches_in(state, schema)
+    }
+
+    /// Returns what a writer needs for this game. The caller shows it the shard's rows.
+    pub fn for_game(state: &State, schema: &Schema) -> Option<Box<Self>> {
         let (grid, is_zone) = (state.grid, usize::from(state.id.0) < state.grid.zone_count());
-        let reaches: Reaches = schema.reaches().map(|(table, mm)| (table, mm.min(grid.zone_mm))).collect();
-        if reaches.is_empty() || !is_zone || before.as_ref().is_some_and(|it| it.reaches == reaches) {
-            return before.filter(|it| it.reaches == reaches);
+        let reaches = reaches_in(state, schema);
+        if reaches.is_empty() || !is_zone {
+            return None;
         }
         let adjacent = grid.shards_in(grid.area(state.id).grown(1)).filter(|id| *id != state.id);
         let neighbour = |id| Neighbour {
@@ -69,11 +76,8 @@ impl Borders {
             outbound: Outbound::default(),
         };
         let neighbours = adjacent.map(neighbour).collect();
-        let mut borders =
-            Self { reaches, neighbours, shown: FastMap::default(), departed: Copies::default() };
-        for &id in state.rows.keys() {
-            borders.show_resident(state, id);
-        }
+        let (shown, departed, is_surveyed) = Default::default();
+        let mut borders = Self { reaches, neighbours, shown, departed, is_surveyed };
         for envelope in state.system_state.outbox.values().flat_map(|queue| queue.after(Seq(0))) {
             for (transit, hops) in envelope.transits().zip(envelope.hops()) {
                 borders.show_transit(state, &transit, Some(hops));
@@ -113,7 +117,7 @@ impl Borders {
     }
 
     /// Shows a row as the shard now holds it, or as gone.
-    fn show_resident(&mut self, state: &State, id: RowId) {
+    pub fn show_resident(&mut self, state: &State, id: RowId) {
         let Some(reach) = reach_of(&self.reaches, id.table()) else { return };
         let hops = || state.system_state.trails.get(&id).map_or(0, |trail| trail.hops);
         let copy = state.rows.get(&id).map(|cells| RowCopy { cells: cells.clone(), hops: hops() });
@@ -144,12 +148,16 @@ impl Borders {
                 is_shown |= is_in;
             }
         }
-        self.shown.extend(copy.filter(|_| is_shown).map(|copy| (slot, copy)));
+        if let Some(copy) = copy.filter(|_| is_shown) {
+            self.shown.insert(slot, copy);
+        }
     }
 
     /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
     pub fn send_snapshot(&mut self, to: ShardId, state: &State) {
-        let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to) else { return };
+        let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to && self.is_surveyed) else {
+            return;
+        };
         let rows = self.shown.iter().filter_map(|(slot, copy)| {
             let strip = neighbour.area.grown(reach_of(&self.reaches, slot.id.table())?);
             Some((*slot, copy.seen_from(strip)?))
@@ -228,6 +236,10 @@ impl Borders {
             neighbour.lapsed = neighbour.copies.take();
         }
     }
+}
+
+fn reaches_in(state: &State, schema: &Schema) -> Reaches {
+    schema.reaches().map(|(table, mm)| (table, mm.min(state.grid.zone_mm))).collect()
 }
 
 pub fn reach_of(reaches: &Reaches, table: TableId) -> Option<i32> {

@@ -1,0 +1,270 @@
+//! No turn's work grows with a zone's size, and what is done in slices gives the same answers.
+//!
+//! Work is counted, and not timed: the entries of the shard's maps that a turn passes, and the bytes that it allocates or frees.
+
+use crate::allocator::BYTES;
+use crate::world::{GRID, Reports, SHARDS, World, key_at, middle};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zonedb_format::FeedFilter;
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_model::schema::Game;
+use zonedb_model::{ShardId, Stamp, Value, take_entries_passed};
+use zonedb_script::Sources;
+use zonedb_shard::{Limits, Shard};
+
+const A: ShardId = SHARDS[0];
+
+const GAME: &str = r#"import { call, everyRow, handler, migrate, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position(), count: t.u32().default(0) });
+export const tree = table({ id: t.key(), at: t.position(), kind: t.u32().indexed(), rings: t.u32().default(0) });
+export const item = table({ id: t.key(), at: t.owner(player) });
+export const join = call(player, { at: t.point() }, (ctx, { at }) => { ctx.insert(player, { id: ctx.key, at }); });
+export const quit = call(player, {}, (ctx) => ctx.delete(player, ctx.key));
+export const step = call(player, {}, (ctx) => ctx.update(player, ctx.key, { count: ctx.get(player, ctx.key).count + 1 }));
+export const grow = handler({}, (ctx) => ctx.update(tree, ctx.key, { rings: ctx.get(tree, ctx.key).rings + 1 }));
+export const plant = call(player, { count: t.u32(), kind: t.u32() }, (ctx, { count, kind }) => {
+  let id;
+  for (let n = 0; n < count; n++) ctx.insert(item, { at: { owner: ctx.key } });
+  for (let n = 0; n < count; n++) {
+    id = ctx.insert(tree, { at: { x: 0.4 + ctx.random() / 5, y: 0.4 + ctx.random() / 5 }, kind });
+    ctx.setInterval(tree, id, grow, 86400000);
+  }
+  return id;
+});
+export const graft = call(player, { id: t.key(), kind: t.u32() }, (ctx, { id, kind }) => ctx.update(tree, id, { kind }));
+export const fell = call(player, { id: t.key() }, (ctx, { id }) => ctx.delete(tree, id));
+const ids = (rows) => rows.map((row) => row.id).join();
+export const find = call(player, { kind: t.u32() }, (ctx, { kind }) => ids(ctx.find(tree, "kind", kind)));
+export const list = call(player, { limit: t.u32() }, (ctx, { limit }) => ids(ctx.all(tree, { limit })));
+export const near = call(player, { metres: t.float() }, (ctx, { metres }) => ids(ctx.within(tree, { x: 0.5, y: 0.5 }, metres)));
+export const bag = call(player, {}, (ctx) => ctx.ownedBy(item, ctx.key).length);
+"#;
+const TICK: &str =
+    "export const age = everyRow(tree, 3600000, (ctx) => ctx.update(tree, ctx.key, { rings: 7 }));";
+
+/// One zone, without the comparisons of whole states that `World` makes at each commit.
+struct Scene {
+    world: World,
+    game: Game,
+    limits: Limits,
+    /// The most entries, and the most bytes, of one turn of each kind.
+    worst: BTreeMap<&'static str, [usize; 2]>,
+}
+
+impl Scene {
+    fn new(limits: Limits) -> Self {
+        let game = zonedb_script::compile(&Sources::single(GAME), None).unwrap();
+        let mut scene =
+            Self { world: World::running_within(limits, GAME), game, limits, worst: BTreeMap::new() };
+        scene.call("start", key_at(A, 0), "join", &[middle(A)]);
+        scene
+    }
+
+    fn turn<T>(&mut self, kind: &'static str, work: impl FnOnce(&mut World) -> T) -> T {
+        _ = (take_entries_passed(), BYTES.take());
+        let result = work(&mut self.world);
+        let zone = self.world.zone(A);
+        while let Some(batch) = zone.writer.seal() {
+            zone.follower.apply(&batch).unwrap();
+            zone.writer.commit(batch.last());
+        }
+        let (work, worst) = ([take_entries_passed(), BYTES.take()], self.worst.entry(kind).or_default());
+        *worst = [0, 1].map(|index| worst[index].max(work[index]));
+        // A node has another thread free it.
+        drop((zone.writer.take_garbage(), zone.follower.take_garbage()));
+        result
+    }
+
+    fn tick(&mut self, kind: &'static str) {
+        self.turn(kind, |world| {
+            world.lend(A, |writer, context| _ = writer.tick(context, &Reports::default()))
+        });
+    }
+
+    fn ask(&mut self, kind: &'static str, ask: Ask) -> Result<Answer, Decline> {
+        self.turn(kind, |world| world.request(&Request { ticket: 0, shard: A, awaiting: None, ask }).result)
+    }
+
+    fn attempt(&mut self, kind: &'static str, key: u64, name: &str, args: &[Value]) -> Option<Value> {
+        let call = self.world.new_call(key, name, args);
+        match self.ask(kind, Ask::Call(call)) {
+            Ok(Answer::Done { outcome: Outcome::Committed(value), .. }) => Some(value),
+            Err(Decline::Early) => None,
+            other => panic!("{name}: {other:?}"),
+        }
+    }
+
+    fn call(&mut self, kind: &'static str, key: u64, name: &str, args: &[Value]) -> Value {
+        let attempts =
+            (0..10_000).map(|_| self.attempt(kind, key, name, args).ok_or_else(|| self.tick(kind)));
+        attempts.flatten().next().expect("the call runs in the end")
+    }
+
+    fn fail_over(&mut self) {
+        let limits = self.limits;
+        self.turn("failover", |world| {
+            let zone = world.zone(A);
+            zone.writer.step_down();
+            std::mem::swap(&mut zone.writer, &mut zone.follower);
+            zone.writer.lead(limits, 0);
+        });
+    }
+
+    fn publish(&mut self, source: &str) {
+        self.game = zonedb_script::compile(&Sources::single(source), Some(&self.game)).unwrap();
+        self.world.switch_to(self.world.game_version + 1, &self.game);
+    }
+
+    /// The `rings` of each tree.
+    fn rings(&mut self) -> Vec<i64> {
+        let tree = self.world.schema.table_named("tree").unwrap().clone();
+        let field = tree.columns.iter().find(|it| it.name == "rings").unwrap();
+        let rows = self.world.zone(A).follower.image().into_rows();
+        rows.filter(|row| row.id.table() == tree.id)
+            .map(|row| field.read(&row.cells).as_int().unwrap())
+            .collect()
+    }
+}
+
+fn ints<const N: usize>(numbers: [u64; N]) -> [Value; N] {
+    numbers.map(|it| Value::Int(it as i64))
+}
+
+/// The worst turns in the life of a zone with so many trees, timers and owned rows, and as many keys that have been called.
+fn worst_turns(count: u64) -> BTreeMap<&'static str, [usize; 2]> {
+    let mut scene = Scene::new(Limits { slice_rows: 512, carried_bytes: 64 << 10, ..Limits::default() });
+    let keys =
+        Vec::from_iter((1..).filter(|key| GRID.home(zonedb_model::Key(*key)) == A).take(count as usize + 1));
+    for (index, &key) in keys[1..].iter().enumerate() {
+        scene.call("growth", key, "join", &[middle(A)]);
+        if index % 200 == 0 {
+            scene.call("growth", key, "plant", &ints([200, 1]));
+        }
+    }
+    let me = keys[1];
+    scene.fail_over();
+    scene.call("failover", me, "step", &[]);
+    assert_eq!(scene.call("owned rows", me, "bag", &[]).as_number(), Some(200.0));
+    scene.call("index of a column", me, "find", &ints([1001]));
+    scene.call("index of a table", me, "list", &ints([3]));
+    scene.call("index of squares", me, "near", &[Value::Float(0.0)]);
+    scene.call("large owner", keys[201], "quit", &[]);
+    for _ in 0..100 {
+        scene.world.wall = scene.world.wall + Duration::from_secs(1);
+        scene.call("pruning", me, "step", &[]);
+    }
+    scene.world.wall = zonedb_model::Timestamp(scene.world.wall.0 - 60_000_000);
+    (0..10).for_each(|_| scene.tick("clock set back"));
+    let window = FeedFilter::of_window([scene.world.schema.table_named("tree").unwrap().id], GRID.area(A));
+    for filter in [FeedFilter::ALL, window] {
+        let (_, mut rows, _) =
+            scene.turn("feed snapshot", |world| world.zone(A).writer.feed_snapshot(filter));
+        while scene.turn("feed snapshot", |_| rows.by_ref().take(1000).count()) > 0 {}
+    }
+    let image = scene.turn("checkpoint", |world| world.zone(A).writer.image());
+    scene.call("checkpoint", me, "step", &[]);
+    drop(image);
+    let visible =
+        GAME.replace("rings: t.u32().default(0) })", "rings: t.u32().default(0) }).visibleAcross(0.1)");
+    let revised =
+        format!("{visible} export const older = migrate(tree, (row) => ({{ rings: row.rings + 1 }}));");
+    for source in [format!("{GAME} {TICK}"), revised.clone(), format!("{revised} // Again.")] {
+        scene.publish(&source);
+        scene.call("publish", me, "step", &[]);
+        (0..10).for_each(|_| scene.tick("publish"));
+    }
+    scene.fail_over();
+    scene.call("failover", me, "step", &[]);
+    scene.worst
+}
+
+#[test]
+fn no_turn_does_more_work_in_a_zone_that_is_four_times_as_large() {
+    let [small, large] = std::thread::scope(|scope| {
+        [20_000, 80_000].map(|count| scope.spawn(move || worst_turns(count))).map(|it| it.join().unwrap())
+    });
+    // A turn may meet one segment more.
+    let has_grown = |kind: &&&str| {
+        [(0, 8000), (1, 600_000)]
+            .iter()
+            .any(|&(it, slack)| large[**kind][it] > small[**kind][it] * 3 / 2 + slack)
+    };
+    assert_eq!(large.keys().find(has_grown), None, "{small:?}\n{large:?}");
+}
+
+/// The scene, its player, and the keys of its 300 trees.
+fn sliced_forest() -> (Scene, u64, Vec<u64>) {
+    let (mut scene, me) = (Scene::new(Limits { slice_rows: 2, ..Limits::default() }), key_at(A, 0));
+    let trees =
+        (0..300).map(|_| scene.call("", me, "plant", &ints([1, 1])).as_number().unwrap() as u64).collect();
+    scene.fail_over();
+    (scene, me, trees)
+}
+
+#[test]
+fn a_new_writer_closes_time_while_it_prepares_and_then_knows_every_owner_and_timer() {
+    let (mut scene, me, _) = sliced_forest();
+    assert_eq!(scene.attempt("", me, "step", &[]), None);
+    let stamp = Stamp(scene.world.wall.0 + 1000);
+    assert!(scene.ask("", Ask::Close(A, stamp)).is_ok());
+    assert_eq!(scene.call("", me, "bag", &[]).as_number(), Some(300.0));
+    for day in 1..=2 {
+        scene.world.wall = scene.world.wall + Duration::from_secs(86_401);
+        (0..3).for_each(|_| _ = (scene.fail_over(), scene.call("", me, "step", &[]), scene.tick("")));
+        (0..10).for_each(|_| scene.tick(""));
+        assert_eq!(scene.rings(), [day; 300]);
+    }
+}
+
+#[test]
+fn a_search_waits_for_its_index_while_other_calls_change_the_rows() {
+    for (name, arg) in [("find", Value::Int(5)), ("list", Value::Int(1000)), ("near", Value::Float(1.0))] {
+        let (mut scene, me, trees) = sliced_forest();
+        scene.call("", me, "step", &[]);
+        let mut kinds = BTreeMap::from_iter(trees.iter().map(|id| (*id, 1)));
+        let mut turn = 0;
+        let found = loop {
+            if let Some(found) = scene.attempt("", me, name, std::slice::from_ref(&arg)) {
+                break found;
+            }
+            turn += 1;
+            let mut change =
+                |name, args: &[Value]| scene.attempt("", me, name, args).expect("it needs no index");
+            // One tree leaves the kind that it was given in the turn before, and comes back to it in the next.
+            for (id, kind) in [(turn, 5), (turn + 100, 5), (turn + 99, 6), (turn + 98, 5), (turn + 200, 5)] {
+                change("graft", &ints([trees[id], kind]));
+                kinds.insert(trees[id], kind);
+            }
+            change("fell", &ints([trees[turn + 200]]));
+            kinds.remove(&trees[turn + 200]);
+            kinds.insert(change("plant", &ints([1, 5])).as_number().unwrap() as u64, 5);
+            scene.tick("");
+        };
+        let wanted =
+            kinds.iter().filter(|(_, kind)| name != "find" || **kind == 5).map(|(id, _)| id.to_string());
+        assert_eq!(found, Value::Text(Vec::from_iter(wanted).join(",")), "{name}");
+        assert!(turn > 20, "{name} waited for {turn} turns");
+    }
+}
+
+#[test]
+fn a_pass_and_a_migration_that_are_listed_in_slices_reach_every_row() {
+    let (mut scene, me, _) = sliced_forest();
+    scene.publish(&format!("{GAME} {TICK}"));
+    let run = |scene: &mut Scene| {
+        for _ in 0..200 {
+            scene.world.wall = scene.world.wall + Duration::from_millis(100);
+            scene.tick("");
+        }
+    };
+    run(&mut scene);
+    assert_eq!(scene.rings(), [7; 300]);
+    scene.publish(&format!(
+        "{GAME} export const older = migrate(tree, (row) => ({{ rings: row.rings + 1 }}));"
+    ));
+    assert_eq!(scene.attempt("", me, "step", &[]), None);
+    assert!(Shard::migration_progress(&scene.world.zone(A).writer).is_none(), "it cannot tell yet");
+    run(&mut scene);
+    assert_eq!(scene.rings(), [8; 300]);
+}
