@@ -4,6 +4,7 @@ use crate::rig::{GATEWAY, Rig, Shape, ms};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Message;
+use zonedb_format::map::{GatewayReport, Pace};
 use zonedb_format::operator::NodePace;
 use zonedb_model::{GatewayId, NodeId};
 
@@ -182,5 +183,25 @@ fn a_node_that_comes_back_from_one_outage_is_not_slow() {
             rig.run(ms(10));
             assert_eq!(rig.total(|metrics| metrics.is_slow.into()), 0, "after {outage} ms");
         }
+    }
+}
+
+#[test]
+fn the_directorys_next_writer_leaves_a_slow_gateway_empty() {
+    let (mut rig, slow) = (cluster(3), GatewayId(2));
+    let Message::GatewayReport(report) = crate::leases::gateway_report() else { unreachable!() };
+    let writer = rig.hosts[0].node.as_ref().unwrap().map().unwrap().directory.writer.0 as usize;
+    let other = (writer + 1) % 3;
+    for turn in 0..80 {
+        for id in [GatewayId(1), slow] {
+            let pace = Pace { edges_wait: ms(if id == slow { 300 } else { 0 }), ..Pace::default() }.into();
+            rig.ask_as(GATEWAY, other, Message::GatewayReport(GatewayReport { id, pace, ..report.clone() }));
+        }
+        rig.run(ms(200));
+        if turn == 35 {
+            rig.hosts[writer].crash();
+        }
+        let map = rig.hosts[other].node.as_ref().unwrap().map().unwrap();
+        assert!(turn < 30 || map.weight_of(slow) == 0 && map.weight_of(GatewayId(1)) > 0, "in turn {turn}");
     }
 }

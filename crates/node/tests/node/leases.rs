@@ -27,7 +27,7 @@ fn presence(player: u64, online: bool) -> Request {
     Request { ticket: 0, shard: ZONE, awaiting: None, ask }
 }
 
-fn gateway_report() -> Message {
+pub fn gateway_report() -> Message {
     Message::GatewayReport(GatewayReport {
         release: Default::default(),
         edges: Box::default(),
