@@ -2,6 +2,7 @@
 //!
 //! Queries know nothing of rooms yet. To them a row in a room has no position, and the checker holds them to that.
 
+use crate::bot::anywhere;
 use crate::dice::Dice;
 use crate::game::Edition;
 use crate::scenario::Scenario;
@@ -51,6 +52,7 @@ pub fn call(scenario: &Scenario, dice: &mut Dice) -> Option<(&'static str, Vec<V
         13..22 => Some(("intrude", vec![den])),
         22..26 => Some(("burrow", vec![])),
         26..34 => Some(("sniff", vec![])),
+        34..38 => Some(("rouse", vec![Value::Point(anywhere(scenario.grid, dice))])),
         _ => None,
     }
 }

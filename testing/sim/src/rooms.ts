@@ -1,6 +1,7 @@
 // Appended to the extended game, in which players, items, lines and noises can then be in rooms. Dens have a few chosen keys,
 // which are used again and again, or random ones. Cellars have generated keys. Every room soon caves in.
 
+import { everyRow } from "zonedb";
 import type { AnyRoom, Row } from "zonedb";
 
 export const rat = table({ id: t.key(), at: t.position().orIn(den) });
@@ -52,6 +53,19 @@ export const burrow = call(player, {}, (ctx) => {
 
 export const cellarCaves = handler({}, (ctx) => ctx.delete(cellar, ctx.key));
 
+// Bats are seen across borders, and flit between zones and dens until they are old.
+export const bat = table({ id: t.key(), at: t.position().orIn(den), age: t.u8() }).visibleAcross(30);
+
+export const rouse = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(bat, { at, age: 0 }));
+
+export const flit = everyRow(bat, 200, (ctx, { id, at, age }) => {
+  ctx.nearby(bat, at, 30);
+  if (age === 6) return ctx.delete(bat, id);
+  const { x, y } = ctx.world.max;
+  const outside = { x: ctx.random() * (x - 1), y: ctx.random() * (y - 1) };
+  ctx.update(bat, id, { age: age + 1, at: age % 3 === 1 ? { in: 1 + (id % 4), ...spot(ctx) } : outside });
+});
+
 // Some players flee to another den, which may be gone too.
 export const evicted = onEvict(player, (ctx) => {
   const { at } = ctx.get(player, ctx.key);
@@ -70,7 +84,8 @@ export const sniff = call(player, {}, (ctx) => {
   const isNear = (row: Row<typeof item>) =>
     isInRoom(row) && (mm(row.at.x) - mm(at.x)) ** 2 + (mm(row.at.y) - mm(at.y)) ** 2 <= 9e8;
   const keys = (rows: { id: number }[]) => rows.map((row) => row.id).join();
-  for (const table of [player, item, rat]) {
+  if (!ctx.nearby(bat, at, 30).every(isNear)) ctx.reject(WRONG_SEARCH);
+  for (const table of [player, item, rat, bat]) {
     const all = ctx.all(table);
     const isListed = at.table !== den || keys(ctx.inRoom(table, den, at.in)) === keys(all.filter(isInRoom));
     if (!isListed || keys(ctx.within(table, at, 30)) !== keys(all.filter(isNear))) ctx.reject(WRONG_SEARCH);
