@@ -23,6 +23,8 @@ namespace ZoneDb
         public readonly IReadOnlyList<Record> Variants;
         /// <summary>Whether it is an enum in which no variant has fields. A value is then the text of a variant's name.</summary>
         public readonly bool IsPlainEnum;
+        /// <summary>For a place that has owners of several tables: their names by their ids.</summary>
+        internal Dictionary<int, string> OwnerTables;
 
         internal FieldType(ref Reader reader, bool isWide, int depth)
         {
@@ -223,9 +225,16 @@ namespace ZoneDb
         /// <summary>Applies one of the schema's extensions, or skips it if this client has no use for it.</summary>
         void Extend(Reader reader)
         {
-            switch (reader.Unsigned())
+            const ulong Owners = 9;
+            if (reader.Unsigned() != Owners) return;
+            // The queries' views of the table share its columns.
+            var place = TableAt(reader.Int()).Columns.FirstOrDefault()?.Type;
+            if (place?.Kind != TypeKind.Place) throw new ViolationException();
+            place.OwnerTables = new Dictionary<int, string>();
+            for (int left = reader.Count(); left > 0; left--)
             {
-                default: break;
+                var owner = TableAt(reader.Int());
+                place.OwnerTables[owner.Id] = owner.Name;
             }
         }
 

@@ -24,15 +24,18 @@ namespace ZoneDb
         public override string ToString() => FormattableString.Invariant($"({X}, {Y})");
     }
 
-    /// <summary>Where a row is. Exactly one of the two members is set.</summary>
+    /// <summary>Where a row is. Exactly one of Position and Owner is set.</summary>
     public readonly struct Place
     {
         public readonly Point? Position;
         /// <summary>The key of the row that carries this one.</summary>
         public readonly long? Owner;
+        /// <summary>The name of the owner's table, in a column that has owners of several tables. Otherwise it is null.</summary>
+        public readonly string OwnerTable;
 
-        internal Place(Point? position, long? owner)
+        internal Place(Point? position, long? owner, string ownerTable = null)
         {
+            OwnerTable = ownerTable;
             Position = position;
             Owner = owner;
         }
@@ -101,7 +104,7 @@ namespace ZoneDb
         /// <summary>Later versions of the row share the array, so do not change it.</summary>
         public byte[] AsBytes() => (byte[])Expect(ValueKind.Bytes).reference;
         public Point AsPoint() => new Point(Expect(ValueKind.Point).XMillimetres / 1000.0, YMillimetres / 1000.0);
-        public Place AsPlace() => Kind == ValueKind.Owner ? new Place(null, bits) : new Place(AsPoint(), null);
+        public Place AsPlace() => Kind == ValueKind.Owner ? new Place(null, bits, (string)reference) : new Place(AsPoint(), null);
         public ValueList<T> AsList<T>(Func<Value, T> convert) => new ValueList<T>(Items, convert);
 
         /// <summary>A member of a struct, which is missing if the struct has none of that name.</summary>
@@ -146,7 +149,7 @@ namespace ZoneDb
                 case ValueKind.Text: return AsText();
                 case ValueKind.Bytes: return Convert.ToBase64String(AsBytes());
                 case ValueKind.Point: return AsPoint().ToString();
-                case ValueKind.Owner: return $"owned by {bits}";
+                case ValueKind.Owner: return reference == null ? $"owned by {bits}" : $"owned by {reference} {bits}";
                 case ValueKind.List: return $"[{string.Join(", ", Items)}]";
                 case ValueKind.Struct: return $"{{ {string.Join(", ", Members.Select(member => $"{member.Key}: {member.Value}"))} }}";
                 default: return Kind == ValueKind.Null ? "null" : "missing";

@@ -34,6 +34,7 @@ namespace ZoneDb.Tests
                 var play = new Play(cluster);
                 play.Test("generated bindings carry every type, under awkward names", play.EveryType);
                 play.Test("generated bindings carry structs and enums", play.Compounds);
+                play.Test("an owner has its table where there are several", play.SeveralOwners);
                 play.Test("a field that was left out reads as its default", Defaults);
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
@@ -108,6 +109,20 @@ namespace ZoneDb.Tests
             Check.That(carrier.Grade == Grade.VeryFine && carried.Hand == null && carrier.Order.AsKind_ == null, "the variant is read");
             Check.Equal(new[] { "7 Poor ", "8 Unknown_ Poor" }, carried.Load.Select(slot => $"{slot.Item} {slot.Grade} {(slot.Create_.HasValue ? slot.Create_.Value[0].ToString() : null)}"));
             Check.That(Finish(game.Calls.Hire(new HireOrder[0], Grade.Unknown)).Error.Code == ErrorCode.BadArguments, "no such variant is sent");
+        }
+
+        void SeveralOwners()
+        {
+            var game = new Game(Connect(new Options { GuestStorage = null }));
+            Commit(game.Calls.Join(new Point(1, 1)));
+            long key = Commit(game.Calls.Stow()).Value.AsInteger();
+            var packs = game.Queries.Packs(key).Pack;
+            Until("the pack has come", () => packs.Count == 1);
+            var carried = packs.Single().At;
+            Check.That(carried.OwnerTable == "walker", "a walker has it");
+            Commit(game.Calls.Stow(key));
+            Until("a stall has it", () => packs.Single().At.OwnerTable == "stall");
+            Check.That(packs.Single().At.Owner == carried.Owner, "the two owners have one key");
         }
 
         static void Defaults()

@@ -83,3 +83,11 @@ export const Create = t.struct({
   how: Kind.default({ kind: "walk" }),
 });
 export const clash = call(walker, { a: Untyped, b: ToValue, c: ReadGrade, d: Gait, e: Create }, () => {});
+
+export const stall = table({ id: t.key() });
+export const pack = table({ id: t.key(), at: t.owner(walker, stall) });
+export const stow = call(walker, { pack: t.key().optional() }, (ctx, { pack: key }) => {
+  if (key === null) return ctx.insert(pack, { at: { owner: ctx.key, table: walker } });
+  ctx.update(pack, key, { at: { owner: ctx.key, table: stall } });
+});
+export const packs = query({ key: t.key() }, (q, { key }) => q.from(pack).keys(key));

@@ -4,7 +4,9 @@ import { Malformed, Reader } from "./bytes.js";
 import { readValue, type Value } from "./values.js";
 
 export type Type =
-  | { kind: "bool" | "float" | "string" | "bytes" | "point" | "place" }
+  | { kind: "bool" | "float" | "string" | "bytes" | "point" }
+  /** If it has owners of several tables, `owners` has their names by their ids. */
+  | { kind: "place"; owners?: Record<number, string> }
   | { kind: "int" | "key"; min: number; max: number }
   | { kind: "list"; item: Type }
   | { kind: "struct"; name: string; fields: Field[] }
@@ -99,7 +101,19 @@ function readDeclarations(reader: Reader, tableId: ReadTableId): Schema {
 }
 
 /** How each extension that this client uses changes the schema, by its number. The others are skipped. */
-const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = {};
+const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = { 9: readOwners };
+
+function readOwners(reader: Reader, { tables }: Schema): void {
+  const table = () => {
+    const named = tables[reader.varint()];
+    if (!named) throw new Malformed();
+    return named;
+  };
+  // The queries' views of the table share its columns.
+  const [place, owners] = [table().columns[0]?.type, reader.list(table)];
+  if (place?.kind !== "place") throw new Malformed();
+  place.owners = Object.fromEntries(owners.map(({ id, name }) => [id, name]));
+}
 
 /** A set of fields is a mask of this many bits. */
 const FIELD_LIMIT = 64;

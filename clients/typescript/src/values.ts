@@ -9,6 +9,8 @@ export type Key = number;
 export type Point = { x: number; y: number };
 /** The place of a row that travels with another. */
 export type Owned = { owner: Key };
+/** The same in a column that has owners of several tables. `table` is the name of the owner's. */
+export type OwnedBy<Table extends string = string> = { owner: Key; table: Table };
 export type Value = null | boolean | number | string | Uint8Array | Point | Owned | Value[] | Struct;
 /** A struct, or a value of an enum whose variants have fields. Then `kind` is the variant's name. */
 export type Struct = { [field: string]: Value };
@@ -50,8 +52,10 @@ export function readValue(reader: Reader, type?: Type, depth = 0): Value {
       return new Uint8Array(reader.bytes());
     case POINT:
       return { x: reader.i32() / 1000, y: reader.i32() / 1000 };
-    case ROW:
-      return { owner: readRowId(reader).key };
+    case ROW: {
+      const [{ table, key }, owners] = [readRowId(reader), type?.kind === "place" ? type.owners : undefined];
+      return owners ? { owner: key, table: owners[table] ?? "" } : { owner: key };
+    }
   }
   if (tag > VARIANT || depth === DEPTH_LIMIT) throw new Malformed();
   if (tag === LIST)

@@ -100,3 +100,25 @@ test("the guide to migrations is typed, and its bindings have only the new names
 test("the game with rooms that the shard's tests run fits its types", () => {
   typeCheck("../../crates/shard/tests/shard");
 });
+
+test("a row with owners of several tables is typed, and keeps its key from a bag to a market", async (t) => {
+  const dev = new Dev(t);
+  project(
+    dev,
+    "../concepts/ownership",
+    `import { connect } from "./bindings.js";
+    const { at } = (await connect()).subscribe("bag", {}).rows("item").get(1)!;
+    at.table === "market" && at.owner.toFixed();
+    // @ts-expect-error
+    at.table === "item";`,
+    1,
+  );
+  const db = await (await dev.start()).player();
+  const [bag, wares] = [db.subscribe("bag"), db.subscribe("wares")];
+  const id = (await db.call("forge", {})).value as number;
+  await until("it is in the bag", () => bag.rows("item").has(id));
+  assert.deepEqual(bag.rows("item").get(id), { id, at: { owner: db.me, table: "hero" }, price: 0 });
+  await db.call("list", { item: id, price: 5 });
+  await until("it is on the market", () => wares.rows("item").has(id) && bag.rows("item").size === 0);
+  assert.deepEqual(wares.rows("item").get(id), { id, at: { owner: 1, table: "market" }, price: 5 });
+});

@@ -37,12 +37,21 @@ pub struct Owned {
     pub owner: Key,
 }
 
+/// The same in a column that has owners of several tables.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct OwnedBy {
+    #[serde(rename = "key")]
+    pub owner: Key,
+    /// The name of the owner's table.
+    pub table: String,
+}
+
 /// The place of a row that may be on the ground or carried.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(untagged)]
-pub enum Place {
+pub enum Place<O = Owned> {
     At(Point),
-    With(Owned),
+    With(O),
 }
 
 /// The value of a `t.bytes()`.

@@ -6,6 +6,7 @@ mod evolution;
 mod extension;
 mod for_clients;
 mod former_names;
+mod owners;
 mod stored;
 mod unrecorded_names;
 
@@ -101,11 +102,6 @@ impl Table {
             .fold(ColumnSet::default(), |all, it| all | ColumnSet::of(it.id));
         if same.is_empty() { new } else { new.view().replace(same, old.view().only(same).view()) }
     }
-
-    /// The table whose rows can own this one's.
-    pub fn owner(&self) -> Option<TableId> {
-        if let Type::Place { owner, .. } = self.column(ColumnId::PLACE)?.kind { owner } else { None }
-    }
 }
 
 /// A column, a parameter or a field of a struct. It keeps its id through every publish, and lists of fields are sorted by id.
@@ -133,8 +129,8 @@ pub enum Type {
     Bytes,
     Key,
     Point,
-    /// A `Value::Point` if `position`, or a `Value::Row` of the table `owner`. A position may also be a `Value::InRoom`,
-    /// where [`Schema::check_in_room`] allows that.
+    /// A `Value::Point` if `position`, or a `Value::Row` of one of [`Schema::owners`], of which `owner` is one. A position
+    /// may also be a `Value::InRoom`, where [`Schema::check_in_room`] allows that.
     Place {
         position: bool,
         owner: Option<TableId>,
@@ -159,7 +155,7 @@ impl Type {
             (Self::Key, Value::Int(key)) => (0..Key::LIMIT as i64).contains(key),
             (Self::Point | Self::Place { position: true, .. }, Value::Point(point)) => sane(point),
             (Self::Place { position: true, .. }, Value::InRoom(_, point)) => sane(point),
-            (Self::Place { owner, .. }, Value::Row(id)) => *owner == Some(id.table()),
+            (Self::Place { owner, .. }, Value::Row(_)) => owner.is_some(),
             (Self::List(item), Value::List(items)) => items.iter().all(|value| item.admits(value)),
             (Self::Struct(declared), Value::Struct(cells)) => compound::admits(&declared.fields, cells),
             (Self::Enum(choices), Value::Variant(id, cells)) => {

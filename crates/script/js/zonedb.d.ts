@@ -6,6 +6,8 @@ declare module "zonedb" {
   export type Point = { x: number; y: number };
   /** The place of a row that travels with another. */
   export type Owned = { owner: Key };
+  /** The same in a column that has owners of several tables. `table` is the owner's, as the game exports it. */
+  export type OwnedBy = { owner: Key; table: AnyTable };
 
   /**
    * The type of a column or a parameter. `Omittable` says whether it may be left out.
@@ -74,7 +76,10 @@ declare module "zonedb" {
     position(): PositionType<Point>;
     /** The row lives with a row of `table`, and goes wherever that goes. */
     owner(table: AnyTable): Type<Owned>;
+    /** The row can pass between owners of these tables, and keeps its key. A publish may add more of them. */
+    owner(...tables: [AnyTable, AnyTable, ...AnyTable[]]): Type<OwnedBy>;
     positionOrOwner(table: AnyTable): PositionType<Point | Owned>;
+    positionOrOwner(...tables: [AnyTable, AnyTable, ...AnyTable[]]): PositionType<Point | OwnedBy>;
   };
 
   export type Fields = Record<
@@ -175,7 +180,8 @@ declare module "zonedb" {
      * is further from this zone than the declared distance, even if the centre is outside the zone.
      */
     nearby<T extends AnyTable>(table: T, centre: Point, radius: number, page?: { limit?: number }): Row<T>[];
-    ownedBy<T extends AnyTable>(table: T, owner: Key, page?: Page): Row<T>[];
+    /** Give `{ owner, table }` if the table has owners of several tables. */
+    ownedBy<T extends AnyTable>(table: T, owner: Key | OwnedBy, page?: Page): Row<T>[];
     /** This zone's rows with that value in an `.indexed()` column. */
     find<T extends AnyTable, C extends keyof Row<T>>(
       table: T,

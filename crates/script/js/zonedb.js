@@ -164,7 +164,14 @@ function int(min = Number.MIN_SAFE_INTEGER, max = Number.MAX_SAFE_INTEGER) {
   return new Type({ kind: { int: [min, max] } });
 }
 
-const place = (position, owner) => new Type({ kind: { place: { position, owner } } });
+const place = (position, owners) =>
+  new Type({ kind: { place: { position, owner: owners[0] ?? null } }, owners });
+
+/** An array's method gives a callback more than the table, and games of early releases could give anything more. */
+function ownersOf([first, ...more]) {
+  const isAlone = !isStrict || (typeof more[0] === "number" && Array.isArray(more[1]));
+  return [first, ...(isAlone ? [] : more.filter((table) => table !== undefined))].map(numberOf);
+}
 
 export const t = {
   bool: plain("bool"),
@@ -178,9 +185,9 @@ export const t = {
   u16: () => int(0, 0xffff),
   u32: () => int(0, 0xffffffff),
   i32: () => int(-0x80000000, 0x7fffffff),
-  position: () => place(true, null),
-  owner: (owner) => place(false, numberOf(owner)),
-  positionOrOwner: (owner) => place(true, numberOf(owner)),
+  position: () => place(true, []),
+  owner: (...tables) => place(false, ownersOf(tables)),
+  positionOrOwner: (...tables) => place(true, ownersOf(tables)),
   struct,
   enum: enumeration,
   list(item) {
@@ -198,7 +205,7 @@ export const t = {
 limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0, precision: 1, was: 1 });
 limitArguments(t, "t.", { bool: 0, float: 0, string: 0, bytes: 0, key: 0, point: 0, position: 0 });
 limitArguments(t, "t.", { u8: 0, u16: 0, u32: 0, i32: 0, int: 2 });
-limitArguments(t, "t.", { owner: 1, positionOrOwner: 1, struct: 1, list: 1 });
+limitArguments(t, "t.", { struct: 1, list: 1 });
 
 function fieldsOf(types) {
   refuseConstructor(types);
@@ -293,6 +300,10 @@ class Table extends Declaration {
   with(...names) {
     return new Source(this, true, names);
   }
+  /** A place may have the table of its room or its owner, which the log then shows by its name. */
+  toJSON() {
+    return this.exportedAs;
+  }
 }
 
 class Room extends Table {
@@ -303,10 +314,6 @@ class Room extends Table {
     );
     needOnce(this.size_mm, ".size");
     return amended(this, ".size", { size_mm: { x: Math.round(width * 1000), y: Math.round(height * 1000) } });
-  }
-  /** A place in a room has that room's table, which the log then shows by its name. */
-  toJSON() {
-    return this.exportedAs;
   }
 }
 
@@ -680,7 +687,7 @@ export function __describe(exports) {
   for (const [name, value] of Object.entries(exports)) {
     const compound = value instanceof Type && (value.spec.kind.struct ?? value.spec.kind.enum);
     if (compound) typeNames.set(compound, name);
-    if (value instanceof Room) value.exportedAs = name;
+    if (value instanceof Table) Reflect.set(value, "exportedAs", name);
   }
   const describe = ([name, value]) => {
     const { number, spec, reach, is_shared, former_name, onReply, undo } = value;

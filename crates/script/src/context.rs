@@ -460,19 +460,26 @@ fn all(run: &Run, args: &Args) -> JsResult<Owned> {
 }
 
 fn owned_by(run: &Run, args: &Args) -> JsResult<Owned> {
-    let (table, key) = (run.table_to_read(args)?, run.convert.key(&args.at(1))?);
-    let Some(owner) = table.table.owner() else {
-        return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
+    let (table, given) = (run.table_to_read(args)?, args.at(1));
+    let name = &table.table.name;
+    let owner = match table.shape.owners[..] {
+        [] => return run.convert.fail(&format!("a `{name}` never has an owner")),
+        _ if let Some(owner) = run.convert.owner(&table.shape, &given)? => owner,
+        [only] => RowId::new(only, run.convert.key(&given)?),
+        _ => {
+            return run.convert.fail(&format!(
+                "a `{name}` has owners of several tables, so ctx.ownedBy takes {{ owner: key, table }}"
+            ));
+        }
     };
     let paging = run.paging(table, &args.at(2))?;
-    let rows = run.host().owned_by(table.table.id, RowId::new(owner, key), paging);
+    let rows = run.host().owned_by(table.table.id, owner, paging);
     run.rows(table, rows)
 }
 
 fn in_room(run: &Run, args: &Args) -> JsResult<Owned> {
     let table = run.table_to_read(args)?;
-    let Some(room) = run.convert.room_table(&args.at(1)).filter(|room| table.shape.rooms.contains(room))
-    else {
+    let Some(room) = run.convert.table_among(&table.shape.rooms, &args.at(1)) else {
         return run
             .convert
             .fail("ctx.inRoom takes a table, a room(...) that its .orIn() names, and that room's key");

@@ -2,6 +2,7 @@
 //! column's number.
 
 mod compound;
+mod owners;
 mod rooms;
 
 use crate::copies::{self, Scratch};
@@ -12,7 +13,7 @@ use compound::Layout;
 use rquickjs::{Exception, qjs};
 use std::cell::Cell;
 use zonedb_model::logic::Edition;
-use zonedb_model::schema::{Enum, Field, Type};
+use zonedb_model::schema::{Enum, Field, Schema, Table, Type};
 use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, TableId, Value};
 
 const INTEGER_LIMIT: f64 = Key::LIMIT as f64;
@@ -38,6 +39,8 @@ pub(crate) struct Shape {
     required: ColumnSet,
     /// For a table: the tables of the rooms that its rows can be in.
     pub rooms: Vec<TableId>,
+    /// For a table: the tables whose rows can own its rows.
+    pub owners: Vec<TableId>,
     _specimens: Vec<Owned>,
 }
 
@@ -60,8 +63,14 @@ impl Shape {
             defaults: Cells::new(fields.iter().filter_map(|it| Some((it.id, it.default.clone()?)))),
             required: set_of(fields.iter().filter(|field| !field.optional && field.default.is_none())),
             rooms: Vec::new(),
+            owners: Vec::new(),
             _specimens: specimens(&raw, key.into_iter().chain(names))?,
         })
+    }
+
+    /// Lets it read and show every place that this table's rows can have.
+    pub fn with_places_of(self, schema: &Schema, table: &Table) -> Self {
+        Self { rooms: schema.rooms_for(table.id).to_vec(), owners: schema.owners(table).to_vec(), ..self }
     }
 
     /// Gives new rows this value in place of a field's default. With `None`, they may not leave the field out.
@@ -110,7 +119,11 @@ impl Shape {
     fn rule(&self, field: &Field) -> String {
         let has_rooms = !self.rooms.is_empty() && field.id == ColumnId::PLACE;
         let in_room = if has_rooms { "{ in: key, table, x, y } or " } else { "" };
-        format!("`{}` of `{}` must be {in_room}{}", field.name, self.title, expected(&field.kind))
+        let mut forms = expected(&field.kind);
+        if self.owners.len() > 1 && field.id == ColumnId::PLACE {
+            forms = forms.replace("{ owner: key }", "{ owner: key, table }");
+        }
+        format!("`{}` of `{}` must be {in_room}{forms}", field.name, self.title)
     }
 }
 
@@ -133,8 +146,10 @@ pub(crate) struct Converter {
     fields: Scratch<(ColumnId, Value)>,
     pub raw: Raw,
     pub names: Names,
-    /// The tables of rooms, each with its export.
-    rooms: Vec<(TableId, Js)>,
+    /// What the game exports for each table, by its id.
+    exports: Vec<Js>,
+    /// The tables of rooms.
+    rooms: Vec<TableId>,
     /// The class of `{}`, and the identity of its prototype.
     plain: (qjs::JSClassID, Option<usize>),
     edition: Edition,
@@ -158,7 +173,7 @@ pub(crate) struct Names {
 }
 
 impl Converter {
-    pub fn new(cx: &Cx, edition: Edition, rooms: Vec<(TableId, Js)>) -> JsResult<Self> {
+    pub fn new(cx: &Cx, edition: Edition, exports: Vec<Js>, rooms: Vec<TableId>) -> JsResult<Self> {
         let raw = Raw::of(cx);
         let names = Names {
             x: raw.intern("x")?,
@@ -176,7 +191,7 @@ impl Converter {
         };
         let (empty, mut kept) =
             (raw.object()?, specimens(&raw, [names.x, names.y, names.room, names.table])?);
-        kept.extend(specimens(&raw, [names.owner])?);
+        kept.extend(specimens(&raw, [names.owner, names.table])?);
         kept.extend(specimens(&raw, [names.min, names.max, names.centre, names.column, names.row])?);
         kept.push(raw.bytes(&[])?);
         Ok(Self {
@@ -191,6 +206,7 @@ impl Converter {
             fields: Scratch::default(),
             raw,
             names,
+            exports,
             rooms,
         })
     }
@@ -259,10 +275,22 @@ impl Converter {
 
     #[inline]
     fn field_to_js(&self, shape: &Shape, field: &Field, value: &Value) -> JsResult<Owned> {
-        match shape.layout(field) {
-            Some(layout) => self.compound_to_js(layout, value),
-            None => self.to_js(value),
+        match (shape.layout(field), value) {
+            (Some(layout), _) => self.compound_to_js(layout, value),
+            (None, Value::Row(owner)) if shape.owners.len() > 1 => self.owner_to_js(*owner),
+            (None, _) => self.to_js(value),
         }
+    }
+
+    /// Gives a place the table of its room or its owner. That is the export itself, as `ctx.get` takes it.
+    fn set_table(&self, place: &Js, table: TableId) -> JsResult<()> {
+        let export = self.exports.get(usize::from(table.0));
+        export.map_or(Ok(()), |export| self.raw.set(place, self.names.table, export.clone().into()))
+    }
+
+    /// The one of these tables that a value is.
+    pub fn table_among(&self, tables: &[TableId], value: &Js) -> Option<TableId> {
+        tables.iter().copied().find(|table| self.exports[usize::from(table.0)] == *value)
     }
 
     fn fill(&self, object: &Js, shape: &Shape, cells: &Cells) -> JsResult<()> {
@@ -383,13 +411,18 @@ impl Converter {
             None => self.typed(&field.kind, value)?,
         };
         match read.filter(|read| field.admits(read)) {
-            Some(read) => Ok(read),
-            None if matches!(field.kind, Type::Place { position: true, .. })
+            Some(read) if !matches!(read, Value::Row(_)) || shape.owners.len() < 2 => Ok(read),
+            _ if matches!(field.kind, Type::Place { owner: Some(_), .. })
+                && let Some(owner) = self.owner(shape, value)? =>
+            {
+                Ok(Value::Row(owner))
+            }
+            _ if matches!(field.kind, Type::Place { position: true, .. })
                 && let Some(place) = self.in_room(shape, value)? =>
             {
                 Ok(place)
             }
-            None => self.refuse(shape.rule(field), value),
+            _ => self.refuse(shape.rule(field), value),
         }
     }
 

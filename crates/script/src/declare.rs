@@ -125,6 +125,9 @@ pub(crate) struct FieldSpec {
     #[serde(default)]
     has_item_options: bool,
     precision_mm: Option<i32>,
+    /// For a place: all the tables that can own its row.
+    #[serde(default)]
+    owners: Vec<Number>,
     /// What its `.orIn()` names.
     rooms: Option<Vec<Number>>,
     pub was: Option<String>,
@@ -233,7 +236,11 @@ impl Declared {
                 let (table, new_columns) =
                     table(id, &name, specs, &mut self.signatures, reading, previous, migrates)?;
                 self.new_columns.insert(id, new_columns);
-                if table.owner().and_then(|owner| find(schema, owner)).and_then(Table::owner).is_some() {
+                let owners = specs.iter().flat_map(|spec| &spec.owners).map(|owner| reading.ids.get(*owner));
+                let owners = Vec::from_iter(owners.collect::<Result<BTreeSet<_>, _>>()?);
+                schema.extensions.extend((owners.len() > 1).then_some(Extension::Owners(id, owners)));
+                let mut owners = schema.owners(&table).iter().filter_map(|owner| find(schema, *owner));
+                if owners.any(|owner| !schema.owners(owner).is_empty()) {
                     return Err("its owner may itself be owned, and owners do not nest".into());
                 }
                 schema.extensions.extend(export.reach.map(|mm| Extension::VisibleAcross(table.id, mm)));

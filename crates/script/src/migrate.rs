@@ -27,10 +27,25 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
                      keep it as it was, and add another"
                 ));
             }
-            Some(next) => table_may_follow(table, next, reset, evolution.renamed)?,
+            Some(next) => {
+                table_may_follow(table, next, reset, evolution.renamed)?;
+                owners_may_follow((old, table), (new, next))?;
+            }
         }
     }
     crate::rooms::may_follow(old, new)
+}
+
+fn owners_may_follow((old, was): (&Schema, &Table), (new, is): (&Schema, &Table)) -> Result<(), String> {
+    let lost = old.owners(was).iter().find(|owner| !new.owners(is).contains(owner));
+    match lost.and_then(|owner| old.table(*owner)).zip(is.column(ColumnId::PLACE)) {
+        Some((owner, place)) => Err(format!(
+            "the new type of `{}.{}` cannot hold all its old values, since some may be owned by a `{}`: keep that table \
+             among its owners",
+            is.name, place.name, owner.name
+        )),
+        None => Ok(()),
+    }
 }
 
 fn stale(name: &str) -> String {
@@ -192,14 +207,14 @@ fn fields_may_follow(owner: &str, old: &[Field], new: &[Field]) -> Result<(), St
     }
 }
 
-/// What is inside a struct or an enum is left to `contents_may_follow`.
+/// What is inside a struct or an enum is left to `contents_may_follow`, and the tables of owners to `owners_may_follow`.
 fn widens(old: &Type, new: &Type) -> bool {
     match (old, new) {
         (Type::Int { min, max }, Type::Int { min: lower, max: higher }) => lower <= min && max <= higher,
         (Type::Int { .. }, Type::Float) => true,
         (Type::List(old), Type::List(new)) => widens(old, new),
         (Type::Place { position, owner }, Type::Place { position: new_position, owner: new_owner }) => {
-            position <= new_position && (owner.is_none() || owner == new_owner)
+            position <= new_position && owner.is_some() <= new_owner.is_some()
         }
         (Type::Struct(_), Type::Struct(_)) | (Type::Enum(_), Type::Enum(_)) => true,
         _ => old == new,

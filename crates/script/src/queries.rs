@@ -172,9 +172,7 @@ impl Reader<'_> {
             }
             ScopeSpec::Owned(owner, key) => {
                 let owner = self.table(*owner)?;
-                if let Some(other) = tables.iter().find(|table| table.owner() != Some(owner.id)) {
-                    return Err(format!("a `{}` is never owned by a `{}`", other.name, owner.name));
-                }
+                tables.iter().try_for_each(|table| self.schema.check_owner(table, owner.id))?;
                 Scope::OwnedBy { table: owner.id, key: self.required(".ownedBy()", key, &Type::Key)? }
             }
         })

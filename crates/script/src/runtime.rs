@@ -283,8 +283,7 @@ impl Bindings {
         };
         let table = |table: &Table| {
             let key = (!table.is_event()).then_some(table.key_name.as_str());
-            let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
-            shape.rooms = schema.rooms_for(table.id).to_vec();
+            let mut shape = Shape::new(cx, &table.name, key, &table.columns)?.with_places_of(schema, table);
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
             exact.for_each(|exact| shape.set_default(exact.column, Some(exact.value.clone())));
             let evolution = schema.evolution(table.id);
@@ -314,14 +313,11 @@ impl Bindings {
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
-        let rooms = tables.iter().filter(|bound| schema.is_room(bound.table.id));
+        let exports = tables.iter().map(|bound| bound.export.clone()).collect();
+        let rooms = schema.rooms().iter().flat_map(|rooms| &rooms.sizes).map(|(id, _)| *id).collect();
         let evictions = declared.evictions.iter().map(|(table, name)| Ok((*table, routine(name, &[])?)));
         Ok(Self {
-            convert: Converter::new(
-                cx,
-                engine.edition(),
-                rooms.map(|it| (it.table.id, it.export.clone())).collect(),
-            )?,
+            convert: Converter::new(cx, engine.edition(), exports, rooms)?,
             budget: engine.budget.clone(),
             table_indexes: tables
                 .iter()

@@ -15,7 +15,7 @@ pub(crate) fn declare(schema: &mut Schema, mut tables: Vec<TableId>) {
 pub(crate) fn check(schema: &Schema) -> Result<(), String> {
     let shared = |id: TableId| schema.table(id).filter(|_| schema.is_shared(id)).map(|table| &table.name);
     for table in &schema.tables {
-        if let Some(owner) = table.owner().and_then(shared) {
+        if let Some(owner) = schema.owners(table).iter().copied().find_map(shared) {
             return Err(format!(
                 "`{}`: `{owner}` is shared, so it owns no rows: refer to it by a t.key()",
                 table.name

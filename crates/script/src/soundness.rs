@@ -21,7 +21,7 @@ pub(crate) fn check(declared: &Declared, previous: &Schema) -> Result<(), String
         verdict.map_err(|why| format!("`{name}`: {why}"))
     };
     for table in schema.declared_tables() {
-        judge(&table.name, check_table(schema, table, previous.table(table.id)))?;
+        judge(&table.name, check_table(schema, table, previous))?;
     }
     for ((table, name), keeps) in &declared.migrations {
         let is_column =
@@ -65,7 +65,8 @@ fn has_rows(schema: &Schema, id: TableId) -> Result<(), String> {
     }
 }
 
-fn check_table(schema: &Schema, table: &Table, old: Option<&Table>) -> Result<(), String> {
+fn check_table(schema: &Schema, table: &Table, previous: &Schema) -> Result<(), String> {
+    let old = previous.table(table.id);
     let names = table.columns.iter().map(|column| &column.name).chain([&table.key_name]);
     need(are_distinct(names), "each column needs a name of its own")?;
     // A column that is already there cannot be held against the game.
@@ -74,8 +75,15 @@ fn check_table(schema: &Schema, table: &Table, old: Option<&Table>) -> Result<()
     let place = table.column(ColumnId::PLACE).map(|column| &column.kind);
     if old.is_none() {
         need(place.is_none() || !schema.is_shared(table.id), "a shared table has no place")?;
-        table.owner().map_or(Ok(()), |owner| has_rows(schema, owner))?;
     }
+    let had = |owner: &&TableId| old.is_some_and(|old| previous.owners(old).contains(owner));
+    schema.owners(table).iter().filter(|owner| !had(owner)).try_for_each(|owner| has_rows(schema, *owner))?;
+    let lists_owners = |it: &Extension| matches!(it, Extension::Owners(id, _) if *id == table.id);
+    need(
+        matches!(place, Some(Type::Place { owner: Some(one), .. }) if schema.owners(table).contains(one))
+            || !schema.extensions.iter().any(lists_owners),
+        "only a t.owner() or t.positionOrOwner() has owners",
+    )?;
     let is_positioned = matches!(place, Some(Type::Place { position: true, .. })) && !table.is_event();
     if let Some(precision_mm) = schema.precision_mm(table.id) {
         need(is_positioned, "only a table's position can have a .precision(), and not an event's")?;

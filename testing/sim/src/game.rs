@@ -33,6 +33,8 @@ pub enum Edition {
     Migrating,
     /// The extended game with `rooms.ts`.
     Rooms,
+    /// The extended game with `gems.ts`: rows that have owners of two tables.
+    Gems,
 }
 
 const HOOKS: &str = "
@@ -81,6 +83,11 @@ impl Edition {
             LazyLock::new(|| sources(&extended()).map(crate::rooms::compile));
         if self == Self::Rooms {
             return &ROOMS[usize::from(version.is_multiple_of(2))];
+        }
+        static GEMS: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + include_str!("gems.ts"))).map(compile));
+        if self == Self::Gems {
+            return &GEMS[usize::from(version.is_multiple_of(2))];
         }
         if self == Self::Sharing {
             return &SHARING[usize::from(version.is_multiple_of(2))];

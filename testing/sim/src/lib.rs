@@ -35,6 +35,7 @@ mod episodes;
 mod faults;
 mod game;
 mod gateways;
+mod gems;
 mod hoarding;
 mod migrating;
 mod network;

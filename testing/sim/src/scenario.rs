@@ -91,6 +91,8 @@ pub enum Focus {
     Logins,
     /// Players enter rooms that are made and deleted all the time, and the world is backed up and restored. No seed draws this.
     Rooms,
+    /// Rows pass between owners of two tables, and the world is backed up and restored. No seed draws this.
+    SeveralOwners,
 }
 
 #[derive(Clone, Debug)]
@@ -192,6 +194,7 @@ impl Scenario {
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Migrations) => Edition::Migrating,
             Some(Focus::Rooms) => Edition::Rooms,
+            Some(Focus::SeveralOwners) => Edition::Gems,
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Clocks) if dice.chance(0.4) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
@@ -286,7 +289,10 @@ impl Scenario {
             ambushes: 0.0,
             ambushes_commits: false,
             is_unattended: false,
-            has_backup: matches!(focus, Some(Focus::Backup | Focus::Migrations | Focus::Rooms)),
+            has_backup: matches!(
+                focus,
+                Some(Focus::Backup | Focus::Migrations | Focus::Rooms | Focus::SeveralOwners)
+            ),
             episode: None,
         };
         match dice.roll(0..100) {
@@ -375,7 +381,7 @@ impl Scenario {
             }
             // The players' items and the rats' tails then follow their owners in steps.
             Focus::Rooms if dice.chance(0.25) => self.limits.shard.carried_bytes = 0,
-            Focus::Rooms => {}
+            Focus::Rooms | Focus::SeveralOwners => {}
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Clocks => return self.into_clock_faults(dice),
             Focus::SlowHosts => return SlowHosts::scenario(self),

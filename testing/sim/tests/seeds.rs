@@ -231,6 +231,11 @@ fn rows_that_stay_in_a_deleted_room_or_are_taken_out_of_a_living_one_are_found()
 }
 
 #[test]
+fn rows_that_pass_between_owners_of_two_tables_pass() {
+    all_pass_with(Some(Focus::SeveralOwners), &Vec::from_iter(1..=20));
+}
+
+#[test]
 fn owners_that_move_and_are_deleted_in_steps_pass() {
     let summary = all_pass_with(Some(Focus::Owners), &Vec::from_iter(1..=60));
     for path in [

@@ -47,7 +47,7 @@ namespace ZoneDb
                 case Text: return reader.Text();
                 case Bytes: return reader.Bytes().ToArray();
                 case Point: return Value.AtMillimetres(reader.Int32(), reader.Int32());
-                case Owner: return new Value(ValueKind.Owner, KeyOf(reader.Unsigned()));
+                case Owner: return ReadOwner(reader.Unsigned(), type);
             }
             if (tag > Variant || depth == DepthLimit) throw new ViolationException();
             if (tag == Struct) return ReadMembers(ref reader, type?.Struct ?? Unknown, depth + 1);
@@ -55,6 +55,13 @@ namespace ZoneDb
             var items = new Value[reader.Count()];
             for (int i = 0; i < items.Length; i++) items[i] = ReadValue(ref reader, type?.Item, depth + 1);
             return new Value(ValueKind.List, 0, items);
+        }
+
+        static Value ReadOwner(ulong rowId, FieldType type)
+        {
+            string table = null;
+            type?.OwnerTables?.TryGetValue(TableOf(rowId), out table);
+            return new Value(ValueKind.Owner, KeyOf(rowId), table);
         }
 
         static Value ReadVariant(ref Reader reader, FieldType type, int depth)

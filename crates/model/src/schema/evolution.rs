@@ -154,10 +154,16 @@ impl Schema {
         let sources = query.selects.iter().flat_map(|select| &select.sources);
         let changed =
             sources.filter_map(|it| Some((self.evolution(it.table)?, self.table(it.table)?, it.columns)));
-        let owners = query.selects.iter().flat_map(|select| &select.sources).filter_map(|source| {
-            // JSON names the table of a row's owner.
-            let owner = self.table(self.table(source.table)?.owner()?)?;
-            self.evolution(owner.id)?.is_renamed.then_some(&owner.name)
+        let tables = query.selects.iter().flat_map(|it| &it.sources).filter_map(|it| self.table(it.table));
+        // JSON names the table of a row's owner, and so does every client once there are several.
+        let owners = tables.flat_map(move |table| {
+            let is_new = move |id| {
+                self.has_several_owners(table) || self.evolution(id).is_some_and(|it| it.is_renamed)
+            };
+            self.owners(table)
+                .iter()
+                .filter(move |id| is_new(**id))
+                .filter_map(|id| Some(&self.table(*id)?.name))
         });
         owners.chain(changed.flat_map(|(evolution, table, shown)| {
             let columns = table.columns.iter().filter(move |it| (shown & evolution.renamed).contains(it.id));
@@ -265,8 +271,10 @@ impl Schema {
         if mark != evolution.map(|evolution| (evolution.carrier, evolution.revisions.len())) {
             return Err("a publish has changed the table since the row was read: try again".into());
         }
-        if let Place::In(room, point) = cells.place() {
-            self.check_in_room(table, room, point)?;
+        match cells.place() {
+            Place::In(room, point) => self.check_in_room(table, room, point)?,
+            Place::With(owner) => self.check_owner(table, owner.table())?,
+            Place::At(_) | Place::Home => {}
         }
         match mark {
             Some((carrier, _)) if table.column(carrier).is_none() => {

@@ -33,12 +33,14 @@ pub enum Extension {
     Evolution(Box<Evolution>),
     /// The tables that are rooms, and those that can be in them.
     Rooms(Rooms),
+    /// All the tables whose rows can own this one's, in ascending order, if there are several.
+    Owners(TableId, Vec<TableId>),
 }
 
 impl Extension {
     /// Whether clients are sent this declaration. The others stay on the servers.
     pub fn is_for_clients(&self) -> bool {
-        matches!(self, Self::Requests)
+        matches!(self, Self::Requests | Self::Owners(..))
     }
 }
 

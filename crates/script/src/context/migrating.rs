@@ -39,11 +39,13 @@ impl BoundRevisions {
         let bind = |migration: &Migration| {
             let (name, keeps) = (&table.name, declared.migrations.get(&(table.id, migration.name.clone())));
             let run = || engine.exports.get::<_, JsObject>(&*migration.name)?.get("run");
-            let mut after = Shape::new(&engine.cx, name, Some(&migration.key_name), &migration.after)?;
-            after.rooms = declared.schema.rooms_for(table.id).to_vec();
+            let shape = |fields| {
+                let shape = Shape::new(&engine.cx, name, Some(&migration.key_name), fields);
+                shape.map(|shape| shape.with_places_of(&declared.schema, table))
+            };
             Ok(BoundMigration {
-                before: Shape::new(&engine.cx, name, Some(&migration.key_name), &migration.before)?,
-                after,
+                before: shape(&migration.before)?,
+                after: shape(&migration.after)?,
                 run: keeps.is_some().then(run).transpose()?,
                 keeps: keeps
                     .into_iter()

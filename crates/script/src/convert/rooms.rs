@@ -1,27 +1,19 @@
 //! A place in a room, which a game sees as `{ in: key, table, x, y }`.
 //!
-//! A key names a row only within its table, so the place has the room's table too. That is the export itself, as `ctx.get`
-//! takes it. A game may leave it out where a column has rooms of only one table.
+//! A key names a row only within its table, so the place has the room's table too. A game may leave that out where a column
+//! has rooms of only one table.
 
 use super::{Converter, Shape};
 use crate::js::{Js, JsResult};
 use crate::raw::Owned;
-use zonedb_model::{Location, Point, RowId, TableId, Value};
+use zonedb_model::{Location, Point, RowId, Value};
 
 impl Converter {
     pub(super) fn in_room_to_js(&self, room: RowId, point: Point) -> JsResult<Owned> {
         let (names, (x, y)) = (&self.names, point.metres());
         let object =
             self.object_of_numbers(&[(names.x, x), (names.y, y), (names.room, room.key().0 as f64)])?;
-        if let Some((_, export)) = self.rooms.iter().find(|(id, _)| *id == room.table()) {
-            self.raw.set(&object, names.table, export.clone().into())?;
-        }
-        Ok(object)
-    }
-
-    /// The table that a value is, if that is one of rooms.
-    pub fn room_table(&self, value: &Js) -> Option<TableId> {
-        self.rooms.iter().find(|(_, export)| export == value).map(|(id, _)| *id)
+        self.set_table(&object, room.table()).map(|()| object)
     }
 
     /// Reads a place in a room for the table of this shape. `None` if the value has another form.
@@ -49,7 +41,7 @@ impl Converter {
                     "a `{title}` can be in rooms of several tables: say which, as in {{ in: key, table, x, y }}"
                 ));
             }
-            (false, _) => match self.room_table(&given) {
+            (false, _) => match self.table_among(&self.rooms, &given) {
                 Some(table) => table,
                 None => return self.fail("a place's `table` must be a room(...) that the game exports"),
             },

@@ -17,6 +17,7 @@ mod like_node;
 mod loading;
 mod no_state;
 mod ordered;
+mod owners;
 mod placeholders;
 mod requests;
 mod rooms;

@@ -230,7 +230,7 @@ impl<'a> Draft<'a> {
                 Err(format!("({x}, {y}) is outside the world, which is {width} by {height} metres"))
             }
             Place::In(room, point) => self.schema.check_in_room(self.table(table)?, room, point),
-            Place::With(owner) if self.table(owner.table())?.owner().is_some() => {
+            Place::With(owner) if !self.schema.owners(self.table(owner.table())?).is_empty() => {
                 Err(format!("{} cannot own rows, because it can be owned itself", self.name(owner)))
             }
             _ => Ok(()),
@@ -279,7 +279,11 @@ impl<'a> Draft<'a> {
         let is_elsewhere = self.state.route(id).is_some()
             || Bug::RespawnOnlyAtHome.is_planted() && !self.state.is_home_of(id);
         if is_elsewhere
-            && self.table(id.table())?.owner().is_some_and(|it| self.state.awaits_tombstones(id, it))
+            && self
+                .schema
+                .owners(self.table(id.table())?)
+                .iter()
+                .any(|it| self.state.awaits_tombstones(id, *it))
         {
             let reason = format!("{} exists already, or is still being deleted", self.name(id));
             return Err(self.meet(Obstacle::RowNotReady, reason));
@@ -685,7 +689,7 @@ impl Host for Draft<'_> {
             self.effects.emptied.insert(id);
         }
         let (schema, written) = (self.schema, self.effects.writes.len());
-        let tables = schema.tables.iter().filter(|table| table.owner() == Some(id.table()));
+        let tables = schema.tables.iter().filter(|table| schema.owners(table).contains(&id.table()));
         let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id, Paging::ALL)).collect();
         owned.into_iter().for_each(|owned| self.erase(owned.id));
         self.cascaded += self.effects.writes.len() - written;

@@ -276,3 +276,35 @@ fn the_zone_for_which_a_former_owners_rows_depart_gives_just_the_changes_of_the_
         play.assert_it_hears_from(&[pals_zone]);
     }
 }
+
+const CALLS_OF_A_RELIC: &str = "
+export const relic = table({ id: t.key(), at: t.owner(player, guild), ...marks });
+export const dedicate = call(player, {}, (ctx) => {
+  const [found] = ctx.ownedBy(relic, { owner: 1, table: player });
+  if (found) ctx.update(relic, found.id, { at: { owner: 1, table: guild } });
+  else ctx.insert(relic, { at: { owner: 1, table: player }, secret: 0 });
+});
+";
+
+#[test]
+fn a_row_passes_from_one_result_to_the_other_between_owners_of_two_tables_that_have_one_key() {
+    let owned_by = |table| {
+        let scope = Scope::OwnedBy(table, the_guild());
+        vec![Select { tables: vec!["relic"], scope, secret_below: None, order: None, count: 0 }]
+    };
+    let (queries, calls) =
+        (vec![owned_by("player"), owned_by("guild")], [CALLS_OF_A_GUILD, CALLS_OF_A_RELIC].concat());
+    let mut play = Play::empty(SmallRng::seed_from_u64(0), queries, &calls);
+    play.use_a_plain_gateway();
+    play.march(HOME, FIRST);
+    play.call(HOME, "befriend", "player", GUILD, [2, SECOND.0.into()].map(Value::Int));
+    play.world.settle();
+    play.connect();
+    for query in 0..2 {
+        play.clients[0].repertoire = query..query + 1;
+        play.subscribe();
+    }
+    (0..2).for_each(|_| play.call(SECOND, "dedicate", "player", GUILD, []));
+    // Its way leads through the home, which neither query reads, so the guild's result gets it on arrival.
+    play.assert_it_hears_from(&[SECOND, FIRST]);
+}

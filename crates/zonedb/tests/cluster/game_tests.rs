@@ -527,3 +527,45 @@ fn what_a_test_leaves_running_keeps_its_pace_and_its_failures() {
         assert!(has_passed == passes && passes != output.contains("the shop is closed"), "{check}: {output}");
     }
 }
+
+#[test]
+fn a_publish_gives_items_owners_of_another_table_and_they_keep_their_keys() {
+    let later =
+        GAME.replace("export const item", "export const guild = table({ id: t.key() });\nexport const item");
+    let bag = "export const bag = query({}, (q) => q.from(item).ownedBy(player, q.caller));";
+    let later = later.replace("t.owner(player)", "t.owner(player, guild)")
+        + bag
+        + "export const donate = call(player, {}, (ctx) => {
+             const [{ id }] = ctx.ownedBy(item, { owner: ctx.key, table: player });
+             ctx.update(item, id, { at: { owner: ctx.key, table: guild } });
+           });
+           export const quit = call(player, {}, (ctx) => ctx.delete(player, ctx.key));
+           export const disband = call(guild, {}, (ctx) => ctx.delete(guild, ctx.key));";
+    let tests = r#"test("owners", async (world) => {
+  const ada = await join(world, 1, 5);
+  world.load("item", [11, 12].map((id) => ({ id, at: { owner: 1 } })));
+  const bag = ada.subscribe("bag");
+  await world.until(() => bag.rows("item").size === 2);
+  world.publish("later.ts");
+  await world.until(() => bag.rows("item").get(12)?.at.table === "player");
+  world.load("guild", [{ id: 1 }]);
+  world.load("item", [{ id: 13, at: { owner: 1, table: "guild" } }]);
+  await assert.rejects(() => world.load("item", [{ at: { owner: 1 } }]), "`at` is not valid");
+  await ada.call("donate");
+  await world.until(() => bag.rows("item").size === 1);
+  await ada.call("quit");
+  await world.advance(100);
+  assert.equal(world.rows("item"), [11, 13].map((id) => ({ id, at: { owner: 1, table: "guild" } })));
+  await ada.call("disband");
+  await world.advance(100);
+  assert.equal(world.rows("item"), []);
+});"#;
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in
+        [("index.ts", [GAME, bag].concat()), ("later.ts", later), ("a.test.ts", [HEAD, tests].concat())]
+    {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    let (has_passed, output) = run_tests(folder.path(), &[]);
+    assert!(has_passed, "{output}");
+}

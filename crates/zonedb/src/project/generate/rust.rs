@@ -111,7 +111,13 @@ impl Module<'_> {
             .then_some(&key)
             .into_iter()
             .chain(table.columns.iter().filter(|it| is_shown(it)));
-        self.record(name, "Deserialize", self.fields(&mut scope(), shown, "pub ", false));
+        let kind = |field: &Field| match field.kind {
+            Type::Place { position, .. } if self.schema.has_several_owners(table) => {
+                if position { "typed::Place<typed::OwnedBy>" } else { "typed::OwnedBy" }.into()
+            }
+            _ => self.kind(&field.kind),
+        };
+        self.record(name, "Deserialize", Self::fields_with(&mut scope(), shown, "pub ", false, kind));
     }
 
     fn call(&mut self, call: &CallDef) {
@@ -221,7 +227,6 @@ pub enum {change} {{
         );
     }
 
-    /// A parameter that has a default gets an `Option` of its own, whose `None` leaves the argument out.
     fn fields<'f>(
         &self,
         taken: &mut Scope,
@@ -229,9 +234,19 @@ pub enum {change} {{
         visibility: &str,
         are_params: bool,
     ) -> String {
+        Self::fields_with(taken, fields, visibility, are_params, |field| self.kind(&field.kind))
+    }
+
+    /// A parameter that has a default gets an `Option` of its own, whose `None` leaves the argument out.
+    fn fields_with<'f>(
+        taken: &mut Scope,
+        fields: impl IntoIterator<Item = &'f Field>,
+        visibility: &str,
+        are_params: bool,
+        kind_of: impl Fn(&Field) -> String,
+    ) -> String {
         let declare = |field: &Field| {
-            let (name, mut kind, mut options) =
-                (taken.claim(snake(&field.name)), self.kind(&field.kind), Vec::new());
+            let (name, mut kind, mut options) = (taken.claim(snake(&field.name)), kind_of(field), Vec::new());
             let is_omissible = are_params && field.default.is_some();
             if name != field.name {
                 options.push(format!("rename = {:?}", field.name));

@@ -19,7 +19,7 @@ pub fn bindings(schema: &Schema) -> String {
         .iter()
         .map(|(of, name)| format!("export type {name} = {};\n\n", spelt_out(names, of, Use::Read)))
         .collect();
-    let table = |table: &Table| format!("  {}: {};\n", name(&table.name), row(names, table));
+    let table = |table: &Table| format!("  {}: {};\n", name(&table.name), row(names, schema, table));
     let tables: String = schema.tables.iter().filter(|it| !it.is_event()).map(table).collect();
     let mut events: String = schema.tables.iter().filter(|it| it.is_event()).map(table).collect();
     if !events.is_empty() {
@@ -76,14 +76,18 @@ fn shown(table: &Table, columns: ColumnSet) -> String {
     format!("        {}: {row};\n", name(&table.name))
 }
 
-fn row(names: &Compounds, table: &Table) -> String {
+fn row(names: &Compounds, schema: &Schema, table: &Table) -> String {
+    let column = |column: &Field| match column.kind {
+        Type::Place { position, .. } if schema.has_several_owners(table) => {
+            let owners = schema.owners(table).iter().filter_map(|owner| schema.table(*owner));
+            let owners = Vec::from_iter(owners.map(|owner| format!("{:?}", owner.name))).join(" | ");
+            let point = if position { "zonedb.Point | " } else { "" };
+            format!("{}: {point}zonedb.OwnedBy<{owners}>", name(&column.name))
+        }
+        _ => member(names, column, Use::Read),
+    };
     let key = format!("{}: zonedb.Key", name(&table.key_name));
-    object(
-        (!table.is_event())
-            .then_some(key)
-            .into_iter()
-            .chain(table.columns.iter().map(|column| member(names, column, Use::Read))),
-    )
+    object((!table.is_event()).then_some(key).into_iter().chain(table.columns.iter().map(column)))
 }
 
 fn arguments(names: &Compounds, params: &[Field]) -> String {

@@ -21,6 +21,11 @@ impl Game {
         async move { answer?.await }
     }
 
+    pub fn stow(&self) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let answer = typed::arguments(()).map(|args| self.0.call("stow", args));
+        async move { answer?.await }
+    }
+
     /// Returns once the result is whole.
     pub async fn everyone(&self, args: EveryoneArgs) -> Result<EveryoneQuery, Error> {
         self.0.subscribe("everyone", typed::arguments(args)?).await.map(EveryoneQuery)
@@ -71,6 +76,23 @@ impl Game {
             _ => typed::check_tables(change.row(), &["ware"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("shop", typed::arguments(())?, listen).await.map(ShopQuery)
+    }
+
+    /// Returns once the result is whole.
+    pub async fn stowed(&self) -> Result<StowedQuery, Error> {
+        self.0.subscribe("stowed", typed::arguments(())?).await.map(StowedQuery)
+    }
+
+    /// The same, and `on_change` is told of each row of the snapshot, and of every change and event after it.
+    pub async fn stowed_with(
+        &self,
+        mut on_change: impl FnMut(Result<StowedChange, typed::Outdated>) + Send + 'static,
+    ) -> Result<StowedQuery, Error> {
+        let listen = move |change: &zonedb_client::Change| match change.row().table() {
+            "pack" => on_change(typed::RowChange::of(change).map(StowedChange::Pack)),
+            _ => typed::check_tables(change.row(), &["pack"]).unwrap_or_else(|why| on_change(Err(why))),
+        };
+        self.0.subscribe_with("stowed", typed::arguments(())?, listen).await.map(StowedQuery)
     }
 }
 
@@ -169,6 +191,19 @@ pub struct WareRow {
     pub contents: Vec<Option_>,
 }
 
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct StallRow {
+    pub id: typed::Key,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct PackRow {
+    pub id: typed::Key,
+    pub at: typed::Place<typed::OwnedBy>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(crate = "typed::serde")]
 pub struct MoveArgs {
@@ -247,4 +282,18 @@ impl ShopQuery {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ShopChange {
     Ware(typed::RowChange<WareRow>),
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct StowedQuery(pub Subscription);
+
+impl StowedQuery {
+    pub fn pack(&self) -> typed::Table<'_, PackRow> {
+        typed::Table::new(&self.0, "pack")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum StowedChange {
+    Pack(typed::RowChange<PackRow>),
 }

@@ -43,3 +43,8 @@ export const mine = query({}, (q) => q.from(thing).ownedBy(walker, q.caller).ord
 
 export const ware = shared({ id: t.key(), contents: t.list(Option) });
 export const shop = query({}, (q) => q.from(ware).all());
+
+export const stall = table({ id: t.key() });
+export const pack = table({ id: t.key(), at: t.positionOrOwner(walker, stall) });
+export const stow = call(walker, {}, (ctx) => ctx.insert(pack, { at: { owner: 1, table: stall } }));
+export const stowed = query({}, (q) => q.from(pack).ownedBy(stall, 1));

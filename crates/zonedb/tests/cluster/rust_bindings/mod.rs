@@ -3,9 +3,10 @@
 #[rustfmt::skip]
 mod bindings;
 
-use crate::harness::{Cluster, eventually, patiently, zonedb};
+use crate::backup::{stderr_of_failure, stdout};
+use crate::harness::{Cluster, Shape, eventually, patiently, zonedb};
 use bindings::*;
-use zonedb_client::typed::{Bytes, Key, Owned, Place, Point, RowChange};
+use zonedb_client::typed::{Bytes, Key, Owned, OwnedBy, Place, Point, RowChange};
 use zonedb_client::{Error, json};
 use zonedb_model::Value;
 
@@ -120,6 +121,30 @@ async fn every_type_is_sent_and_read_and_old_bindings_outlast_a_publish() {
     .await;
     let error = eventually("the hidden column to be missed", async || mine.thing().rows().err()).await;
     assert!(error.to_string().contains("generate them again"), "{error}");
+}
+
+#[tokio::test]
+async fn an_owner_has_its_table_where_there_are_several_also_after_an_export_and_a_load() {
+    let (cluster, game) = start().await;
+    let made = eventually("a pack", async || game.stow().await.ok()).await;
+    let at = Place::With(OwnedBy { owner: Key(1), table: "stall".into() });
+    let wanted = vec![PackRow { id: Key(made.value.as_int().unwrap() as u64), at }];
+    assert_eq!(game.stowed().await.unwrap().pack().rows().as_ref(), Ok(&wanted));
+
+    stdout(cluster.cli(&["export", "out"]).await);
+    let file = cluster.folder().join("out/pack.jsonl");
+    let other =
+        Cluster::start_out_of_turn(Shape { game: Some(cluster.game().clone()), ..Shape::default() }).await;
+    let wrong = json!({ "table": "pack", "row": { "at": { "table": "thing", "key": 1 } } });
+    std::fs::write(other.folder().join("wrong.jsonl"), wrong.to_string()).unwrap();
+    let refusal = stderr_of_failure(other.cli(&["load", "wrong.jsonl"]).await);
+    assert!(refusal.contains("a `pack` is never owned by a `thing`"), "{refusal}");
+    stdout(other.cli(&["load", file.to_str().unwrap()]).await);
+    let stowed = Game(other.client(Key(1)).await).stowed().await.unwrap();
+    eventually("the pack to reach its stall", async || {
+        (stowed.pack().rows().unwrap() == wanted).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
