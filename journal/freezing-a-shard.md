@@ -35,4 +35,4 @@ The target is 20 ms for the slowest call. Zones with no checkpoint had calls of 
 
 ## Not covered
 
-These still take a time on the loop that grows with a zone's rows: a feed's snapshot, the doubling of the table, the first use of an index, and the scans that prune records of calls.
+Until [large zones](large-zones.md) were walked in slices, these took a time on the loop that grows with a zone's rows: a feed's snapshot, the doubling of the table, the first use of an index, and the scans that prune records of calls.
