@@ -21,6 +21,21 @@ A client without an opening is shown to a gateway at once. That costs one check 
 A waiting client is told something once a second, and not every 450 ms like a player, since each write costs what a frame does.
 A token's age is measured in logical timestamps, against the latest that the gateway has mirrored, because those need not follow the wall clock.
 
+## Measurements
+
+These are single runs of `too_many_logins` at `--scale 0.25`, with a quarter of a core for each gateway and edge, on a host whose load was 60 to 100 on 32 cores.
+
+| Build | Players' view p99 before, during and after the surge, ms | Their calls that failed |
+|---|---|---|
+| No queue | 137, 1,260 and 258 | 0.87% |
+| No queue, again | 266, 1,833 and 385 | 5.7% |
+| The first draft of the queue | 166, 193 and 128 | 0 |
+
+The draft let in about 965 of 4,500 newcomers, and its slowest resume took 387 ms. It missed the target of 150 ms, but so did its calm phase.
+On separate machines, 120,000 bots logged in within about 19 s, and none was queued.
+
+The draft also slowed the logins of an idle world from 14 to 20 s, since snapshots alone made it full. So a thread now limits logins only while its players make calls.
+
 ## What is left
 
 - A place does not survive a reconnect, and a JWT that expires in the queue costs it too. A sealed ticket in the `Hello` would mend both.

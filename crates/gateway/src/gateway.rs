@@ -687,6 +687,8 @@ impl Gateway {
         let mut crowds = BTreeMap::new();
         self.clients.zones().for_each(|zone| *crowds.entry(zone).or_default() += 1);
         let crowd = |(zone, clients)| Crowd { zone, clients, work: self.cx.scheduler.work_of(now, zone) };
+        let crowds = Vec::from_iter(crowds.into_iter().map(crowd));
+        self.cx.scheduler.find_crowds(&crowds, &self.cx.config);
         let lists_edges = self.cx.config.id.thread_index() == 0;
         let report = GatewayReport {
             id: self.cx.config.id,
@@ -699,7 +701,7 @@ impl Gateway {
             logins_waiting: self.door.waiting(),
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             pace: Pace { busy, work, edges_wait: self.cx.edges.wait, node_round_trip }.into(),
-            crowds: crowds.into_iter().map(crowd).collect(),
+            crowds,
             heaviest,
         };
         self.cx.effects.send(node, Message::GatewayReport(report));

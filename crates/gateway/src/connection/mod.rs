@@ -100,7 +100,13 @@ impl Connection {
     }
 
     pub fn new(cx: &mut Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
-        let standing = cx.scheduler.join(cx.now, ids.1, admitted.caller, admitted.is_guest);
+        let standing = cx.scheduler.join(
+            cx.now,
+            ids.1,
+            admitted.caller,
+            admitted.is_guest,
+            hello.token.as_ref().map(|token| &token.frontier),
+        );
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {

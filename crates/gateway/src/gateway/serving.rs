@@ -12,6 +12,8 @@ use zonedb_views::work::Step;
 
 /// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
 const LANE_WORK_MAX: Duration = Duration::from_millis(8);
+/// A crowd's lane is interrupted sooner, since its bystanders' lanes wait for it.
+const CROWDS_LANE_WORK_MAX: Duration = Duration::from_millis(2);
 /// Each client is tended once in this many upkeeps. In long rounds, its answers then save its edge a heartbeat.
 const TENDED_PARTS: usize = 7;
 
@@ -65,9 +67,8 @@ impl Gateway {
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
     }
 
-    fn has_long_rounds(&self) -> bool {
-        self.cx.scheduler.round(self.cx.now)
-            > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
+    fn is_long(&self, round: Duration) -> bool {
+        round > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
     }
 
     /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers, and
@@ -79,7 +80,7 @@ impl Gateway {
         // The parts go by the clock, since a late gateway's upkeeps are late too.
         let due = (self.cx.now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
         let parts = (std::mem::replace(&mut self.tended_parts, due)..due).take(TENDED_PARTS);
-        if !self.has_long_rounds() {
+        if !self.is_long(self.cx.scheduler.round(self.cx.now)) {
             return;
         }
         self.cx.edges.note_full(self.cx.now);
@@ -96,7 +97,7 @@ impl Gateway {
         self.services.as_mut().expect("it has a map").workbench.tidy(self.cx.now);
         let mut clients = std::mem::take(&mut self.lane);
         clients.extend(self.cx.scheduler.clients_in(line, lane));
-        if self.has_long_rounds() {
+        if self.is_long(self.cx.scheduler.round_of(self.cx.now, line)) {
             // A stream is furthest behind just before its frame, and a group's visits come after that.
             for &client in &clients {
                 if self.clients.parked(client).is_some() {
@@ -105,7 +106,8 @@ impl Gateway {
             }
         }
         let occasion = Occasion::Sweep { calls_often: line.is_fast_sweep() };
-        let (served, spent) = self.serve_in_order(&clients, occasion, LANE_WORK_MAX);
+        let work_max = if line.is_crowds() { CROWDS_LANE_WORK_MAX } else { LANE_WORK_MAX };
+        let (served, spent) = self.serve_in_order(&clients, occasion, work_max);
         if served < clients.len() {
             self.cx.scheduler.put_back(self.cx.now, line, lane.places.start + served);
         }

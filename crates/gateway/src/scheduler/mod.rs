@@ -1,16 +1,17 @@
 //! Decides what a gateway's thread works on next, and which calls it takes.
 //!
-//! Work waits in *lines*. Signed-in players have four, and so have guests:
+//! Work waits in *lines*. Signed-in players have four, and so have guests, and so has each [crowd](crowds) of either:
 //!
 //! - Two sweeps give each connection a short turn once a tick. Players who call often are in the faster one.
 //! - A queue has the work that does not fit in such a turn or should not wait for one, such as a snapshot.
 //! - A second queue has all the work of *heavy* identities, which have lately taken far more than their share.
 //!
-//! The lines that have work share the thread by fair queuing, first between the two classes and then within each. A sweep
-//! that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
+//! The lines that have work share the thread by fair queuing, between players and guests, then between crowds, and then
+//! within each. A sweep that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
 //! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
+mod crowds;
 mod state;
 mod sweep;
 
@@ -18,15 +19,17 @@ use crate::Config;
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use crate::tick::Tick;
+use crowds::Classes;
 pub use state::{Blocker, State};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 use sweep::Sweep;
 pub use sweep::{Lane, place_in_sweep};
+use zonedb_format::map::Crowd;
 use zonedb_model::planted::Bug;
 use zonedb_model::usage::{Consumer, Cost, Ledger, Meter, WINDOW};
-use zonedb_model::{Key, Moment, ShardId, rare};
+use zonedb_model::{Frontier, Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
@@ -63,6 +66,8 @@ const TURN_COUNTED_MAX: Duration = Duration::from_secs(1);
 pub struct Standing {
     pub identity: Key,
     pub is_guest: bool,
+    /// Whose lines it is in.
+    class: u8,
     /// The zone that is charged beside the identity.
     pub zone: Option<ShardId>,
     unbilled: Cost,
@@ -130,6 +135,7 @@ impl Promptness {
 #[derive(Clone, Copy)]
 pub struct Line {
     is_guest: bool,
+    class: usize,
     kind: LineKind,
     /// How many times the present task's work counts against the line.
     weight: u32,
@@ -144,6 +150,11 @@ enum LineKind {
 }
 
 impl Line {
+    /// Whether it is one of a crowd's.
+    pub fn is_crowds(self) -> bool {
+        self.class > 0
+    }
+
     /// Whether it is the sweep of the players who call often.
     pub fn is_fast_sweep(self) -> bool {
         self.kind == LineKind::FastSweep
@@ -158,9 +169,12 @@ pub enum Task {
     Slice(ClientId),
 }
 
-/// The lines of the signed-in players, or of the guests. Anyone can make any number of guests, so they count as one.
+/// The lines of one crowd, or of those who are in none.
 #[derive(Default)]
 struct Class {
+    zone: Option<ShardId>,
+    /// How far its work is ahead of the class that was served last.
+    ahead: Duration,
     sweeps: [Sweep; 2],
     /// Each has the earliest deadline first.
     queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 2],
@@ -168,6 +182,10 @@ struct Class {
 }
 
 impl Class {
+    fn len(&self) -> usize {
+        self.sweeps.iter().map(Sweep::len).sum()
+    }
+
     /// How long the first in the ordinary queue has waited, beyond its handicap.
     fn queue_wait(&self, now: Moment) -> Duration {
         self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
@@ -203,8 +221,8 @@ impl<const N: usize> Shares<N> {
 
 /// The lines of one thread, and the accounts that order them.
 pub struct Scheduler {
-    /// Indexed by whether it is the guests.
-    classes: [Class; 2],
+    /// Indexed by whether it is the guests. Anyone can make any number of guests, so they count as one.
+    classes: [Classes; 2],
     shares: Shares<2>,
     /// An identity's account outlives its connections.
     identities: Ledger<Key>,
@@ -269,39 +287,63 @@ impl Scheduler {
 
     /// How long a round of the slowest sweep now takes.
     pub fn round(&self, now: Moment) -> Duration {
-        self.classes
-            .iter()
+        self.all_classes()
             .flat_map(|class| &class.sweeps)
             .map(|it| it.round(now))
             .fold(self.tick.length(), Duration::max)
     }
 
-    /// How long ordinary work that does not fit in a sweep, such as a snapshot, now waits.
-    pub fn queue_wait(&self, now: Moment) -> Duration {
-        self.classes.iter().map(|class| class.queue_wait(now)).max().unwrap_or_default()
+    /// How long a round of one line's sweep now takes.
+    pub fn round_of(&self, now: Moment, line: Line) -> Duration {
+        self.classes[usize::from(line.is_guest)].0[line.class].sweeps[line.kind as usize].round(now)
     }
 
-    /// Gives a new connection its place in a sweep.
-    pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
-        self.classes[usize::from(is_guest)].sweeps[0].push(client);
+    /// How long ordinary work that does not fit in a sweep, such as a snapshot, now waits.
+    pub fn queue_wait(&self, now: Moment) -> Duration {
+        self.all_classes().map(|class| class.queue_wait(now)).max().unwrap_or_default()
+    }
+
+    /// Gives a new connection its place in a sweep. One that `resumes` in a crowd's zone has that crowd's backlog.
+    pub fn join(
+        &mut self,
+        now: Moment,
+        client: ClientId,
+        identity: Key,
+        is_guest: bool,
+        resumes: Option<&Frontier>,
+    ) -> Standing {
+        let classes = &mut self.classes[usize::from(is_guest)];
+        let class = resumes.and_then(|it| it.shards().map(|zone| classes.of(zone)).max()).unwrap_or(0);
+        classes.0[class].sweeps[0].push(client);
         let promptness = Promptness { served_at: now, earned: 1.0, calls_ahead: 0.0 };
-        Standing { identity, is_guest, promptness, surveyed_at: now, ..Standing::default() }
+        Standing {
+            identity,
+            is_guest,
+            class: class as u8,
+            promptness,
+            surveyed_at: now,
+            ..Standing::default()
+        }
     }
 
     /// When some line next has work. `news` changes whenever a sweep may find something to send.
     pub fn due(&self, news: u64) -> Option<Moment> {
-        self.classes.iter().flat_map(|class| class.due(news)).flatten().min()
+        self.all_classes().flat_map(|class| class.due(news)).flatten().min()
     }
 
     /// Takes the next task that is due. Call `finish` once it is done.
     pub fn next(&mut self, now: Moment, news: u64, config: &Config) -> Option<(Line, Task)> {
-        let has_work =
-            self.classes.each_ref().map(|it| it.due(news).map(|due| due.is_some_and(|due| due <= now)));
-        let index = self.shares.pick(|class| has_work[class].contains(&true))?;
-        let is_late = self.classes[index].queue_wait(now) > self.round(now) + LATE_AFTER;
-        let class = &mut self.classes[index];
+        let next = self.classes.each_ref().map(|Classes(classes)| {
+            let has_work = classes.iter().map(|it| it.due(news).map(|due| due.is_some_and(|due| due <= now)));
+            let waiting = has_work.enumerate().filter(|(_, has_work)| has_work.contains(&true));
+            waiting.min_by_key(|(class, _)| classes[*class].ahead)
+        });
+        let side = self.shares.pick(|side| next[side].is_some())?;
+        let (index, has_work) = next[side]?;
+        let is_late = self.classes[side].0[index].queue_wait(now) > self.round(now) + LATE_AFTER;
+        let class = &mut self.classes[side].0[index];
         let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
-        let kind = kinds[class.shares.pick(|line| has_work[index][line])?];
+        let kind = kinds[class.shares.pick(|line| has_work[line])?];
         let fast_tick = self.tick.length().min(sweep::FAST_TICK).max(config.shortest_tick);
         let weight = match kind {
             LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
@@ -316,7 +358,7 @@ impl Scheduler {
             LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
             LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
         };
-        Some((Line { is_guest: index == 1, kind, weight }, task))
+        Some((Line { is_guest: side == 1, class: index, kind, weight }, task))
     }
 
     /// Counts a task's work against its line. Returns whether that was a heavy identity's.
@@ -327,27 +369,48 @@ impl Scheduler {
         }
         let work = work * line.weight;
         self.shares.charge(usize::from(line.is_guest), work);
-        self.classes[usize::from(line.is_guest)].shares.charge(line.kind as usize, work);
+        let classes = &mut self.classes[usize::from(line.is_guest)];
+        classes.charge(line, work);
+        classes.0[line.class].shares.charge(line.kind as usize, work);
         is_heavy
     }
 
     /// Who has the places of a lane.
     pub fn clients_in(&self, line: Line, lane: &Lane) -> impl Iterator<Item = ClientId> {
-        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].clients_in(lane)
+        self.classes[usize::from(line.is_guest)].0[line.class].sweeps[line.kind as usize].clients_in(lane)
     }
 
     /// Leaves the rest of a lane, from `place` on, for a later task.
     pub fn put_back(&mut self, now: Moment, line: Line, place: usize) {
-        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].put_back(now, place);
+        self.classes[usize::from(line.is_guest)].0[line.class].sweeps[line.kind as usize]
+            .put_back(now, place);
     }
 
     /// Takes what a lane's survey has found of one connection: its `place_in_sweep`, or that it has closed.
     pub fn survey(&mut self, now: Moment, line: Line, place: usize, found: Option<(u64, &mut Standing)>) {
-        let [slow, fast] = &mut self.classes[usize::from(line.is_guest)].sweeps;
-        let is_fast = line.is_fast_sweep();
-        let (own, other) = if is_fast { (fast, slow) } else { (slow, fast) };
-        let found = found.map(|(rank, standing)| (rank, standing.take_call_rate(now)));
-        own.survey(place, found, is_fast, other);
+        let (classes, own) =
+            (&mut self.classes[usize::from(line.is_guest)], (line.class, line.is_fast_sweep()));
+        let found = found.map(|(rank, standing)| {
+            let is_fast = standing.take_call_rate(now).map_or(own.1, |rate| sweep::is_fast(rate, own.1));
+            // A stream that has been reset is in no zone until its snapshot.
+            standing.class = standing.zone.map_or(standing.class, |zone| classes.of(zone) as u8);
+            (rank, (usize::from(standing.class), is_fast))
+        });
+        let rank = found.filter(|(_, sweep)| *sweep == own).map(|(rank, _)| rank);
+        let client = classes.0[own.0].sweeps[usize::from(own.1)].survey(place, rank);
+        if let Some((_, (class, is_fast))) = found.filter(|_| rank.is_none()) {
+            classes.0[class].sweeps[usize::from(is_fast)].push(client);
+        }
+    }
+
+    /// Takes the clients and the work of each zone, about once a second.
+    pub fn find_crowds(&mut self, zones: &[Crowd], config: &Config) {
+        let crowds = crowds::find(zones, |zone| self.classes[0].of(zone) > 0, config);
+        self.classes.iter_mut().for_each(|classes| classes.assign(&crowds));
+    }
+
+    fn all_classes(&self) -> impl Iterator<Item = &Class> {
+        self.classes.iter().flat_map(|classes| &classes.0)
     }
 
     /// Queues a connection, unless it is queued. The one that has waited longest goes first, but each has a handicap that
@@ -358,7 +421,8 @@ impl Scheduler {
             standing.is_heavy = usage > 1.0;
             let since = if standing.is_heavy { now } else { standing.promptness.served_at };
             let handicap = HANDICAP_A_DOUBLING * ((usage * 16.0) as u32).max(1).ilog2();
-            let queues = &mut self.classes[usize::from(standing.is_guest)].queues;
+            let queues =
+                &mut self.classes[usize::from(standing.is_guest)].0[usize::from(standing.class)].queues;
             queues[usize::from(standing.is_heavy)].push(Reverse((since + handicap, client)));
         }
     }

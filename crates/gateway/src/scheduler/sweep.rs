@@ -51,6 +51,10 @@ impl Sweep {
         self.order.push((NOWHERE, client));
     }
 
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn clients_in(&self, lane: &Lane) -> impl Iterator<Item = ClientId> + use<'_> {
         self.order[lane.places.clone()].iter().map(|(_, client)| *client)
     }
@@ -109,24 +113,16 @@ impl Sweep {
         }
     }
 
-    /// Takes a connection's `place_in_sweep` and its calls a second, unless it has closed.
-    pub fn survey(
-        &mut self,
-        place: usize,
-        found: Option<(u64, Option<f64>)>,
-        is_fast: bool,
-        other: &mut Self,
-    ) {
-        let least = if is_fast { FAST_CALLS_A_SECOND.start } else { FAST_CALLS_A_SECOND.end };
-        self.order[place].0 = match found {
-            Some((rank, rate)) if rate.is_none_or(|rate| (rate >= least) == is_fast) => rank,
-            Some(_) => {
-                other.push(self.order[place].1);
-                GONE
-            }
-            None => GONE,
-        };
+    /// Takes a connection's `place_in_sweep`, or `None` if it leaves this sweep. Returns who it is.
+    pub fn survey(&mut self, place: usize, rank: Option<u64>) -> ClientId {
+        self.order[place].0 = rank.unwrap_or(GONE);
+        self.order[place].1
     }
+}
+
+/// Whether a player who makes so many calls a second belongs in the fast sweep.
+pub fn is_fast(calls_a_second: f64, was_fast: bool) -> bool {
+    calls_a_second >= if was_fast { FAST_CALLS_A_SECOND.start } else { FAST_CALLS_A_SECOND.end }
 }
 
 /// Sorts by the shards that a stream reads, and then along a Hilbert curve through squares of 4 m. Those that are not parked

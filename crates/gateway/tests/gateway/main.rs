@@ -1,5 +1,6 @@
 //! Stories of one gateway and a node that the test plays. The simulator has the rest.
 
+mod bystanders;
 mod crowds;
 mod cuts;
 mod door;

@@ -1,0 +1,214 @@
+//! A dense crowd in one zone, and a few scattered players in each of the others. The clock advances by the work that the
+//! gateway counts, so the tests do not depend on the machine.
+
+use crate::isolation::row;
+use crate::rig::Rig;
+use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_format::request::{Answer, Ask, Outcome, Reply, RowsSent};
+use zonedb_gateway::{ConnectionId, Effect};
+use zonedb_model::*;
+use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_script::Sources;
+
+const GAME: &str = r#"
+import { call, query, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position() });
+export const step = call(player, {}, () => {});
+export const others = query({}, (q) => q.from(player).within(40).of(player, q.caller));
+"#;
+const ZONES: u64 = 11;
+/// The first so many players are the crowd, which is in the first zone.
+const CROWD: u64 = 300;
+const PLAYERS: u64 = CROWD + 400;
+/// The machine takes this many times as long as the gateway counts.
+const SLOWNESS: u32 = 30;
+const CALM_STEP: Duration = Duration::from_secs(1);
+
+struct Player {
+    row: Row,
+    zone: usize,
+    connection: ConnectionId,
+    next_step: Moment,
+    calls: u64,
+    /// The position and the time of each of its steps that its frames have not passed.
+    unseen: Vec<(Position, Moment)>,
+    frontier: Frontier,
+    seal: Vec<u8>,
+}
+
+#[derive(Debug, Default)]
+struct Tally {
+    commits: u64,
+    refusals: u64,
+    /// The longest time from a step to its own player's frame.
+    delay: Duration,
+}
+
+struct World {
+    rig: Rig,
+    players: Vec<Player>,
+    /// Each zone's feed and its last transaction.
+    zones: Vec<(Option<FeedId>, Position, Stamp)>,
+    /// Those of the bystanders and of the crowd.
+    tallies: [Tally; 2],
+}
+
+fn subscription() -> Subscription {
+    Subscription { id: SubscriptionId(1), query: "others".into(), args: Cells::default() }
+}
+
+impl World {
+    fn new() -> Self {
+        let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+        let table = schema.table_named("player").unwrap().id;
+        let rig = Rig::among(vec![None; ZONES as usize], schema, |_| {});
+        let player = |key: u64| {
+            let (zone, side) = if key < CROWD { (0, 40_001) } else { (1 + key % (ZONES - 1), 300_001) };
+            let at = Point {
+                x: (zone * 512_000 + 100_000 + key * key * 7919 % side) as i32,
+                y: (100_000 + key * 104_729 % side) as i32,
+            };
+            let (row, next_step) =
+                (row(RowId::new(table, Key(key)), Value::Point(at)), Moment(key * 7919 % 1_000_000));
+            let (calls, unseen, frontier, seal) = Default::default();
+            Player {
+                row,
+                zone: zone as usize,
+                connection: ConnectionId(key),
+                next_step,
+                calls,
+                unseen,
+                frontier,
+                seal,
+            }
+        };
+        let (players, zones) = ((0..PLAYERS).map(player).collect(), vec![Default::default(); ZONES as usize]);
+        let mut world = Self { rig, players, zones, tallies: Default::default() };
+        for key in 0..PLAYERS {
+            let client = world.rig.connect(key, None);
+            world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Subscribe(subscription()));
+        }
+        world.play(6, CALM_STEP);
+        world
+    }
+
+    /// A player resumes, as it does when another gateway hands it over.
+    fn resume(&mut self, key: u64) {
+        let player = &mut self.players[key as usize];
+        self.rig.gateway.on_disconnect(self.rig.now, player.connection);
+        let (frontier, seal) = (player.frontier.clone(), player.seal.clone().into());
+        self.rig.token = Some(Token { subscriptions: vec![subscription()], frontier, seal });
+        self.rig.connect_as(player.connection, key, key, Some(1));
+    }
+
+    /// Returns the tallies of these seconds.
+    fn play(&mut self, seconds: u64, crowds_step: Duration) -> [Tally; 2] {
+        let end = self.rig.now + Duration::from_secs(seconds);
+        while self.rig.now < end {
+            let (now, before) = (self.rig.now, self.rig.gateway.metrics().work_nanos);
+            self.rig.pong();
+            for player in self.players.iter_mut().filter(|player| player.next_step <= now) {
+                player.next_step = player.next_step + if player.zone == 0 { crowds_step } else { CALM_STEP };
+                player.calls += 1;
+                let (number, name, args) = (player.calls, "step".into(), Cells::default());
+                let call = Call { number, name, args, settled_below: number, born: Timestamp(now.0) };
+                self.rig.gateway.on_client(now, player.connection, ClientMessage::Call(call));
+            }
+            let due = self.rig.gateway.poll(now);
+            Vec::from_iter(self.rig.gateway.effects()).into_iter().for_each(|effect| self.carry_out(effect));
+            let work = Duration::from_nanos(self.rig.gateway.metrics().work_nanos - before) * SLOWNESS;
+            self.rig.gateway.on_worked(work);
+            self.rig.now =
+                (now + work.max(Duration::from_micros(1))).max(due.min(now + Duration::from_millis(1)));
+        }
+        std::mem::take(&mut self.tallies)
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send(_, Message::Request(request)) => {
+                let zone = match &request.ask {
+                    Ask::Call(call) => self.commit_step(call.row.key()),
+                    Ask::Locate(row) => self.players[row.key().0 as usize].zone,
+                    _ => request.shard.0.into(),
+                };
+                let (shard, position) = (ShardId(zone as u16), self.zones[zone].1);
+                let result =
+                    Ok(Answer::Done { shard, position, outcome: Outcome::Committed(Value::Bool(true)) });
+                let sent = RowsSent::Nothing(Frontier::default());
+                self.rig.hear(Message::Reply(Reply { ticket: request.ticket, result, sent }));
+            }
+            Effect::Send(_, Message::FeedRequest(FeedRequest::Open { feed, .. })) => {
+                let zone = usize::from(feed.shard.0);
+                let (_, position, stamp) = self.zones[zone];
+                let rows =
+                    self.players.iter().filter(|it| it.zone == zone).map(|it| it.row.clone()).collect();
+                for (index, part) in (0..)
+                    .zip([Part::Rows(rows), Part::End(Outline { position, stamp, ..Outline::default() })])
+                {
+                    self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
+                }
+                self.zones[zone].0 = Some(feed);
+            }
+            Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
+                let sent = feeds.into_iter().map(|feed| (feed, None)).collect();
+                self.rig.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
+            }
+            Effect::Tell(id, message) => {
+                let player = &mut self.players[id.slot()];
+                let tally = &mut self.tallies[usize::from(player.zone == 0)];
+                if let ServerMessage::Frame(frame) = &message {
+                    frame.update_seal(&mut player.seal);
+                    player.frontier.clone_from(&frame.frontier);
+                    let seen = frame.frontier.get(ShardId(player.zone as u16)).unwrap_or_default();
+                    for (_, made) in player.unseen.extract_if(.., |(position, _)| *position <= seen) {
+                        tally.delay = tally.delay.max(self.rig.now - made);
+                    }
+                } else if let ServerMessage::Answer { answer, .. } = message {
+                    *if answer.position().is_some() { &mut tally.commits } else { &mut tally.refusals } += 1;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A player goes to and fro between two points. Returns its zone.
+    fn commit_step(&mut self, key: Key) -> usize {
+        let Player { row: Row { id, cells }, zone, unseen, .. } = &mut self.players[key.0 as usize];
+        let Place::At(from) = cells.place() else { unreachable!() };
+        let new = Cells::numbered([Value::Point(Point { x: from.x ^ 2048, ..from })]);
+        let change = Change::Update { id: *id, old: std::mem::replace(cells, new.clone()), new };
+        let (feed, position, stamp) = &mut self.zones[*zone];
+        (*position, *stamp) = (position.next(), Stamp(self.rig.now.0.max(stamp.0 + 1)));
+        unseen.push((*position, self.rig.now));
+        let txns =
+            codec::encode(&Txn { stamp: *stamp, changes: [change].into_iter().collect(), ..Txn::default() })
+                .into();
+        let batch = Batch { first: *position, count: 1, stamp: *stamp, txns, ..Batch::default() };
+        if let Some(feed) = *feed {
+            self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
+        }
+        *zone
+    }
+}
+
+#[test]
+fn a_crowd_that_is_too_dense_slows_itself_and_not_its_bystanders() {
+    let (mut world, step) = (World::new(), Duration::from_millis(70));
+    let surge = world.play(8, step);
+    (0..100).for_each(|key| world.resume(key));
+    for [bystanders, crowd] in [surge, world.play(4, step)] {
+        assert!(crowd.refusals > 0 && crowd.commits > CROWD * 4, "{crowd:?}");
+        assert!(bystanders.refusals == 0 && bystanders.delay < Duration::from_millis(150), "{bystanders:?}");
+    }
+    world.play(8, CALM_STEP);
+    for tally in world.play(3, CALM_STEP) {
+        assert!(
+            tally.commits > 0 && tally.refusals == 0 && tally.delay < Duration::from_millis(200),
+            "{tally:?}"
+        );
+    }
+}

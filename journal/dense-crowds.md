@@ -1,0 +1,50 @@
+# Dense crowds and their bystanders
+
+## Where the bystanders suffered
+
+A crowd's work grows with the square of its size, and none of its players is heavy. In a small `too_dense_a_crowd`, the players of other zones lost their time at the gateway, between a change and its frame.
+They shared one sweep with the crowd, so its round was theirs, and so were its refusals. The nodes ran 99% of requests within 12 ms, and the edges were not late.
+
+## The decision
+
+A zone with an eighth of a thread's work or clients gets [lines of its own](../crates/gateway/src/scheduler/crowds.rs). Lines share the thread by their numbers of clients, and those in no crowd get at least half.
+A late client's calls were already limited by its own frames, so the refusals follow without another rule.
+
+Nodes are unchanged, since they already share their backlog by zone. No run overloaded a node with a crowd.
+
+## Measurements
+
+**In the gateway's test rig,** whose clock follows counted work, 300 crowd players step every 70 ms beside 400 bystanders for 8 s. Then 100 of the crowd resume, and all play for 4 s more. The delays are the longest from a step to its frame.
+
+| Each row adds to the one above | Bystanders, ms | After the resumes, ms | The crowd, ms | The crowd's commits |
+|---|---|---|---|---|
+| One sweep | 2,812 | 281 | 2,711 | 15,651 |
+| Lines of its own | 220 | 154 | 6,714 | 12,479 |
+| Its lanes end after 2 ms, not 8 | 112 | 148 | 6,693 | 11,738 |
+| Late lanes catch up by a whole tick (not kept) | 105 | 99 | 6,506 | 11,217 |
+
+So the crowd pays: it commits a quarter fewer calls, and its frames are over twice as late.
+At a step every 40 ms the bystanders still wait for 331 ms, though none is refused. One sweep gave 3,782 ms and refused a third of their calls.
+
+A client that resumes in a crowd's zone starts in that crowd's lines. At 40 ms that cut the bystanders' delay after the resumes from 488 to 289 ms. At 70 ms it raised it from 127 to 148 ms.
+
+**With real processes,** gateways and edges had 0.3 of a core each, and the host's load was 60 to 100 on 32 cores. Each row is one run with 2,000 bystanders and a crowd of 1,700. Their calm p99 was 110 to 195 ms.
+
+| The crowd's moves a second | Build | Bystanders' view p99, ms | Their calls that failed |
+|---|---|---|---|
+| 4 | One sweep | 4,071 | 18.8% |
+| 4 | Lines of its own | 325 | 0 |
+| 2.7 | Lines of its own | 341 | 0 |
+| 2.7 | Also catching up | 347 | |
+| 2.7 | Also lanes of 2 ms | 224 | |
+| 2.7 | Three later drafts | 456, 1,629 and 2,306 | up to 1.9% |
+
+At 4 moves a second, the crowd's p99 rose from 4.5 to 8.6 s, and its resets from 75 to 1,038.
+The later drafts' spikes are not explained. The guess is that crowd players who were handed over started among the bystanders, which led to the rule for resumes.
+
+## What is left
+
+- No run with real processes has met the target of 150 ms. It needs a quiet machine, where the full-size workload's load of 1.5 times is also to be calibrated.
+- Applying a crowd's transactions to the mirror, and taking its calls, are in no line.
+- A crowd can fill the window that it shares with its bystanders at an edge.
+- A bystander in the crowd's own zone counts as one of the crowd.
