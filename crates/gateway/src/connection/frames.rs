@@ -53,6 +53,8 @@ const BYTES_A_TURN: u64 = 16 << 10;
 pub struct Rhythm {
     /// When the client last got a frame, or was found to need no empty one.
     pub beat: Moment,
+    /// Until then it asks for no closings.
+    next_closing: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     pub is_ahead_of_client: bool,
     /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
@@ -60,6 +62,16 @@ pub struct Rhythm {
 }
 
 impl Rhythm {
+    /// Returns whether it may ask for a closing now, and then begins its `rest`.
+    #[inline]
+    pub fn take_closing(&mut self, now: Moment, rest: Duration) -> bool {
+        let may_ask = now >= self.next_closing;
+        if may_ask {
+            self.next_closing = now + rest;
+        }
+        may_ask
+    }
+
     /// Whether a frame is due even if it is empty.
     #[inline]
     pub fn is_beat_due(&self, now: Moment) -> bool {
@@ -72,7 +84,6 @@ pub struct Pace {
     pub next_upkeep: Moment,
     /// Where its view was at its last upkeep.
     pub centre_at_upkeep: Option<Point>,
-    next_closing: Moment,
     /// See [`MIGRATION_REST`].
     rests_until: Moment,
     /// When its identity's rates will have earned the snapshots that it has asked for.
@@ -100,10 +111,9 @@ pub struct Pace {
 impl Pace {
     pub fn new(now: Moment) -> Self {
         Self {
-            rhythm: Rhythm { beat: now, is_ahead_of_client: false, answers_wait: false },
+            rhythm: Rhythm { beat: now, next_closing: now, is_ahead_of_client: false, answers_wait: false },
             next_upkeep: now + UPKEEP_EVERY,
             centre_at_upkeep: None,
-            next_closing: now,
             rests_until: now,
             snapshots_paid_at: now,
             pins_history: false,
@@ -347,9 +357,7 @@ impl Connection {
         }
         self.pace.unclosed.clear();
         if let Some(closing) = self.stream.closing(&services.feeds, passed_before(cx.now)) {
-            if cx.now >= self.pace.next_closing {
-                let rest = cx.scheduler.tick.rest_after_closing(closing.zones.len(), &cx.config);
-                self.pace.next_closing = cx.now + rest.min(CLOSING_REST_MAX);
+            if self.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
                 self.want_closing(cx, &mut services.feeds, &closing);
             } else {
                 self.pace.unclosed = closing.zones;
@@ -691,6 +699,12 @@ impl Connection {
 /// A transaction that was mirrored before this must be passed by now. See [`PASSED_AFTER`].
 pub fn passed_before(now: Moment) -> Moment {
     Moment(now.0.saturating_sub(PASSED_AFTER.as_micros() as u64))
+}
+
+/// How long a stream asks for no further closings after this one.
+#[inline]
+pub fn rest_after(cx: &Context, closing: &Closing) -> Duration {
+    cx.scheduler.tick.rest_after_closing(closing.zones.len(), &cx.config).min(CLOSING_REST_MAX)
 }
 
 /// Counts a frame whose oldest transaction has this `age`.

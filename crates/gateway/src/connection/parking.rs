@@ -61,6 +61,13 @@ impl Parked {
                     || !self.foreseen.contains(self.member.centre()))
     }
 
+    /// Whether it may be late or astray. Otherwise a check between its turns would find nothing.
+    pub fn needs_checking(&self, cx: &Context) -> bool {
+        self.standing.is_postponed
+            || self.standing.promptness.is_overdue(cx.now, &cx.config)
+            || self.is_due_for_visit(cx, false)
+    }
+
     /// Bills it for work that has been counted in the metrics.
     #[inline(always)]
     pub fn charge(&mut self, cx: &mut Context, cost: Cost) {

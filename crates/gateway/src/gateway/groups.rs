@@ -3,7 +3,7 @@
 use super::Gateway;
 use crate::client_id::ClientId;
 use crate::clients::Clients;
-use crate::connection::{Connection, Parked, count_frame, passed_before};
+use crate::connection::{Connection, Parked, count_frame, passed_before, rest_after};
 use crate::context::{Context, Services};
 use crate::effects::{ConnectionId, Effect};
 use crate::feeds::Feeds;
@@ -114,7 +114,12 @@ impl Gateway {
                 agenda.members.iter().for_each(|(_, client)| _ = clients.get(*client));
                 served = agenda.members[0].0;
             }
-            keep_mirrors(cx.now, feeds, &roster, closing.as_ref());
+            keep_mirrors(
+                cx.now,
+                feeds,
+                &roster,
+                closing.as_ref().filter(|it| agenda.take_closing(cx, clients, it)),
+            );
             let cost = feeds.work.take();
             cx.metrics.work_nanos += cost.time.as_nanos() as u64;
             cx.scheduler.charge_zone(cx.now, roster.shards().next().expect("it has a zone"), cost);
@@ -148,10 +153,7 @@ fn keep_mirrors(now: Moment, feeds: &mut Feeds, roster: &Roster, closing: Option
             feeds.keep(now, shard, FeedFilter::ALL);
         }
     }
-    let shared = feeds.grid().shared_shard();
-    if roster.shards().any(|shard| shard == shared) {
-        feeds.keep(now, shared, roster.shared_filter);
-    }
+    roster.far_shards(feeds.grid()).for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));
     let requests = closing.map_or(0, |closing| feeds.want_closing(now, closing));
     feeds.work.add(Step::Message, requests);
 }
@@ -293,6 +295,15 @@ impl Agenda {
         self.advanced = advanced;
         cx.metrics.work_nanos += all.time.as_nanos() as u64;
         all.total()
+    }
+
+    /// A group may ask for a closing if any member may. So it causes no more than its streams would.
+    #[inline]
+    fn take_closing(&self, cx: &Context, clients: &mut Clients, closing: &Closing) -> bool {
+        let rest = rest_after(cx, closing);
+        let mut may_ask =
+            |client| clients.parked(client).is_some_and(|it| it.rhythm.take_closing(cx.now, rest));
+        self.members.iter().filter(|(_, client)| may_ask(*client)).count() > 0
     }
 
     /// Lists what is left of a turn. Returns whether that is a visit.

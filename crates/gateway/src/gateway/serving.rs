@@ -86,6 +86,10 @@ impl Gateway {
         self.cx.edges.note_full(self.cx.now);
         let clients = parts.flat_map(|part| self.clients.part(part % TENDED_PARTS, TENDED_PARTS));
         for client in clients.collect::<Vec<_>>() {
+            if self.clients.parked(client).is_some_and(|it| !it.needs_checking(&self.cx)) {
+                self.clients.seat(client).expect("it is parked").tell_answers(&mut self.cx);
+                continue;
+            }
             self.with(client, |connection, cx, services| {
                 connection.cut_if_late(cx, services)?;
                 connection.between_turns(cx, services)
@@ -100,7 +104,7 @@ impl Gateway {
         if self.is_long(self.cx.scheduler.round_of(self.cx.now, line)) {
             // A stream is furthest behind just before its frame, and a group's visits come after that.
             for &client in &clients {
-                if self.clients.parked(client).is_some() {
+                if self.clients.parked(client).is_some_and(|it| it.needs_checking(&self.cx)) {
                     self.with(client, Connection::cut_if_late);
                 }
             }

@@ -511,6 +511,44 @@ fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_la
 }
 
 #[test]
+fn a_huge_group_is_interrupted_and_all_its_members_are_served() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = PLAYERS as usize);
+    crowd.measure(600, 1, 0);
+    (0..5 * PLAYERS).for_each(|step| crowd.commit_step((step % PLAYERS) as usize));
+    let (before, mut longest_turn) = (crowd.rig.gateway.metrics(), 0);
+    rare::take();
+    for _ in 0..50 {
+        let work = crowd.rig.gateway.metrics().work_nanos;
+        crowd.rig.now = crowd.rig.now + Duration::from_millis(2);
+        crowd.rig.gateway.poll(crowd.rig.now);
+        crowd.carry_out();
+        longest_turn = longest_turn.max(crowd.rig.gateway.metrics().work_nanos - work);
+    }
+    let after = crowd.rig.gateway.metrics();
+    assert!(rare::take().contains_key("gateway: a group is interrupted"));
+    assert!(after.work_nanos - before.work_nanos > 15_000_000 && longest_turn < 9_000_000, "{longest_turn}");
+    assert_eq!(crowd.longest_delay(), Duration::ZERO);
+}
+
+#[test]
+fn streams_stay_in_their_groups_while_their_edge_is_full() {
+    let mut crowd = Crowd::new();
+    crowd.measure(600, 1, 0);
+    let before = crowd.rig.gateway.metrics();
+    for is_full in [true, false] {
+        crowd
+            .rig
+            .gateway
+            .on_edge_input(crowd.rig.now, zonedb_edge::Input::Congested(crate::rig::EDGE, is_full));
+        crowd.play(Duration::from_millis(150), 0);
+    }
+    let after = crowd.rig.gateway.metrics();
+    let (frames, in_groups) =
+        (after.frames - before.frames, after.frames_in_groups - before.frames_in_groups);
+    assert!(frames >= PLAYERS && frames - in_groups < PLAYERS / 10, "{in_groups} of {frames}");
+}
+
+#[test]
 fn an_answer_does_not_wait_on_for_a_frame_that_turns_out_to_be_late() {
     // Every answer waits for the lane that is being served, so lanes are short here.
     let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = 2);

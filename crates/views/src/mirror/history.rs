@@ -4,7 +4,7 @@
 //! from where to where, and has the op of an update. An index over the marks leads a stream to those that may concern it.
 
 use super::Litter;
-use super::index::{BLOCK, Block, Clue, Corners, Stripes};
+use super::index::{BLOCK, Block, Clue, Corners, Stripes, Watch};
 use super::keyframes::{CHANGES_AN_EPOCH, Epoch};
 use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
@@ -518,21 +518,24 @@ impl History {
         self.boundary(position).events
     }
 
-    /// Visits those of some changes that begin or end in `area` or with an owner, each with its number.
+    /// Visits those of some changes that are watched, each with its number.
     #[inline(always)]
-    pub fn visit_in_or_owned<'a>(
+    pub fn visit_watched<'a>(
         &'a self,
         numbers: Range<usize>,
-        area: Rect,
+        &Watch { area, far_area, far_tables }: &Watch,
         mut visit: impl FnMut(usize, &'a Mark, &'a Event),
     ) {
         let mut hits = self.hits_among(numbers);
         while let Some((block, wanted)) = hits.next_block() {
             let first = (hits.rest.start - 1) / BLOCK * BLOCK;
             let near = block.between([area.min, area.max].map(|corner| self.stripes.of(corner)));
-            for index in bits(wanted & (near | !block.placed)) {
+            let far = block.of_table_bits(far_tables);
+            for index in bits(wanted & (near | far | !block.placed)) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];
-                if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner() {
+                if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner()
+                    || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)
+                {
                     visit(first + index, mark, hits.event_at(index));
                 }
             }

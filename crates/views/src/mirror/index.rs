@@ -34,6 +34,30 @@ pub enum Clue<'a> {
     Owned(&'a [TableId], RowId),
 }
 
+/// The changes that a group wants: those of owned rows, all that begin or end in `area`, and some tables' in `far_area`.
+#[derive(Clone, Copy, Default)]
+pub struct Watch {
+    pub area: Rect,
+    pub far_area: Rect,
+    /// A bit for each word of tables.
+    pub far_tables: u8,
+}
+
+impl Watch {
+    pub fn add_far(&mut self, area: Rect, tables: &[TableId]) {
+        let bits = tables.iter().fold(0, |all, table| all | 1 << (usize::from(table.0) % TABLES));
+        self.join_far(&Self { far_area: area, far_tables: bits, ..*self });
+    }
+
+    pub fn join_far(&mut self, other: &Self) {
+        if other.far_tables != 0 {
+            self.far_area =
+                if self.far_tables == 0 { other.far_area } else { self.far_area.joined(other.far_area) };
+            self.far_tables |= other.far_tables;
+        }
+    }
+}
+
 #[repr(C)]
 pub struct Block {
     tables: [u64; TABLES],
@@ -180,6 +204,12 @@ impl Block {
         bits(self.between(corners))
             .take(Points::COUNT)
             .for_each(|index| prefetch(&self.points[index / Points::COUNT]));
+    }
+
+    /// A bit for each mark that may be of a watch's far tables.
+    #[inline(always)]
+    pub fn of_table_bits(&self, tables: u8) -> u64 {
+        bits(tables.into()).fold(0, |all, word| all | self.tables[word])
     }
 
     #[inline(always)]

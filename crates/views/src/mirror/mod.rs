@@ -23,7 +23,7 @@ mod unmigrated;
 mod verdicts;
 
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
-pub use index::Clue;
+pub use index::{Clue, Watch};
 pub use lifetimes::Whose;
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};

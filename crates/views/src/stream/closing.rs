@@ -5,10 +5,10 @@
 
 use super::Stream;
 use crate::Mirrors;
-use crate::mirror::Mirror;
+use crate::mirror::{Mirror, Watch};
 use crate::work::Step;
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Moment, Position, Rect, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp, rare};
 
 /// Zones whose logs a stream needs to reach a stamp.
 #[derive(Clone, Debug)]
@@ -30,13 +30,13 @@ impl Closing {
         (!zones.is_empty()).then_some(Self { stamp, zones })
     }
 
-    /// See [`Stream::closing`]. The client has been `answered` so far. If it has an `area`, only the changes there and
-    /// those of owned rows can mean anything to it.
+    /// See [`Stream::closing`]. The client has been `answered` so far. If it has a `watch`, only the changes in
+    /// that can mean anything to it.
     pub(super) fn to_pass(
         mirrors: &dyn Mirrors,
         frontier: &Frontier,
         answered: &Frontier,
-        area: Option<Rect>,
+        watch: Option<&Watch>,
         overdue: Moment,
     ) -> Option<Self> {
         if frontier.len() < 2 {
@@ -51,12 +51,12 @@ impl Closing {
             {
                 return Some(mirror.head_stamp());
             }
-            let Some(area) = area else {
+            let Some(watch) = watch else {
                 return history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?);
             };
             let (numbers, mut last) = (history.numbers(position, head), None);
             mirrors.work().add(Step::Point, 2 * numbers.len());
-            history.visit_in_or_owned(numbers, area, |_, mark, _| last = Some(mark.stamp));
+            history.visit_watched(numbers, watch, |_, mark, _| last = Some(mark.stamp));
             last
         });
         Self::of(mirrors, frontier, times.max()?)

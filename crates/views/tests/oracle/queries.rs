@@ -70,7 +70,7 @@ pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
     vec![Select { tables: vec!["player", "thing"], scope, secret_below, order, count }]
 }
 
-/// What a client of that crowd may ask for around one row. Groups can serve any mix of these that has an area.
+/// What a client of that crowd may ask for around one row. Groups can serve any mix of these that has an area around it.
 pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
     let select = |tables: &[&'static str], scope, order, random: &mut SmallRng| {
         let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..30));
@@ -85,7 +85,11 @@ pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> V
     if table == "player" {
         belongings.push(select(&["thing", "whisper"], Scope::OwnedBy(table, own), None, random));
     }
+    let corner = Point { x: 512_000 * random.random_range(1..4) + 10_000 * random.random_range(-4..2), y: 0 };
+    let opposite = Point { x: corner.x + *[20_000, 50_000, 400_000].choose(random).unwrap(), y: 30_000 };
     vec![
+        vec![select(&["player", "thing", "shout"], Scope::Rect(corner, opposite), None, random)],
+        vec![select(&["thing"], Scope::Around(Centre::Point(corner), 40_000), None, random)],
         vec![area(&["player", "thing", "shout"], None, random)],
         vec![area(&["guild"], None, random)],
         vec![area(&["player", "thing"], nearest, random)],

@@ -1,4 +1,4 @@
-//! Reads the rows within a radius of a member's anchor.
+//! Reads the rows within a radius of a member's anchor, and those in a fixed area.
 
 use super::super::area::Region;
 use super::super::binding::Binding;
@@ -8,6 +8,7 @@ use super::pass::{CLOSING, Pass};
 use super::window::Hits;
 use crate::plan::Selection;
 use crate::ring::{Ring, bits};
+use crate::work::Step;
 
 impl Pass<'_, '_> {
     #[inline(always)]
@@ -71,6 +72,29 @@ impl Pass<'_, '_> {
             let change = self.window.change(index, selection, self.cut);
             self.judge(index, selection, change.as_slice(), bindings, exceptions)?;
         }
+        Some(())
+    }
+
+    #[inline(never)]
+    pub(super) fn read_fixed(&mut self, selection: &Selection, region: &Region) -> Option<()> {
+        let (sight, true) = self.window.sight(selection) else { return Some(()) };
+        self.window.sift(selection, sight, &region.edge().sieve(), self.first, &mut self.sheet.hits);
+        let (base, exceptions) = (&Binding::from(*region), &mut Exceptions::default());
+        for block in 0..self.sheet.hits.len() {
+            let Hits { near, moves, .. } = self.sheet.hits[block];
+            for (index, is_move) in bits(near).map(|bit| (64 * block + bit, moves >> bit & 1 == 1)) {
+                match region.side_of_short_move(region, self.window.entries[index].mark).filter(|_| is_move) {
+                    Some(true) => self.sheet.copy(index),
+                    Some(false) => self.cut.work.add(Step::Point, 4),
+                    None => {
+                        let change = self.window.change(index, selection, self.cut);
+                        let bindings = Bindings { base, before: base, after: base };
+                        self.judge(index, selection, change.as_slice(), bindings, exceptions)?
+                    }
+                }
+            }
+        }
+        debug_assert!(exceptions.len() == 0, "only a change of binding makes exceptions");
         Some(())
     }
 

@@ -18,7 +18,7 @@ use zonedb_format::FeedFilter;
 use zonedb_model::{Point, Position, Rect, RowId, ShardId, prefetch};
 use zonedb_protocol::Handles;
 
-/// A view that is no wider than a zone overlaps four. The fifth is the shared shard.
+/// A view that is no wider than a zone overlaps four. The fifth is the shared shard, or that of a fixed area.
 pub const SHARDS_MAX: usize = 5;
 const NO_SHARD: ShardId = ShardId(u16::MAX);
 /// A window has room for steps of up to this many millimetres beyond its members' views.
@@ -48,6 +48,8 @@ pub struct Member {
     pub(super) shards: Shards,
     /// Which of them holds its anchor.
     pub(super) home: u8,
+    /// A bit for each zone that it reads only for fixed areas, and so may have mirrored in part.
+    pub(super) far_zones: u8,
     /// Whether some of `answered` may be beyond `at`.
     pub(super) is_answered_ahead: bool,
     /// How far from the centre its group's window must reach.
@@ -166,27 +168,30 @@ impl Stream {
     ) -> Option<Member> {
         let (&[anchor], grid) = (&self.anchors[..], mirrors.grid()) else { return None };
         let (Whereabouts::Held(home), Some(centre)) = (anchor.whereabouts, anchor.point) else { return None };
-        let is_whole = |shard| {
-            shard == grid.shared_shard()
-                || mirrors.mirror(shard).is_some_and(|it| it.feed_filter == FeedFilter::ALL)
-        };
         if self.frontier.len() > SHARDS_MAX
             || !self.is_at_rest()
-            || !self.frontier.shards().all(is_whole)
             || !handles.frontier().shards().eq(self.frontier.shards())
         {
             return None;
         }
         let (home, shape) =
             (self.frontier.index_of(home)?.0 as u8, groups.shapes.of(&self.live, anchor.row, grid)?);
-        let (mut shards, mut at) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default());
+        let (mut shards, mut at, mut far_zones) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default(), 0);
         for (index, (shard, position)) in self.frontier.iter().enumerate() {
             (shards.0[index], at[index]) = (shard, position);
+            if shard != grid.shared_shard() {
+                let is_far = shape.fixed.far_tables != 0
+                    && !Region::around(centre, shape.radius, None, grid).overlaps(shard, grid);
+                let needed = if is_far { shape.far_filter } else { FeedFilter::ALL };
+                mirrors.mirror(shard).filter(|it| it.feed_filter.includes(needed))?;
+                far_zones |= u8::from(is_far) << index;
+            }
         }
         let seal = self.lend_seal(shards, keys);
         let mut member = Member {
             shards,
             home,
+            far_zones,
             is_answered_ahead: false,
             span: 0,
             ranks: self
@@ -219,7 +224,7 @@ impl Stream {
         let mut ranks = ranks.into_iter();
         for Query { plan, bindings, bands, .. } in &mut self.live {
             for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
-                let Some(radius) = selection.radius() else { continue };
+                let Some((_, radius)) = selection.walks_with() else { continue };
                 let rank = selection.nearest().and_then(|_| ranks.next());
                 let reach = rank.as_ref().and_then(|rank| rank.reach);
                 binding.target = Target::Area(Region::around(centre, radius, reach, &shape.grid));

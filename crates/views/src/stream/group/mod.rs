@@ -24,6 +24,7 @@ use super::cut::Cut;
 use super::token::Horizons;
 use super::wants::LOOKAHEADS_A_ZONE;
 use super::{Closing, TokenKeys};
+use crate::mirror::Watch;
 use crate::work::Step;
 use crate::{Limits, Mirrors};
 use member::{Positions, SHARDS_MAX};
@@ -61,27 +62,32 @@ pub struct Roster {
     /// The earliest and the latest of their positions.
     low: Positions,
     high: Positions,
-    /// No change outside it can concern any of their areas, even after a step.
-    bounds: Rect,
+    /// No other change can concern any of them, even after a step.
+    watch: Watch,
     widest_radius: i32,
     centres: Rect,
-    /// What they read of the shared shard.
-    pub shared_filter: FeedFilter,
+    /// A bit for each zone that they all read only for fixed areas.
+    far_zones: u8,
+    /// What they read of those zones, and of the shared shard.
+    far_filter: FeedFilter,
+    shared_filter: FeedFilter,
 }
 
 impl Roster {
     #[inline]
     pub fn new(first: &Member) -> Self {
-        let (shards, low, high) = (first.shards, first.at, first.at);
-        let [bounds, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
+        let (Member { shards, at, far_zones, .. }, shape) = (first, &first.shape);
+        let [area, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
         Self {
-            shards,
-            low,
-            high,
-            bounds,
-            widest_radius: first.shape.radius,
+            shards: *shards,
+            low: *at,
+            high: *at,
+            watch: Watch { area, ..shape.fixed },
+            widest_radius: shape.radius,
             centres,
-            shared_filter: first.shape.shared_filter,
+            far_zones: *far_zones,
+            far_filter: shape.far_filter,
+            shared_filter: shape.shared_filter,
         }
     }
 
@@ -97,11 +103,14 @@ impl Roster {
             }
         }
         if !Bug::GroupWatchesOnlyItsFirst.is_planted() {
-            self.bounds = self.bounds.joined(Rect::around(member.centre, member.span));
+            self.watch.area = self.watch.area.joined(Rect::around(member.centre, member.span));
         }
         self.centres = self.centres.joined(Rect::around(member.centre, 0));
         self.widest_radius = self.widest_radius.max(member.shape.radius);
+        self.far_zones &= member.far_zones;
         if !member.shape.is_plain {
+            self.watch.join_far(&member.shape.fixed);
+            self.far_filter = self.far_filter | member.shape.far_filter;
             self.shared_filter = self.shared_filter | member.shape.shared_filter;
         }
         true
@@ -109,6 +118,15 @@ impl Roster {
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         self.shards.iter()
+    }
+
+    /// The shards that none of their own views overlaps, each with what they read there.
+    pub fn far_shards(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, FeedFilter)> + use<'_> {
+        let shared = grid.shared_shard();
+        self.shards().enumerate().filter_map(move |(index, shard)| match shard == shared {
+            true => Some((shard, self.shared_filter)),
+            false => (self.far_zones >> index & 1 == 1).then_some((shard, self.far_filter)),
+        })
     }
 
     /// Zones among which are all that its members' views overlap, or could soon reach.
@@ -172,7 +190,8 @@ impl Groups {
         let (grid, mut heads) = (mirrors.grid(), Positions::default());
         for (index, shard) in roster.shards().enumerate() {
             let mirror = mirrors.mirror(shard).filter(|it| it.history.oldest() <= roster.low[index])?;
-            (mirror.feed_filter == FeedFilter::ALL || shard == grid.shared_shard()).then_some(())?;
+            let is_far = roster.far_zones >> index & 1 == 1 || shard == grid.shared_shard();
+            (is_far || mirror.feed_filter == FeedFilter::ALL).then_some(())?;
             heads[index] = mirror.head();
         }
         let start = Frontier::from_iter(roster.shards().zip(roster.high));
@@ -184,7 +203,7 @@ impl Groups {
             latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
         }
         let Self { index, sheet, head, sections, .. } = self;
-        let window = Window::new(index, &cut, &roster.low, roster.bounds, grid, limits)?;
+        let window = Window::new(index, &cut, &roster.low, roster.watch, grid, limits)?;
         sheet.clear();
         sections.clear();
         head.set(&cut.frontier);
@@ -258,7 +277,7 @@ impl Group<'_> {
         Some(*self.start.insert(Start { at, first, oldest_unsent }))
     }
 
-    /// Whether the shared tables that it reads are mirrored and unchanged, and no row lacks a migration that it needs.
+    /// Whether the tables that it reads are mirrored, the shared ones are unchanged, and no row lacks a migration that it needs.
     #[inline(never)]
     fn is_readable_by(&self, shape: &Shape, at: &Positions) -> bool {
         let shared = self.mirrors.grid().shared_shard();
@@ -267,8 +286,11 @@ impl Group<'_> {
                 mirror.feed_filter.includes(shape.shared_filter)
                     && !mirror.history.has_changed(&shape.shared_tables, at)
             };
-            (mirror.shard != shared || is_at_rest())
-                && shape.requirements.iter().all(|it| mirror.unmigrated(*it, at, self.cut.work).is_none())
+            (if mirror.shard == shared {
+                is_at_rest()
+            } else {
+                mirror.feed_filter.includes(shape.far_filter)
+            }) && shape.requirements.iter().all(|it| mirror.unmigrated(*it, at, self.cut.work).is_none())
         })
     }
 
@@ -357,6 +379,6 @@ impl Group<'_> {
 
     /// What the members that have been advanced lack to pass all that their mirrors have. See [`Stream::closing`](super::Stream::closing).
     pub fn closing(&self, overdue: Moment) -> Option<Closing> {
-        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, Some(self.window.bounds), overdue)
+        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, Some(&self.window.watch), overdue)
     }
 }

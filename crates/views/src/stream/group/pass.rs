@@ -149,6 +149,7 @@ impl<'a> Pass<'_, 'a> {
                 let reach = self.read_nearest(selection, radius, &mut ranks[reaches.len()]);
                 reach.map(|reach| reaches.push(reach))
             }
+            Kind::Fixed(ref region) => self.read_fixed(selection, region),
             Kind::Anchor | Kind::Owned if self.sheet.own.is_empty() => Some(()),
             Kind::Anchor | Kind::Owned => self.read_own(selection, matches!(form.kind, Kind::Anchor)),
         }

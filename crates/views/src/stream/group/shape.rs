@@ -1,12 +1,15 @@
 //! A stream's queries, less the row that they are all about. Most of a game's clients have one of a few such *shapes*.
 
 use super::super::Query;
-use crate::plan::{Scope, Selection};
+use super::super::area::Region;
+use super::super::binding::Target;
+use crate::mirror::Watch;
+use crate::plan::{Centre, Scope, Selection};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::schema::MinRevision;
-use zonedb_model::{FastMap, Grid, RowId, TableId, codec};
+use zonedb_model::{FastMap, Grid, Point, RowId, TableId, codec};
 use zonedb_protocol::SubscriptionId;
 
 /// Each selection may cost its group a pass over the window, so a stream with more is not parked.
@@ -21,10 +24,13 @@ pub struct Shape {
     pub circle_radius: Option<i32>,
     /// The radius of each nearest K.
     pub nearest_radii: SmallVec<[i32; 2]>,
-    /// Whether it has neither shared tables nor requirements.
+    /// Whether it has no fixed areas, shared tables or requirements.
     pub is_plain: bool,
     pub shared_tables: Vec<TableId>,
     pub shared_filter: FeedFilter,
+    /// What its fixed areas watch, and what it reads of a zone that only those overlap.
+    pub fixed: Watch,
+    pub far_filter: FeedFilter,
     pub requirements: Vec<(TableId, MinRevision)>,
     pub grid: Grid,
 }
@@ -41,6 +47,8 @@ pub enum Kind {
     Circle(i32),
     /// The nearest K of those.
     Nearest(i32),
+    /// The rows in an area that never moves.
+    Fixed(Region),
     /// The anchor's own row.
     Anchor,
     /// The rows that the anchor owns.
@@ -48,16 +56,20 @@ pub enum Kind {
 }
 
 impl Kind {
-    fn of(selection: &Selection, anchor: RowId) -> Option<Self> {
-        if selection.limit.is_some() || selection.reference.is_some() || selection.anchors() != [anchor] {
+    fn of(selection: &Selection, anchor: RowId, grid: &Grid) -> Option<Self> {
+        if selection.limit.is_some() || selection.reference.is_some() {
             return None;
         }
         match selection.scope {
+            Scope::Rect(_) | Scope::Within { centre: Centre::Point(_), nearest: None, .. } => {
+                Some(Self::Fixed(Target::new(selection, |_| None, None, &[], grid).region()))
+            }
+            _ if selection.anchors() != [anchor] => None,
             Scope::Within { radius, nearest: None, .. } => Some(Self::Circle(radius)),
             Scope::Within { radius, .. } => Some(Self::Nearest(radius)),
             Scope::Keys(_) => Some(Self::Anchor),
             Scope::OwnedBy(_) => Some(Self::Owned),
-            Scope::Rect(_) | Scope::Shared(_) => None,
+            Scope::Shared(_) => None,
         }
     }
 }
@@ -73,7 +85,7 @@ pub struct Shapes {
 }
 
 impl Shapes {
-    /// `None` unless all the queries of zones are about this anchor, and one is an area around it.
+    /// `None` unless all the queries of zones are of fixed areas or about this anchor, and one is an area around it.
     pub fn of(&mut self, queries: &[Query], anchor: RowId, grid: &Grid) -> Option<Arc<Shape>> {
         let (key, mut count, mut has_area) = (&mut self.key, 0, false);
         key.clear();
@@ -81,15 +93,22 @@ impl Shapes {
             let lengths = (plan.selections.len() as u64) << 48 | (plan.requirements.len() as u64) << 32;
             key.push(lengths | u64::from(subscription.id.0));
             for selection in &plan.selections {
-                let kind = match Kind::of(selection, anchor) {
+                let kind = match Kind::of(selection, anchor, grid) {
                     _ if plan.is_shared() => 0,
                     Some(Kind::Anchor) => 1,
                     Some(Kind::Owned) => 2,
-                    Some(Kind::Circle(radius) | Kind::Nearest(radius)) => 3 + radius as u64,
+                    Some(Kind::Circle(radius) | Kind::Nearest(radius)) => 4 + radius as u64,
+                    Some(Kind::Fixed(Region { bounds, circle })) => {
+                        let (centre, (squared, _)) = circle.unwrap_or((Point::default(), (u64::MAX, anchor)));
+                        let words = [bounds.min, bounds.max, centre]
+                            .map(|it| (it.x as u64) << 32 | u64::from(it.y as u32));
+                        key.extend([3].into_iter().chain(words).chain([squared]));
+                        3
+                    }
                     None => return None,
                 };
                 key.extend([selection.hash, kind, selection.nearest().unwrap_or(0) as u64]);
-                (count, has_area) = (count + 1, has_area || selection.radius().is_some());
+                (count, has_area) = (count + 1, has_area || selection.walks_with().is_some());
             }
             for requirement in &plan.requirements {
                 let bytes = codec::encode(&(requirement.table, requirement.revision));
@@ -119,18 +138,32 @@ impl Shape {
                 shared_tables.extend(plan.selections.iter().flat_map(|it| it.tables.iter().copied()));
                 continue;
             }
-            let form = |it: &Selection| Some(Form { kind: Kind::of(it, anchor)?, selection: it.clone() });
+            let form =
+                |it: &Selection| Some(Form { kind: Kind::of(it, anchor, grid)?, selection: it.clone() });
             queries.push((subscription.id, plan.selections.iter().map(form).collect::<Option<Vec<_>>>()?));
         }
         let radii = |is_nearest: bool| {
             let selections = queries.iter().flat_map(|(_, forms)| forms).map(|form| &form.selection);
-            selections.filter(move |it| it.nearest().is_some() == is_nearest).filter_map(Selection::radius)
+            selections
+                .filter(move |it| it.nearest().is_some() == is_nearest)
+                .filter_map(|it| Some(it.walks_with()?.1))
         };
+        let (mut fixed, mut far_filter) = (Watch::default(), FeedFilter::default());
+        for Form { selection, kind } in queries.iter().flat_map(|(_, forms)| forms) {
+            if let Kind::Fixed(region) = kind {
+                fixed.add_far(region.bounds, &selection.tables);
+            }
+            if let Kind::Fixed(_) | Kind::Owned = kind {
+                far_filter = far_filter | selection.feed_filter();
+            }
+        }
         Some(Self {
+            fixed,
+            far_filter,
             radius: radii(false).chain(radii(true)).max()?,
             circle_radius: radii(false).max(),
             nearest_radii: radii(true).collect(),
-            is_plain: shared_tables.is_empty() && requirements.is_empty(),
+            is_plain: fixed.far_tables == 0 && shared_tables.is_empty() && requirements.is_empty(),
             shared_filter: FeedFilter::of(shared_tables.iter().copied()),
             queries,
             shared_tables,

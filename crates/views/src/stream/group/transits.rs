@@ -38,6 +38,11 @@ impl<'a> Transits<'a> {
                     && selection.reads(row.id)
                     && selection.passes_filters(row.id, &row.cells)
             }
+            (Kind::Fixed(region), Place::At(point)) => {
+                region.covers(row.id, point)
+                    && selection.reads(row.id)
+                    && selection.passes_filters(row.id, &row.cells)
+            }
             _ => false,
         };
         let forms = || member.shape.queries.iter().flat_map(|(_, forms)| forms);

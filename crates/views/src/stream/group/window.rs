@@ -6,7 +6,7 @@ use super::super::reader::Time;
 use super::super::section::Change;
 use super::member::{Positions, SHARDS_MAX};
 use crate::Limits;
-use crate::mirror::{Event, Kind, Mark, Packed, Spot};
+use crate::mirror::{Event, Kind, Mark, Packed, Spot, Watch};
 use crate::plan::Selection;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use crate::work::{Step, Work};
@@ -84,8 +84,8 @@ pub struct Hits {
 }
 
 pub struct Window<'a> {
-    /// It has every change that begins or ends here, and every change of an owned row.
-    pub bounds: Rect,
+    /// It has every such change.
+    pub watch: Watch,
     world: Rect,
     /// For each zone, the number of the first change after its start.
     firsts: [usize; SHARDS_MAX],
@@ -100,12 +100,12 @@ impl<'a> Window<'a> {
         index: &'a mut Index,
         cut: &Cut<'a>,
         start: &Positions,
-        bounds: Rect,
+        watch: Watch,
         grid: &Grid,
         limits: Limits,
     ) -> Option<Self> {
         let (world, work) = (grid.world(), cut.work);
-        let (bounds, mut firsts) = (bounds.within(world), [0; SHARDS_MAX]);
+        let (watch, mut firsts) = (Watch { area: watch.area.within(world), ..watch }, [0; SHARDS_MAX]);
         let [mut entries, mut later] = [(); 2].map(|()| Vec::with_capacity(USUAL_ENTRIES));
         for (zone, (mirror, end)) in
             cut.iter().enumerate().filter(|(_, (it, _))| it.shard != grid.shared_shard())
@@ -117,7 +117,7 @@ impl<'a> Window<'a> {
             work.add(Step::Point, 2 * numbers.len());
             firsts[zone] = numbers.start;
             let run = if entries.is_empty() { &mut entries } else { &mut later };
-            mirror.history.visit_in_or_owned(numbers, bounds, |number, mark, event| {
+            mirror.history.visit_watched(numbers, &watch, |number, mark, event| {
                 let offset = (number - firsts[zone]) as u32;
                 run.push(Entry {
                     mark,
@@ -132,7 +132,7 @@ impl<'a> Window<'a> {
         }
         work.add(Step::Change, entries.len());
         index.fill(&entries);
-        Some(Self { bounds, world, firsts, entries, index, work })
+        Some(Self { watch, world, firsts, entries, index, work })
     }
 
     #[inline]
@@ -153,7 +153,7 @@ impl<'a> Window<'a> {
     #[inline]
     pub fn holds(&self, centre: Point, radius: i32) -> bool {
         let area = Rect::around(centre, radius).within(self.world);
-        area.within(self.bounds) == area
+        area.within(self.watch.area) == area
     }
 
     /// Entries among which are all that are of this row, or of a row that it owns, in order. One may come twice.
@@ -303,7 +303,7 @@ impl Index {
         let Self { points, lone, chains, links, tables, projections, masks } = self;
         *tables = 0;
         let blocks = entries.len().div_ceil(64);
-        points.resize(points.len().max(blocks), Default::default());
+        points.resize_with(points.len().max(blocks), Default::default);
         (_, _, _, _, _) = (lone.clear(), chains.clear(), links.clear(), projections.clear(), masks.clear());
         lone.resize(blocks, 0);
         chains.resize((8 * entries.len()).next_power_of_two(), END);

@@ -1,0 +1,52 @@
+# Groups
+
+## The problem
+
+A frame took about 23,000 instructions, and most of them did not depend on the client: a cut, a pass over each zone's history, a frame head and a request for closings.
+It also touched the connection, its queries and their plans, which had left the cache since its last turn.
+
+## The decision
+
+A stream in its usual state is parked in one small record, and parked neighbours that read the same shards share that work ([ARCHITECTURE.md](../ARCHITECTURE.md#groups)).
+
+- **A group only sifts and copies.** It judges every hard change with the general engine's `Section` and `Rim`, and both engines write ops with one `SectionWriter` and seals with one `ShardState`. So there is still one definition of each.
+- **A group may refuse any frame.** It moves a member only once the frame is certain. A crossing, a teleport, a new zone in view or a spent budget goes to the stream.
+- **Taking a connection unparks it.** Only `Seat` reaches a parked one, for calls and answers. So new code cannot read stale positions by mistake.
+- **A group is billed to its members,** and stops at the end of its lane's time.
+
+## Each step by itself
+
+The figures are callgrind's instructions for a player-second, over 2 s of a [replay](replay.md). The machine was shared, and the processor time of one build varied from 49 to 92 µs, so times say little.
+
+| Build | `capacity` |
+|---|--:|
+| Before | 318,500 |
+| Groups, with steps and nearest K, sorted by shards | 172,500 |
+
+Steps 3 to 6 of the prototype were built at once, so only the prototype has their separate gains. It measured these times for a player-second of `capacity`: 94 µs before, 73 with parking and groups, 61 with the centre's steps, 57 with the nearest K, and 52 sorted by zones.
+
+On separate machines, with 120,000 players, the first version made 92% of the frames. It cost 181 µs a player-second at 8.4 frames a second, with 1.5 frames for each turn of a group.
+That world has 45 players in a zone, and so about six who read the same shards. Its profile is flat: groups have about 15%, mirrors 10%, the searches after a step 9%, and the kernel over 9%.
+**The aim of 55 µs has not been reached on a live gateway.**
+
+## How it is checked
+
+- The oracle's `neighbours.rs` holds the frames of 16 clients against the definition and the checker. It also runs both engines in lockstep, and demands the same frames and seals.
+- The simulator's `--focus crowds` puts 24 to 40 clients into one to four zones.
+- Both find two planted bugs that only a group of several has: a window that fits only the first member, and a member that begins before its own position.
+
+## What failed
+
+- **Lanes of 64 or 128 connections,** as in the prototype. An overloaded gateway then let calls through in bursts, and bystanders waited for guests' lanes. Lanes are now joined only if they fall in one beat, so an overloaded gateway keeps lanes of 32.
+- **Lengthening a lane to the end of its last group** failed the same tests.
+- **Lower prices for a group's work.** At 25 ns for each copied change, the tests of overload no longer overloaded the gateway alike. A frame keeps its price.
+- **Closings without a rest.** The first version left the bound on closings to each zone. With fixed areas, a parked stream then closed a far zone 200 times where ten are allowed. A group now asks only if some member may.
+- **Seals by the stream.** The first version unparked each stream about once a second for its seal. In an army that was a fifth of all work.
+
+Three tests of overload in `crowds.rs` are close to their bounds with either engine, and small changes to the sweep's timing move them widely.
+
+## Not done
+
+- Followed keys, limits and crossings stay with the general engine, and so does a stream with no area around an anchor. So `steady.rs` remains.
+- Members share no searches after a step, and no inserts or events. Each member packs its own.
+- Clients that have waited for a full edge are served in that edge's order, and so mostly in groups of one.
