@@ -6,6 +6,10 @@
 //! A caller who asks for more than that share builds up a queue, and is the only one to do so. Its new requests are
 //! refused while its oldest has waited too long. That is how an overloaded node refuses its heaviest users first.
 //!
+//! A queue alone is no overload. One that a pause has left drains, and a caller that awaits its answers keeps a steady one.
+//! So a zone is overloaded only once a request has waited as long as any may, or the node has more than it can run in that
+//! time. It then keeps waits short until its queue is empty. See journal/acknowledgements.md.
+//!
 //! A publish has `onAdmit` run again for all of a zone's players at once. Those verdicts together have the share of one more
 //! zone, so that no call waits for each of them.
 //!
@@ -23,11 +27,13 @@ use zonedb_model::{Key, RowId, SessionId, ShardId};
 
 /// How long one turn may spend on requests.
 pub const SLICE: Duration = Duration::from_millis(5);
-/// A caller's new requests are refused while its oldest has waited for this many slices. A node that was only paused
-/// has had none, which is why this is not a time.
+/// In an overloaded zone, a caller's new requests are refused while its oldest has waited for this many slices. A node that
+/// was only paused has had none, which is why this is not a time.
 const REFUSE_AFTER_SLICES: u64 = 12;
 /// A call that has waited for this many slices is refused when its turn comes, before its gateway would send it again.
 const EXPIRE_AFTER_SLICES: u64 = 40;
+/// A node that has so many slices' work waiting would let calls expire if it took more.
+const SWAMPED_AT_SLICES: usize = 36;
 /// Where this many callers wait, a light one goes before them.
 const CROWD: usize = 16;
 /// The most requests that wait in the order of their arrival. Half a slice runs about this many small calls.
@@ -58,6 +64,8 @@ pub struct Backlog {
     /// still in the processor's cache. With a buffer for each caller, it never was.
     waiting: Slab<Waiting>,
     slices: u64,
+    /// The slices that have ended since one last left nothing waiting, and the requests that were served meanwhile.
+    spell: (usize, usize),
     /// The thread's processor time when the last slice ended that left requests waiting.
     processor_time: Duration,
     bytes: usize,
@@ -76,6 +84,7 @@ struct Waiting {
 struct ZoneQueue {
     callers: RoundRobin<Caller, CallerQueue>,
     requests: usize,
+    is_overloaded: bool,
 }
 
 /// What has an equal share of each slice.
@@ -183,7 +192,10 @@ impl Backlog {
         queue.credit += credit;
         let waited = queue.first.map_or(0, |(_, since)| self.slices - since);
         let is_full = queue.bytes * ROOM_DIVISOR >= BYTES_MAX.saturating_sub(self.bytes);
-        if queue.judge(&request, is_full || waited >= REFUSE_AFTER_SLICES) == Verdict::Refuse {
+        let (is_long, (slices, served)) = (waited >= REFUSE_AFTER_SLICES, self.spell);
+        zone.is_overloaded |= waited >= EXPIRE_AFTER_SLICES
+            || is_long && self.waiting.len() * slices >= served * SWAMPED_AT_SLICES;
+        if queue.judge(&request, is_full || zone.is_overloaded && is_long) == Verdict::Refuse {
             return Some(request);
         }
         self.bytes +=
@@ -194,6 +206,7 @@ impl Backlog {
 
     /// Passes the next request to `handle`, and charges its zone and its caller the time that `handle` returns.
     pub fn serve(&mut self, mut handle: impl FnMut(Peer, &Request, Verdict) -> Duration) {
+        self.spell.1 += 1;
         if let Some((from, request)) = self.unsorted.front() {
             self.bytes -= size(request);
             self.unsorted_time += handle(*from, request, Verdict::Run);
@@ -212,9 +225,9 @@ impl Backlog {
                 queue.first = next;
                 let bytes = size(request);
                 (self.bytes, queue.bytes) = (self.bytes - bytes, queue.bytes - bytes);
-                let is_expired =
-                    matches!(request.ask, Ask::Call(_)) && self.slices - since >= EXPIRE_AFTER_SLICES;
-                let verdict = queue.judge(request, is_expired);
+                let is_expired = self.slices - since >= EXPIRE_AFTER_SLICES;
+                zone.is_overloaded |= is_expired;
+                let verdict = queue.judge(request, is_expired && matches!(request.ask, Ask::Call(_)));
                 took = handle(from, request, verdict);
                 self.waiting.remove(index);
                 let credit = queue.credit;
@@ -226,6 +239,7 @@ impl Backlog {
                 if verdict == Verdict::Run { took.max(QUANTUM) } else { took }
             });
             zone.requests -= 1;
+            zone.is_overloaded &= zone.requests > 0;
             took
         });
     }
@@ -242,6 +256,7 @@ impl Backlog {
     fn end_slice(&mut self) {
         self.sort();
         (self.slices, self.unsorted_time) = (self.slices + 1, Duration::ZERO);
+        self.spell = if self.waiting.is_empty() { (0, 0) } else { (self.spell.0 + 1, self.spell.1) };
         if self.waiting.is_empty() && self.waiting.capacity() > KEPT_PLACES_MAX {
             self.waiting = Slab::new();
         }

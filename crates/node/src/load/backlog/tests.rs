@@ -50,6 +50,40 @@ fn run_slice(backlog: &mut Backlog, cost: impl Fn(u64) -> Duration) -> Vec<u64> 
     callers
 }
 
+/// A slice runs 200 calls, and 60 come meanwhile. The pause has left as many as come in 80 slices.
+fn assert_that_a_pause_refuses_nothing(backlog: &mut Backlog) {
+    let (mut callers, mut ran) = ((100..400).cycle(), 0);
+    for count in std::iter::once(4800).chain([60; 50]) {
+        assert!(callers.by_ref().take(count).all(|caller| is_taken(backlog, 0, caller)));
+        ran += run_slice(backlog, |_| SLICE / 200).len();
+    }
+    assert!(backlog.is_empty() && ran == 7800, "{ran}");
+}
+
+#[test]
+fn the_calls_that_a_pause_has_left_only_wait_even_after_an_overload() {
+    let mut backlog = Backlog::default();
+    assert_that_a_pause_refuses_nothing(&mut backlog);
+    while (0..100).all(|_| is_taken(&mut backlog, 0, 2)) {
+        run_slice(&mut backlog, |_| SLICE / 10);
+    }
+    while !backlog.is_empty() {
+        run_slice(&mut backlog, |_| SLICE / 10);
+    }
+    assert_that_a_pause_refuses_nothing(&mut backlog);
+}
+
+#[test]
+fn callers_that_each_keep_128_calls_in_flight_only_wait() {
+    let (mut backlog, mut callers) =
+        (Backlog::default(), Vec::from_iter((0..64 * 128).map(|n| 100 + n % 64)));
+    for _ in 0..200 {
+        assert!(callers.iter().all(|caller| is_taken(&mut backlog, 0, *caller)));
+        callers = run_slice(&mut backlog, |_| SLICE / 400);
+        assert_eq!(callers.len(), 400);
+    }
+}
+
 #[test]
 fn a_flooded_zone_fills_every_slice_and_no_light_caller_waits_for_one() {
     let (mut backlog, mut refused) = (Backlog::default(), 0);
