@@ -4,7 +4,7 @@ A request waits until most of its node's jury have echoed a later header ([time.
 A jury has every node of at least nine machines. So in a cluster of 42 nodes, one node with 4,000 calls a second made 22,000 writes a second, against 3,400 in a cluster of three, and its jurors made as many to answer.
 A virtual machine begins to delay packets at about 100,000 a second, and has three such nodes.
 
-Whom a node asks bears only on speed. `Time::is_echoed` decides when a request may run, and is unchanged.
+Whom a node asks bears only on speed. `Time::is_echoed` decides when a request may run, and is unchanged. [Later changes](acknowledgements.md#fewer-and-quicker-echoes) made panels smaller, and gave them spares.
 
 ## Options
 

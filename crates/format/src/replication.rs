@@ -62,7 +62,7 @@ pub struct Header {
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 74 + Versions::BYTES;
+    pub const BYTES: usize = 78 + Versions::BYTES;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -76,6 +76,7 @@ impl Header {
         out.put_u64_le(self.clock.map_or(0, |it| it.stamp.0));
         out.put_u64_le(self.time.wall.0);
         out.put_u32_le(self.time.sent);
+        out.put_u32_le(self.time.source.map_or(0, |it| it.0.get()));
         out.put_u32_le(self.echo);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
@@ -118,6 +119,7 @@ impl Header {
             time: ClockSignal {
                 wall: Timestamp(head.get_u64_le()),
                 sent: head.get_u32_le(),
+                source: ClockSource::new(head.get_u32_le()),
                 standing: match (flags & 4 != 0, flags & 32 != 0, flags & 128 != 0) {
                     (false, ..) => Standing::Steady,
                     (true, false, false) => Standing::Stepped,
@@ -250,6 +252,18 @@ pub struct ClockSignal {
     pub verdict: Verdict,
     /// When the header was sent, in milliseconds by a steady clock that only the sender can interpret.
     pub sent: u32,
+    pub source: Option<ClockSource>,
+}
+
+/// Names a kernel's wall clock. The nodes of one machine that have the same source read one clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockSource(std::num::NonZeroU32);
+
+impl ClockSource {
+    /// Zero names no clock.
+    pub fn new(id: u32) -> Option<Self> {
+        id.try_into().ok().map(Self)
+    }
 }
 
 /// What a running clock reads.

@@ -6,6 +6,7 @@ use zonedb_format::feed::LONG_HISTORY_BYTES;
 use zonedb_format::map::Holds;
 use zonedb_format::operator::Weight;
 use zonedb_format::replica::GroupId;
+use zonedb_format::replication::ClockSource;
 use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickCounts;
 use zonedb_model::{NodeId, ShardId, Spans};
@@ -24,6 +25,8 @@ pub struct Config {
     pub machine: String,
     /// The boot id of its kernel, unless the operator has given `machine`.
     pub kernel: Option<String>,
+    /// The wall clock that it reads, if that can be told from those of other nodes.
+    pub clock_source: Option<ClockSource>,
     pub holds: Holds,
     /// How many `Peer::Seed` addresses the driver has. They are asked until one gives a map.
     pub seeds: u16,

@@ -140,7 +140,12 @@ impl NodeContext {
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),
             peers: Peers::new(config.id, now),
-            time: Time::new(Home::new(config.id, config.machine.clone(), config.kernel.clone()), now, wall),
+            time: Time::new(
+                Home::new(config.id, config.machine.clone(), config.kernel.clone())
+                    .reading(config.clock_source),
+                now,
+                wall,
+            ),
             config,
             now,
             wall,

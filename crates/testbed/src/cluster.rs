@@ -205,6 +205,7 @@ fn start_node(
         address: "node".into(),
         machine: "machine".into(),
         kernel: None,
+        clock_source: None,
         holds: Holds::Both,
         seeds: 0,
         random_seed,

@@ -12,6 +12,7 @@ use crate::sim::{Process, Sim, trace};
 use std::time::Duration;
 use zonedb_directory::Settings;
 use zonedb_format::map::{Holds, Map, Member};
+use zonedb_format::replication::ClockSource;
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
 use zonedb_node::load::LoadControl;
@@ -62,6 +63,8 @@ impl Sim {
             address,
             machine,
             kernel: None,
+            // Every other machine is a rack, whose nodes are not known to share a clock.
+            clock_source: ClockSource::new((self.scenario.machines[index] as u32 + 1) % 2),
             holds,
             seeds: self.scenario.founders as u16,
             random_seed: self.dice.bits(),

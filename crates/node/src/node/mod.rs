@@ -207,6 +207,7 @@ impl Node {
     /// A node proposes for all its writers together, and no more often than this. So a lone call is proposed at once.
     pub fn set_round(&mut self, round: Duration) {
         self.round = round;
+        self.context.time.set_round(round);
     }
 
     /// Says which requests are about to come, so that their rows are fetched from memory together.

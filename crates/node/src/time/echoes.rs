@@ -2,6 +2,7 @@
 //! machine's clocks have stood still in between.
 
 use std::time::Duration;
+use zonedb_format::replication::ClockSource;
 use zonedb_model::{FastMap, Moment, NodeId};
 
 /// A peer is not waited for once so many ticks, or about a second, have brought no new echo. A process that was stopped has
@@ -16,6 +17,7 @@ pub struct Serial(u64);
 struct Echo {
     latest: Serial,
     ticks_since: u32,
+    source: Option<ClockSource>,
 }
 
 pub struct Echoes {
@@ -72,11 +74,11 @@ impl Echoes {
         is_due
     }
 
-    pub fn hear(&mut self, now: Moment, from: NodeId, age: Duration) {
+    pub fn hear(&mut self, now: Moment, from: NodeId, age: Duration, source: Option<ClockSource>) {
         let latest = Serial(self.serial(now).0.saturating_sub(age.as_millis() as u64));
         let echo = self.peers.entry(from).or_default();
         if latest > echo.latest {
-            *echo = Echo { latest, ticks_since: 0 };
+            *echo = Echo { latest, ticks_since: 0, source };
         }
     }
 
@@ -92,6 +94,11 @@ impl Echoes {
 
     pub fn has_echoed(&self, peer: NodeId, serial: Serial) -> bool {
         self.peers.get(&peer).is_some_and(|echo| echo.latest >= serial)
+    }
+
+    /// The clock that the peer read for its latest echo.
+    pub fn source(&self, peer: NodeId) -> Option<ClockSource> {
+        self.peers.get(&peer)?.source
     }
 
     pub fn is_silent(&self, peer: NodeId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use zonedb_format::map::{Map, Member};
+use zonedb_format::replication::ClockSource;
 use zonedb_model::NodeId;
 
 /// A jury is filled up to so many machines, if there are as many. Those that share a group with the node all sit.
@@ -17,6 +18,7 @@ pub struct Juror {
 /// The node that is judged, and what it knows of its own machine.
 pub struct Home {
     pub node: NodeId,
+    pub clock_source: Option<ClockSource>,
     machine: String,
     kernel: Option<String>,
     /// The kernel under which the map first listed this process. After a reboot, the map has some of a machine's containers
@@ -30,7 +32,12 @@ pub fn sits(jurors: &[Juror], node: NodeId) -> bool {
 
 impl Home {
     pub fn new(node: NodeId, machine: String, kernel: Option<String>) -> Self {
-        Self { node, machine, kernel, listed_kernel: None }
+        Self { node, clock_source: None, machine, kernel, listed_kernel: None }
+    }
+
+    /// Names the clock that the node reads.
+    pub fn reading(self, clock_source: Option<ClockSource>) -> Self {
+        Self { clock_source, ..self }
     }
 
     /// The node's jury, whose first is its own machine.

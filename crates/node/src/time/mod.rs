@@ -14,6 +14,7 @@
 //! 5. Readings age by the monotonic clock, which stands still in a suspension or a pause of the machine. So a step discards
 //!    them all. A pause leaves no sign on the machine, so any news that could mean one discards those that agree.
 //! 6. A request waits for such news: until most of the jury, or all of it that answers, have been read since the request came.
+//!    The nodes of a machine that share a kernel have one clock, so a reading of one is a reading of them all.
 //!    While most of the jury are silent the node is *cut off*, and runs only what does not read the clock.
 //! 7. So does a steady node that has long been unconfirmed, and it runs no timer or tick. It leaves that to a node
 //!    with a better clock, if it has heard one disagree: a confirmed one, or a steady one that is ahead.
@@ -34,12 +35,12 @@ pub use undated::Undated;
 use echoes::{Echoes, Serial};
 use jury::{Juror, Quorum, sits};
 use own_clock::{OwnClock, around};
-use panel::{Panel, bare_quorum};
+use panel::{Panel, Witnesses};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
-use zonedb_format::replication::{ClockSignal, Standing, Verdict};
+use zonedb_format::replication::{ClockSignal, ClockSource, Standing, Verdict};
 use zonedb_format::trust::{CLOCK_STEPPED, CLOCK_SUSPECT};
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, ClockDoubt, Offset};
 use zonedb_model::planted::Bug;
@@ -183,6 +184,7 @@ impl Time {
             standing: self.own.standing(),
             verdict: self.verdict,
             sent: self.sent(),
+            source: self.home.clock_source,
         }
     }
 
@@ -219,18 +221,24 @@ impl Time {
     /// Names the nodes to ask for an echo now, if a request has come since the last ask, or those who were asked are late.
     pub fn ask_for_echoes(&mut self, ask: impl FnMut(NodeId)) {
         let mut panel = std::mem::take(&mut self.panel);
-        let quorum_of =
-            |serial| bare_quorum(&self.jurors, self.home.node, |node| self.echoes.has_echoed(node, serial));
-        if panel.review(self.now, |serial| self.is_echoed(serial), quorum_of) {
+        if panel.review(self.now, |serial| self.is_echoed(serial), |serial| self.winners(serial)) {
             self.want_echo();
         }
-        if panel.paused_until() <= self.now && self.echoes.ask(self.now, self.wanted) {
+        if panel.paused_until() <= self.now
+            && self.echoes.ask(self.now, self.wanted)
+            && !self.is_echoed(self.wanted)
+        {
             match panel.ask(self.now, self.wanted) {
                 Some(members) => members.iter().copied().for_each(ask),
                 None => self.witnesses().filter(|node| !self.echoes.is_silent(*node)).for_each(ask),
             }
         }
         self.panel = panel;
+    }
+
+    /// Says how long calls now gather before they are proposed.
+    pub fn set_round(&mut self, round: Duration) {
+        self.panel.round = round;
     }
 
     /// That node's process has ended, so no request waits for it.
@@ -252,7 +260,7 @@ impl Time {
         if round_trip >= ROUND_TRIP_MAX {
             return;
         }
-        self.echoes.hear(self.now, from, round_trip);
+        self.echoes.hear(self.now, from, round_trip, signal.source);
         if self.is_cut_off {
             self.review_reach();
         }
@@ -331,7 +339,14 @@ impl Time {
             self.readings
                 .retain(|node, reading| reading.agrees_with(self.own.offset()) || sits(&former, *node));
             self.first_seated.get_or_insert(self.now);
-            self.panel.seat(&self.jurors, self.home.node);
+            let quorum = Witnesses::choose(
+                &self.jurors,
+                self.home.node,
+                |node| self.source_of(node),
+                |_| true,
+                |_| false,
+            );
+            self.panel.seat(self.witnesses().count(), quorum);
         }
         self.jurors.iter().flat_map(|juror| &juror.nodes).for_each(|node| self.echoes.tick(*node));
         self.review_reach();
@@ -405,8 +420,30 @@ impl Time {
     /// Whether a pause before that header would have shown by now, as far as any node that answers can show it.
     fn is_echoed(&self, serial: Serial) -> bool {
         let has_echoed = |node| node == self.home.node || self.echoes.has_echoed(node, serial);
-        self.is_most(has_echoed)
-            || self.witnesses().all(|node| has_echoed(node) || self.echoes.is_silent(node))
+        let is_read = |juror: &Juror, node| {
+            has_echoed(node)
+                || self.source_of(node).is_some_and(|source| {
+                    juror.nodes.iter().any(|it| self.source_of(*it) == Some(source) && has_echoed(*it))
+                })
+        };
+        let count = |juror: &Juror| juror.nodes.iter().filter(|node| is_read(juror, **node)).count();
+        let has_answered = |juror: &Juror| {
+            juror.nodes.iter().all(|node| is_read(juror, *node) || self.echoes.is_silent(*node))
+        };
+        2 * self.jurors.iter().filter(|juror| 2 * count(juror) > juror.nodes.len()).count()
+            > self.jurors.len()
+            || self.jurors.iter().all(has_answered)
+    }
+
+    fn source_of(&self, node: NodeId) -> Option<ClockSource> {
+        if node == self.home.node { self.home.clock_source } else { self.echoes.source(node) }
+    }
+
+    /// A quorum that has echoed this header, if there is one.
+    fn winners(&self, serial: Serial) -> Option<Witnesses> {
+        let (has_echoed, answers) =
+            (|node| self.echoes.has_echoed(node, serial), |node| !self.echoes.is_silent(node));
+        Witnesses::choose(&self.jurors, self.home.node, |node| self.source_of(node), has_echoed, answers)
     }
 
     /// Whether most of the jury's machines are silent. The rest may then all have been paused with this one.

@@ -3,16 +3,22 @@
 //!
 //! A node with a large jury holds a *race* now and then, in which it asks all. The first quorum to answer is its *panel*,
 //! which alone is asked until the next race. A panel that answers late causes a race at once, and so loses its slow member.
+//! A node whose rounds are long asks less often, and adds *spares* from the other machines, so it waits for no straggler.
 //! `journal/echoes-from-a-quorum.md` has the measurements.
 
 use super::echoes::Serial;
 use super::jury::Juror;
 use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_format::replication::ClockSource;
 use zonedb_model::{Moment, NodeId, rare};
 
 /// Each member of a panel lengthens the pause between two asks by this, so a node sends at most 4,000 asks a second.
 const PAUSE_A_MEMBER: Duration = Duration::from_micros(250);
+/// A spare is asked only if the pause is this long for each node, so spares bring the asks to 2,000 a second at most.
+const PAUSE_WITH_SPARES: Duration = Duration::from_micros(500);
+/// Asking more often would only make calls wait for their round instead.
+const ASKS_A_ROUND: u32 = 2;
 /// Serials count milliseconds. So asking this many nodes for each serial is within that rate, and takes no panel.
 const ALL_ASKED_MAX: usize = 4;
 /// A member that has become only a little slower than another node is replaced this soon.
@@ -23,9 +29,12 @@ const SLACK: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct Panel {
     state: State,
-    /// This is zero for a jury that is always asked as a whole.
-    pause: Duration,
-    paused_until: Moment,
+    /// The node's round.
+    pub round: Duration,
+    /// How many nodes a quorum takes. This is zero for a jury that is always asked as a whole.
+    quorum: usize,
+    witnesses: usize,
+    asked_at: Moment,
 }
 
 #[derive(Default)]
@@ -33,8 +42,10 @@ enum State {
     /// The next ask begins a race.
     #[default]
     Vacant,
+    /// The same, because the panel was late.
+    Late,
     /// All are asked, until a quorum has echoed this header.
-    Racing { serial: Serial, since: Moment },
+    Racing { serial: Serial, since: Moment, was_late: bool },
     Chosen {
         members: Vec<NodeId>,
         until: Moment,
@@ -46,18 +57,28 @@ enum State {
 
 impl Panel {
     /// Takes a new jury, which races at the next ask.
-    pub fn seat(&mut self, jurors: &[Juror], me: NodeId) {
-        let witnesses = jurors.iter().map(|juror| juror.nodes.len()).sum::<usize>() - 1;
-        let members = bare_quorum(jurors, me, |_| true).filter(|_| witnesses > ALL_ASKED_MAX);
-        self.pause = PAUSE_A_MEMBER * members.map_or(0, |members| members.len() as u32);
-        if let State::Chosen { until, .. } = &mut self.state {
-            *until = Moment::default();
+    pub fn seat(&mut self, witnesses: usize, likely: Option<Witnesses>) {
+        self.witnesses = witnesses;
+        self.quorum = likely.filter(|_| witnesses > ALL_ASKED_MAX).map_or(0, |it| it.quorum.max(1));
+        match &mut self.state {
+            State::Chosen { until, .. } => *until = Moment::default(),
+            state => *state = State::Vacant,
         }
     }
 
     /// The earliest time for the next ask.
     pub fn paused_until(&self) -> Moment {
-        self.paused_until
+        self.asked_at + self.pause()
+    }
+
+    fn pause(&self) -> Duration {
+        let asked = match self.state {
+            _ if self.quorum == 0 => return Duration::ZERO,
+            // On a noisy network one such race follows another.
+            State::Racing { was_late: true, .. } => self.witnesses,
+            _ => self.quorum,
+        };
+        (PAUSE_A_MEMBER * asked as u32).max(self.round / ASKS_A_ROUND)
     }
 
     /// When the panel is late, unless it has answered by then.
@@ -72,13 +93,15 @@ impl Panel {
         &mut self,
         now: Moment,
         is_echoed: impl Fn(Serial) -> bool,
-        quorum_of: impl FnOnce(Serial) -> Option<Vec<NodeId>>,
+        quorum_of: impl FnOnce(Serial) -> Option<Witnesses>,
     ) -> bool {
         match &mut self.state {
-            State::Racing { serial, since } if is_echoed(*serial) => {
+            State::Racing { serial, since, .. } if is_echoed(*serial) => {
                 let (until, patience) = (now + RACE_EVERY, (now - *since) * 3 / 2 + SLACK);
-                let chosen = |members| State::Chosen { members, until, patience, awaited: VecDeque::new() };
-                self.state = quorum_of(*serial).map_or(State::Vacant, chosen);
+                self.state = quorum_of(*serial).map_or(State::Vacant, |Witnesses { nodes, quorum }| {
+                    self.quorum = quorum.max(1);
+                    State::Chosen { members: nodes, until, patience, awaited: VecDeque::new() }
+                });
             }
             State::Chosen { awaited, .. } => {
                 while awaited.pop_front_if(|(serial, _)| is_echoed(*serial)).is_some() {}
@@ -88,41 +111,77 @@ impl Panel {
         let is_late = self.late_at().is_some_and(|late_at| late_at <= now);
         if is_late {
             rare!("node: its panel of jurors was late with an echo");
-            (self.state, self.paused_until) = (State::Vacant, now);
+            (self.state, self.asked_at) = (State::Late, Moment::default());
         }
         is_late
     }
 
     /// Notes that the echo of this header is asked for now. Returns whom to ask, or `None` for the whole jury.
     pub fn ask(&mut self, now: Moment, serial: Serial) -> Option<&[NodeId]> {
-        self.paused_until = now + self.pause;
+        if self.quorum == 0 {
+            self.state = State::Vacant;
+            return None;
+        }
+        self.asked_at = now;
+        let affordable = self.pause().div_duration_f32(PAUSE_WITH_SPARES) as usize;
         match self.state {
-            _ if self.pause.is_zero() => self.state = State::Vacant,
             State::Chosen { until, .. } if now < until => {}
             State::Racing { .. } => {}
-            _ => self.state = State::Racing { serial, since: now },
+            _ => {
+                self.state = State::Racing { serial, since: now, was_late: matches!(self.state, State::Late) }
+            }
         }
         let State::Chosen { members, patience, awaited, .. } = &mut self.state else { return None };
         awaited.push_back((serial, now + *patience));
-        Some(members)
+        Some(&members[..affordable.max(self.quorum).min(members.len())])
     }
 }
 
-/// The fewest eligible nodes that, with `me`, are most nodes of most machines. Those that follow `me` in the ring of ids
-/// are preferred, so that all nodes are asked alike.
-pub fn bare_quorum(
-    jurors: &[Juror],
-    me: NodeId,
-    is_eligible: impl Fn(NodeId) -> bool,
-) -> Option<Vec<NodeId>> {
-    let along_ring = |node: &NodeId| node.0.wrapping_sub(me.0);
-    let most_of = |juror: &Juror| {
-        let mut nodes =
-            Vec::from_iter(juror.nodes.iter().copied().filter(|it| *it == me || is_eligible(*it)));
-        nodes.sort_unstable_by_key(along_ring);
-        nodes.get(..=juror.nodes.len() / 2).map(<[_]>::to_vec)
-    };
-    let mut machines = Vec::from_iter(jurors.iter().filter_map(most_of));
-    machines.sort_unstable_by_key(|nodes| along_ring(&nodes[0]));
-    Some(machines.get(..=jurors.len() / 2)?.iter().flatten().copied().filter(|node| *node != me).collect())
+/// Nodes to ask for an echo. They are the fewest that make a quorum with the node itself, and then the spares.
+pub struct Witnesses {
+    nodes: Vec<NodeId>,
+    /// How many of the nodes make the quorum.
+    quorum: usize,
+}
+
+impl Witnesses {
+    /// Takes the quorum from the eligible nodes, and spares from the other machines. Those that follow `me` in the ring of
+    /// ids are preferred, so that all nodes are asked alike.
+    pub fn choose(
+        jurors: &[Juror],
+        me: NodeId,
+        source_of: impl Fn(NodeId) -> Option<ClockSource>,
+        is_eligible: impl Fn(NodeId) -> bool,
+        may_be_spare: impl Fn(NodeId) -> bool,
+    ) -> Option<Self> {
+        let along_ring = |node: &NodeId| node.0.wrapping_sub(me.0);
+        let most_of = |juror: &Juror, may_sit: &dyn Fn(NodeId) -> bool| {
+            let mut candidates =
+                Vec::from_iter(juror.nodes.iter().copied().filter(|it| *it == me || may_sit(*it)));
+            // Each node of a machine begins at another node of the next.
+            candidates
+                .sort_unstable_by_key(|it| (*it != me, along_ring(it) as usize % juror.nodes.len(), *it));
+            let (mut chosen, mut unread) = (Vec::new(), juror.nodes.clone());
+            while 2 * unread.len() >= juror.nodes.len() {
+                let node = *candidates.iter().find(|it| unread.contains(it))?;
+                unread.retain(|it| {
+                    *it != node && source_of(node).is_none_or(|own| source_of(*it) != Some(own))
+                });
+                chosen.push(node);
+            }
+            Some(chosen)
+        };
+        let mut machines =
+            Vec::from_iter(jurors.iter().filter_map(|juror| match most_of(juror, &is_eligible) {
+                Some(nodes) => Some((false, nodes)),
+                None => Some((true, most_of(juror, &may_be_spare)?)),
+            }));
+        machines.sort_unstable_by_key(|(is_spare, nodes)| (*is_spare, along_ring(&nodes[0])));
+        let others = |machines: &[(bool, Vec<NodeId>)]| {
+            Vec::from_iter(machines.iter().flat_map(|(_, nodes)| nodes).copied().filter(|node| *node != me))
+        };
+        let quorum =
+            machines.get(..=jurors.len() / 2).filter(|it| it.iter().all(|(is_spare, _)| !is_spare))?;
+        Some(Self { nodes: others(&machines), quorum: others(quorum).len() })
+    }
 }

@@ -314,6 +314,10 @@ struct Asker {
     round_trips: Vec<Option<u64>>,
     answers: BTreeMap<(Moment, NodeId), u32>,
     asks: Vec<u32>,
+    nodes_each: usize,
+    sources: Vec<Option<ClockSource>>,
+    /// It adds up to 10 ms to each round trip, and stalls each machine for 30 ms in 200.
+    noise: Option<SmallRng>,
 }
 
 impl Asker {
@@ -324,7 +328,23 @@ impl Asker {
         let mut time = Time::new(home, Moment(SECOND as u64), Timestamp(EPOCH as u64));
         time.tick(&map, &BTreeSet::new());
         let (round_trips, asks) = (vec![Some(500); map.nodes.len()], vec![0; map.nodes.len()]);
-        Self { time, requests: Undated::default(), round_trips, answers: BTreeMap::new(), asks }
+        Self {
+            time,
+            requests: Undated::default(),
+            round_trips,
+            answers: BTreeMap::new(),
+            asks,
+            nodes_each: nodes_each as usize,
+            sources: vec![None; map.nodes.len()],
+            noise: None,
+        }
+    }
+
+    /// Gives each node the clock that this number names.
+    fn with_sources(mut self, source: impl Fn(u32) -> u32) -> Self {
+        self.sources = (0..self.asks.len() as u32).map(|node| ClockSource::new(source(node))).collect();
+        self.time.home.clock_source = self.sources[0];
+        self
     }
 
     /// Takes a request every 100 µs for so long, and runs until all are dated. Returns their waits in microseconds, sorted.
@@ -342,7 +362,7 @@ impl Asker {
             }
             while let Some(answer) = self.answers.first_entry().filter(|it| it.key().0 <= now) {
                 let ((_, from), echo) = answer.remove_entry();
-                time.hear(from, time.signal(), echo);
+                time.hear(from, ClockSignal { source: self.sources[from.0 as usize], ..time.signal() }, echo);
                 has_input = true;
             }
             while let Some(came) = self.requests.pop(time) {
@@ -355,6 +375,13 @@ impl Asker {
             for node in asked {
                 self.asks[node.0 as usize] += 1;
                 let answered = self.round_trips[node.0 as usize].map(|it| now + Duration::from_micros(it));
+                let answered = answered.map(|at| {
+                    let Some(noise) = &mut self.noise else { return at };
+                    let at = at + Duration::from_micros(noise.random_range(0..10_000));
+                    let machine = (node.0 as usize / self.nodes_each) as u64;
+                    let phase = (at.0 + machine * 77_000) % (180_000 + machine * 4000);
+                    at + Duration::from_micros(30_000_u64.saturating_sub(phase))
+                });
                 self.answers.extend(answered.map(|at| ((at, node), time.sent())));
             }
         }
@@ -406,6 +433,46 @@ fn the_quickest_quorum_is_asked_and_no_smaller_one_dates_a_request() {
     let waits = asker.take_requests(200);
     assert!(waits[0] >= 3000 && waits.last() <= Some(&5400), "{} {:?}", waits[0], waits.last());
     assert!(asker.asks[6..18].iter().all(|count| *count <= 2), "{:?}", asker.asks);
+}
+
+#[test]
+fn a_busy_node_among_stalling_machines_asks_seldom_and_waits_for_no_straggler() {
+    let mut asker = Asker::new(12, 3).with_sources(|node| 1 + node / 3);
+    asker.round_trips.fill(Some(3000));
+    asker.noise = Some(SmallRng::seed_from_u64(1));
+    asker.time.set_round(Duration::from_millis(12));
+    let (waits, asks) = (asker.take_requests(10_000), asker.asks.iter().sum::<u32>() / 10);
+    let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    assert!(asks <= 2000 && median <= 11_500 && p99 <= 19_000, "{asks} asks a second, {median} and {p99} µs");
+}
+
+/// Only the first node of each machine is quick.
+#[test]
+fn one_node_answers_for_its_machine_only_if_most_of_the_machine_s_nodes_read_its_clock() {
+    let cases =
+        [([1, 1, 1], true), ([1, 1, 2], true), ([2, 1, 1], false), ([1, 2, 3], false), ([0; 3], false)];
+    for (sources, is_enough) in cases {
+        let mut asker = Asker::new(9, 3).with_sources(|node| sources[node as usize % 3]);
+        (0..27).filter(|node| node % 3 != 0).for_each(|node| asker.round_trips[node] = Some(9000));
+        asker.take_requests(300);
+        let waits = asker.take_requests(100);
+        assert!(if is_enough { waits.last() < Some(&3000) } else { waits[0] >= 9000 }, "{sources:?}");
+    }
+}
+
+#[test]
+fn a_clock_answers_for_no_other_machine_whatever_its_source() {
+    let mut asker = Asker::new(9, 3).with_sources(|_| 1);
+    asker.round_trips[12..].fill(Some(9000));
+    asker.take_requests(300);
+    assert!(asker.take_requests(100)[0] >= 9000);
+}
+
+#[test]
+fn a_world_with_one_clock_awaits_no_echo() {
+    let mut asker = Asker::new(1, 3).with_sources(|_| 1);
+    asker.take_requests(1);
+    assert_eq!((asker.take_requests(100).last(), asker.asks.iter().sum()), (Some(&0), 0));
 }
 
 /// Bug disks-3.

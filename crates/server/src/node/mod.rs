@@ -25,6 +25,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use zonedb_format::Peer;
 use zonedb_format::map::Holds;
+use zonedb_format::replication::ClockSource;
 use zonedb_model::NodeId;
 use zonedb_net::Net;
 use zonedb_node::{Config, Limits};
@@ -154,6 +155,7 @@ fn config(args: &Args, id: NodeId, address: String) -> Config {
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
         kernel: args.machine.is_none().then(boot_id).flatten(),
+        clock_source: clock_source(),
         holds: match args.hosts {
             Hosts::All => Holds::Both,
             Hosts::Shards => Holds::Shards,
@@ -169,6 +171,12 @@ fn config(args: &Args, id: NodeId, address: String) -> Config {
 /// Containers see their host's. Only Linux has one.
 fn boot_id() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().into())
+}
+
+/// The host's name tells apart virtual machines that were resumed from one snapshot, and so have one boot id.
+fn clock_source() -> Option<ClockSource> {
+    let name = format!("{} {}", boot_id()?, gethostname::gethostname().display());
+    ClockSource::new(crc32fast::hash(name.as_bytes()))
 }
 
 fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {

@@ -174,6 +174,7 @@ impl Rig {
             address: format!("node{id}:7400"),
             machine: format!("machine{neighbour}"),
             kernel: None,
+            clock_source: None,
             holds: Holds::Both,
             seeds: self.shape.nodes.min(3) as u16,
             random_seed: self.random.random::<u32>().into(),
