@@ -9,6 +9,7 @@ use crate::feeds::Feeds;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
+use crate::reroutings::Reroutings;
 use crate::router::Router;
 use crate::scheduler::{Scheduler, Standing};
 use std::sync::Arc;
@@ -49,8 +50,7 @@ pub struct Context {
     pub section_buffers: SectionBuffers,
     /// The frames of the effects `TellEncoded`.
     pub frames: Vec<u8>,
-    /// When something last changed that decides which gateway a client belongs to.
-    pub routes_changed_at: Moment,
+    pub reroutings: Reroutings,
 }
 
 impl Context {
@@ -76,7 +76,7 @@ impl Context {
             litter: Litter::new(),
             section_buffers: SectionBuffers::default(),
             frames: Vec::new(),
-            routes_changed_at: now,
+            reroutings: Reroutings::default(),
         }
     }
 

@@ -203,10 +203,10 @@ impl Gateway {
         let hooks = |schema: &Schema| schema.presence.map(|table| (table, schema.access().has_admit_hook));
         let gist = |map: &Map| (map.game_version, map.gateways.contains_key(&id), hooks(&map.game.schema));
         let (old_game, was_listed, old_hooks) = self.map().map(gist).unwrap_or_default();
+        self.cx.reroutings.note_update(self.cx.now, &update);
         if !self.cx.cluster.on_map(update) {
             return;
         }
-        self.cx.routes_changed_at = self.cx.now;
         let map = self.cx.map();
         let (game, is_listed, hooks) = gist(map);
         // While the gateway was off the map, its players' leases may have run out.
@@ -527,7 +527,7 @@ impl Gateway {
         self.cx.now = now;
         let Some(input) = self.key_claims.keep(&self.cx, input) else { return self.take_settled_keys() };
         if matches!(input, Input::Usable(..) | Input::Spread(..)) {
-            self.cx.routes_changed_at = now;
+            self.cx.reroutings.note_everywhere(now);
         }
         match input {
             Input::Hello(..) => unreachable!("the driver checks a client's credential"),

@@ -29,6 +29,7 @@ mod map_age;
 mod metrics;
 mod presences;
 mod rates;
+mod reroutings;
 mod router;
 mod scheduler;
 mod service_calls;

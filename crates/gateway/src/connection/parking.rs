@@ -57,7 +57,7 @@ impl Parked {
             || self.standing.is_heavy
             || cx.now >= self.next_upkeep
                 && (is_troubled
-                    || self.next_upkeep <= cx.routes_changed_at + UPKEEP_EVERY
+                    || self.next_upkeep <= cx.reroutings.last(self.standing.zone) + UPKEEP_EVERY
                     || !self.foreseen.contains(self.member.centre()))
     }
 
