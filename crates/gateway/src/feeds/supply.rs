@@ -150,7 +150,7 @@ impl Supply {
 
     /// Keeps its feeds going. Call every few tens of milliseconds.
     pub fn tend(&mut self, cx: &mut Context) {
-        self.closer.upkeep(cx.now, self.mirror().map(Mirror::head).unwrap_or_default());
+        self.closer.upkeep(cx.now, self.mirror().map(Mirror::head));
         if self.is_late() {
             self.serving.iter_mut().for_each(|serving| serving.try_another_replica(cx));
         }
