@@ -10,4 +10,5 @@ mod hosts;
 mod links;
 mod machines;
 mod parts;
+mod replay;
 mod support;

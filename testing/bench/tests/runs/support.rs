@@ -44,10 +44,15 @@ pub fn workload(name: &str) -> String {
 
 /// It works in `folder`, which is also its place for temporary files.
 pub fn start(folder: &Path, args: &[&str]) -> Child {
+    command(folder, args).spawn().unwrap()
+}
+
+pub fn command(folder: &Path, args: &[&str]) -> Command {
     zonedb();
     let mut command = Command::new(BENCH);
     command.args(args).current_dir(folder).env("TMPDIR", folder).env_remove("CARGO");
-    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
 }
 
 /// Returns the last line that it printed.
