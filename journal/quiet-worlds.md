@@ -38,10 +38,14 @@ The price is the room that was there: twice the processor time, and 3.5 times th
 
 The beat takes off a fifth, for 1.2 ms. Writing less often within a turn gained nothing here, because the links' pacing was already the limit. It is kept for full gateways, whose turns have several slices.
 
-## Patience with brisk zones
+With [fewer closings](sparse-worlds.md), three runs of 10 s had these figures, by turns with the commit before those:
 
-A busy zone passes any stamp within milliseconds, so nearly all its closings were overtaken on their way. A zone that makes 100 transactions a second now gets a fifth of the tick to pass a stamp by itself.
-In the replays, that took the requests of 4,000 players from 649 a second to 2, and those of 900 action players from 146 to under 1. A quiet zone is still asked at once: there, a closing takes most of a tick, and any delay would cost its stream a turn.
+| `quiet.toml` | View p50 | View p99 |
+|---|--:|--:|
+| 1,000 players | 5.3, 5.2, 5.1 | 9.5, 9.2, 9.1 |
+| 100 players | 4.7, 4.7, 4.5 | 9.5, 9.3, 8.8 |
+
+An acknowledgement takes 3.3 and 2.5 ms of that. The rest is the neighbours' closing and the wait for a turn.
 
 ## A wrong guess
 
