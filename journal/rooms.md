@@ -18,7 +18,7 @@ The design that lost, by reasoning, was layers that are hashed over the grid. A 
 |---|---|
 | A deferred task that lists the contents | The deletion's work grows with the room. Late arrivals, restores and loads each need a case of their own |
 | A timer for each eviction | It would travel with a row that leaves by itself, count towards the row's 64, and be exported |
-| **Derived from the rows** | Nothing is replicated. A new writer, a restored world and a loaded one find the work by the scan that builds their index |
+| **Derived from the rows** | Nothing is replicated. A new writer, a restored world and a loaded one find the work by the pass that builds their index |
 
 A writer keeps its rooms' rows by room and table, and by square. A turn runs up to 128 hooks, and then deletes up to 256 rows or 128 KiB in one transaction. Rooms take turns, so a large one holds up no other.
 
@@ -51,6 +51,32 @@ No row of a room that exists is treated so. This waits while the game is paused.
 `ctx.all`, `ctx.find` and `ctx.between` are not areas, and read the whole zone with its rooms.
 
 The checker has W1's safety and W2, and holds a room's rows and events to its shard under C6 and S8. `zonedb-sim --focus rooms` checks that no row stays stranded, and its game compares each search with a plain reading of the zone.
+
+## What it costs
+
+**The open world,** in instructions by valgrind, in `tuning` builds without and with the change.
+
+| Work | Before | After |
+|---|---|---|
+| A move in a writer and a follower (`shard_cost`, its first 130,000 calls) | 16,856 | 16,857 |
+| A run of Driftmere's script (the mean of the example `cost`) | 21,540 | 21,548 |
+| Two seconds of a gateway with 4,000 players (`zonedb-replay`, with equal digests) | 2,541 million | 2,540 million |
+
+The script's figure was first 22,468, although no line on its path had changed. A few more functions in the library had nearly filled QuickJS's arenas of one size, so each run built another and freed it. Any game could have met that.
+We first kept an empty arena only if no other had room, which gave 22,249, because a run frees a block of the full arena before it empties the new one. To keep one empty arena of each size removed the cost.
+
+**Rooms,** in one writer's processor time on a busy machine, with the script and without Raft. The room is 1,000 m square, and its mobs are spread evenly. The figures in brackets are for the same rows in the open world of the same game.
+
+| Rows in the room | A step | A search of 5 m | The call that deletes it | Its turns | Their median | The longest |
+|---|---|---|---|---|---|---|
+| 1,000 | 5.7 µs (4.6) | 4.3 µs (3.4) | 13 µs | 4 | 0.19 ms | 0.23 ms |
+| 30,000 | 5.8 µs (4.7) | 6.6 µs (4.1) | 18 µs | 118 | 0.24 ms | 0.51 ms |
+| 1,000,000 | 6.8 µs (4.6) | 90 µs (22) | 23 µs | 3,907 | 0.39 ms | 13 ms |
+
+To create an empty room, enter it, delete it and be evicted takes 14 µs in all. We did not find out what took the 13 ms. A likely cause is the table of rows as it shrinks, which it does a few times in such a deletion.
+
+**Memory.** A test opens 100,000 rooms with four rows each, deletes them all, and counts the bytes that a writer and a follower then hold. Hash tables used to keep their largest size, so the shard's maps now shrink once they are under an eighth full. Under 100 kB is left.
+A room that clients have called directly leaves its call record for ten minutes, as any deleted row does.
 
 ## Rows with generated keys
 
@@ -124,17 +150,17 @@ Today both take a row in a room for one without a position, and the simulator ho
 **Protocol.**
 
 1. Binary clients must decode tag 13: the room's id as a varint, and then x and y as four bytes each. JSON already has `{ table, in, x, y }`, but its errors and `describe` do not offer that form.
-2. Send `Extension::Rooms` to clients (`is_for_clients`), without the hooks. Refuse a client that lacks a new capability, since it could not even skip the value.
+2. Send `Extension::Rooms` to clients (`is_for_clients`), without the hooks, as [`Extension::Owners`](several-owners.md) is sent. Refuse a client that lacks a new capability, since it could not even skip the value.
 3. Short moves need a point of the open world (`ops/prepared.rs`, `ops/expander.rs`, `CellsBuf::move_point`). Without them a step in a room takes the full form.
 4. Add vectors for both, and seeds for the fuzzers.
 
 **Clients.** The values of TypeScript (`values.ts`, `codec.ts`), C# (`Value.cs`) and Rust (`typed.rs`), each client's renumbering of the table in a place, the three generators of bindings, and the console's map and `/v1/schema`.
 
 **The rest.** `zonedb test` must load rooms first, and take a place as a game writes it (`testbed/src/operator.rs`). Then come Wolfmarch's dungeon, a workload of 10,000 players in 2,000 rooms, and the audit's model.
-Last, join `rooms.d.ts` to `zonedb.d.ts`, delete `check_released` and `compile_with_rooms`, and write the manual: the guide, the promises, the limits, `ownership.md`, `game-api.md`, `sql.md`, loading and spreadsheets.
+Last, join `rooms.d.ts` to `zonedb.d.ts`, delete `check_released` and `compile_with_rooms`, and write the manual: the guide, the promises, the limits, `ownership.md`, `game-api.md`, `sql.md`, loading, spreadsheets, the tag in `protocol.md`, and the causes `evict` and `stranded` in `zonedb log --help`.
 
 **Known limits.**
 
-- A new writer and each publish scan the shard's rows twice to index its rooms, in a game that has any.
+- In a game with rooms, a new writer and each publish index them anew, and the zone changes no row meanwhile. In one piece that took 8 ms for 30,000 rows in rooms. A publish could keep the indexes.
 - A request that waits for a room to be emptied goes on waiting while the game is paused, and so refuses an export until the game is published without the pause.
 - Two missing rooms between which a hook sends its row keep that hook running, like two handlers that send to each other.
