@@ -45,7 +45,9 @@ With [fewer closings](sparse-worlds.md), three runs of 10 s had these figures, b
 | 1,000 players | 5.3, 5.2, 5.1 | 9.5, 9.2, 9.1 |
 | 100 players | 4.7, 4.7, 4.5 | 9.5, 9.3, 8.8 |
 
-An acknowledgement takes 3.3 and 2.5 ms of that. The rest is the neighbours' closing and the wait for a turn.
+Three runs of the whole 20 s, just before a rebase to `8d524b7d`, are in [the manual](../docs/performance.md). They missed only a least number of commits, which we had set above what the players offer.
+
+An acknowledgement takes 3.3 and 2.5 ms of the median. The rest is the neighbours' closing and the wait for a turn.
 
 ## A wrong guess
 

@@ -26,6 +26,8 @@ The runs were on an idle machine of 32 EPYC cores, cut to 15 s, with the checker
 | With groups (`1048cd48`) | 53, 50, 49 | 111, 93, 92 | 19.0, 18.0, 17.5 | 1,201, 1,246, 1,261 |
 | No closings for unseen changes | 40, 40, 37 | 75, 71, 71 | 12.8, 13.3, 11.7 | 891, 892, 913 |
 
+Three runs of the whole 30 s, with the final rule and just before its rebase to `8d524b7d`, had p99s of 97, 81 and 78 ms.
+
 **With four gateways and eight nodes it misses:** the p99 was 174, 171 and 152 ms. Those gateways are 65% busy at the longest tick, so they cannot shorten it, and a change still waits for two.
 
 ## How brisk is brisk
