@@ -535,12 +535,12 @@ fn streams_stay_in_their_groups_while_their_edge_is_full() {
     let mut crowd = Crowd::new();
     crowd.measure(600, 1, 0);
     let before = crowd.rig.gateway.metrics();
-    for is_full in [true, false] {
+    for (is_full, milliseconds) in (100..160).step_by(7).flat_map(|span| [(true, span), (false, 50)]) {
         crowd
             .rig
             .gateway
             .on_edge_input(crowd.rig.now, zonedb_edge::Input::Congested(crate::rig::EDGE, is_full));
-        crowd.play(Duration::from_millis(150), 0);
+        crowd.play(Duration::from_millis(milliseconds), 0);
     }
     let after = crowd.rig.gateway.metrics();
     let (frames, in_groups) =
