@@ -18,15 +18,21 @@ A stream in its usual state is parked in one small record, and parked neighbours
 
 The figures are callgrind's instructions for a player-second, over 2 s of a [replay](replay.md). The machine was shared, and the processor time of one build varied from 49 to 92 µs, so times say little.
 
-| Build | `capacity` |
-|---|--:|
-| Before | 318,500 |
-| Groups, with steps and nearest K, sorted by shards | 172,500 |
+Each cell has thousands of instructions before and after one step, on one tape. Tapes were recorded again between the steps, so neighbouring rows differ a little.
 
-Steps 3 to 6 of the prototype were built at once, so only the prototype has their separate gains. It measured these times for a player-second of `capacity`: 94 µs before, 73 with parking and groups, 61 with the centre's steps, 57 with the nearest K, and 52 sorted by zones.
+| Step | Capacity | Action | Army | Thin | Festival |
+|---|--:|--:|--:|--:|--:|
+| *Players, and frames a second* | *4,000, 13.8* | *900, 30* | *3,500, 13* | *3,300, 10.3* | *4,010, 13.8* |
+| Groups, with steps and the nearest K, sorted by shards | 319 to 172 | 1,508 to 1,031 | 557 to 469 | | |
+| Seals and bills without unparking, joined lanes, and a cheaper window | 174 to 167 | 1,063 to 1,024 | 489 to 424 | | |
+| Fixed areas, and early upkeep only after a change of a client's own routes | | | | 135 to 121 | 418 to 191 |
+
+The thin world has the country players of `whole_world.toml`, 46 to a zone. In the festival, each player has a nearest 100 and a rectangle around the stage.
+
+The parts of the first row were built at once, so only a prototype has their separate gains. It took these times for a player-second of the capacity tape: 94 µs before, 73 with parking and groups, 61 with the centre's steps, 57 with the nearest K, and 52 sorted by zones.
 
 On separate machines, with 120,000 players, the first version made 92% of the frames. It cost 181 µs a player-second at 8.4 frames a second, with 1.5 frames for each turn of a group.
-That world has 45 players in a zone, and so about six who read the same shards. Its profile is flat: groups have about 15%, mirrors 10%, the searches after a step 9%, and the kernel over 9%.
+That world has 45 players in a zone, so by its geometry about six read the same shards. Its profile is flat: groups have about 15%, mirrors 10%, the searches after a step 9%, and the kernel over 9%.
 **The aim of 55 µs has not been reached on a live gateway.**
 
 ## How it is checked
@@ -34,12 +40,13 @@ That world has 45 players in a zone, and so about six who read the same shards. 
 - The oracle's `neighbours.rs` holds the frames of 16 clients against the definition and the checker. It also runs both engines in lockstep, and demands the same frames and seals.
 - The simulator's `--focus crowds` puts 24 to 40 clients into one to four zones.
 - Both find two planted bugs that only a group of several has: a window that fits only the first member, and a member that begins before its own position.
+- The oracle also failed when a window left out the fixed areas. Two tests in `crowds.rs` fail if a huge group is not interrupted, or if a full edge unparks streams.
 
 ## What failed
 
 - **Lanes of 64 or 128 connections,** as in the prototype. An overloaded gateway then let calls through in bursts, and bystanders waited for guests' lanes. Lanes are now joined only if they fall in one beat, so an overloaded gateway keeps lanes of 32.
 - **Lengthening a lane to the end of its last group** failed the same tests.
-- **Lower prices for a group's work.** At 25 ns for each copied change, the tests of overload no longer overloaded the gateway alike. A frame keeps its price.
+- **Lower prices for a group's work.** At 25 ns for each copied change, those tests failed too. A frame keeps its price.
 - **Closings without a rest.** The first version left the bound on closings to each zone. With fixed areas, a parked stream then closed a far zone 200 times where ten are allowed. A group now asks only if some member may.
 - **Seals by the stream.** The first version unparked each stream about once a second for its seal. In an army that was a fifth of all work.
 
@@ -49,4 +56,4 @@ Three tests of overload in `crowds.rs` are close to their bounds with either eng
 
 - Followed keys, limits and crossings stay with the general engine, and so does a stream with no area around an anchor. So `steady.rs` remains.
 - Members share no searches after a step, and no inserts or events. Each member packs its own.
-- Clients that have waited for a full edge are served in that edge's order, and so mostly in groups of one.
+- Clients that have waited for a full edge are served in that edge's order, which splits their groups. That may be why the groups of the large run were small.
