@@ -286,6 +286,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [logins-2](bugs/logins-2-anybody-can-fill-the-queue.md) | Connections that could never get in hold places in the queue of logins | open |
 | [weigh-2](bugs/weigh-2-slow-migration-lets-a-banned-player-call.md) | A slow migration let a banned player go on calling | fixed |
 | [tally-2](bugs/tally-2-banned-player-commits-to-its-own-row.md) | A player whom a publish banned committed calls for seconds | fixed |
 | [edges-4, access-18](bugs/edges-4-kick-misses-an-uncounted-session.md) | A kick misses a session that leaves out `connection` | fixed |
@@ -470,6 +471,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [logins-1](bugs/logins-1-quiet-token-is-queued.md) | A player who watches only quiet shards is queued like a newcomer | open |
+| [logins-3](bugs/logins-3-call-waits-in-silence.md) | `zonedb call` waited in the queue of logins without a word | fixed |
 | [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | fixed |
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
 | [wires-2](bugs/wires-2-test-runs-later-timers.md) | `zonedb test` runs later timers, and fails tests that had passed | open |
@@ -657,6 +660,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | open |
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |
 | [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
 | [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | fixed |

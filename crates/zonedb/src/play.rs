@@ -121,7 +121,7 @@ impl Player {
 /// Prints the answer as JSON. Anything but a commit is an error.
 pub async fn call(CallArgs { name, args, player }: CallArgs) -> Result<()> {
     let args = parse_arguments(&args)?;
-    let client = player.connect(|builder| builder).await?;
+    let client = player.connect(|builder| builder.on_event(comment_on_queue)).await?;
     let done = client.call(&name, args).await.map_err(|error| anyhow!(one_line(&error.to_string())))?;
     let value = json::value_to_json(&client.schema(), &done.value);
     let answer =
@@ -216,6 +216,13 @@ impl Printer {
     }
 }
 
+/// A wait in the queue of logins has no limit, so it must not pass in silence.
+fn comment_on_queue(event: &Event) {
+    if let Event::Queued(Some(place)) = event {
+        eprintln!("the world is full: at place {place} in the queue of logins");
+    }
+}
+
 fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
     match event {
         Event::Resumed => eprintln!("resumed, with nothing missed"),
@@ -225,7 +232,7 @@ fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
         }
         Event::Stalled(shards) if shards.is_empty() => eprintln!("no longer waiting"),
         Event::Stalled(shards) => eprintln!("waiting for the shards {}", json!(shards)),
-        Event::Queued(Some(place)) => eprintln!("the world is full: at place {place} in the queue of logins"),
+        Event::Queued(_) => comment_on_queue(event),
         Event::Stopped(error) | Event::SubscriptionFailed { error, .. } => {
             drop(end.try_send(Err(error.clone().into())))
         }

@@ -1,7 +1,7 @@
 //! When a gateway has room for newcomers, and who may skip the queue of logins.
 
-use crate::logs::World;
-use crate::resuming::{WEST, shout, watching};
+use crate::logs::{World, at};
+use crate::resuming::{EAST, WEST, middle, shout, watching};
 use crate::rig::{EDGE, Rig};
 use std::time::Duration;
 use zonedb_edge::{Input, Waiting};
@@ -9,8 +9,8 @@ use zonedb_format::request::Decline;
 use zonedb_gateway::{Admitted, ConnectionId, OPERATOR_CLAIM};
 use zonedb_model::access::Claims;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, Key, SessionId};
-use zonedb_protocol::{Call, ClientMessage, Hello, Token};
+use zonedb_model::{Cells, EdgeId, Key, SessionId};
+use zonedb_protocol::{Call, ClientMessage, Hello, Subscription, SubscriptionId, Token};
 
 fn may_skip(world: &mut World, player: u64, claims: Claims, token: Option<Token>) -> bool {
     let (claimant, account, credential, floors, answered, features) = Default::default();
@@ -129,4 +129,24 @@ fn the_directory_is_told_how_many_wait_at_the_edges_that_are_still_there() {
     }
     is_full_after(&mut rig, 1500);
     assert_eq!(rig.reports.last().unwrap().logins_waiting, 75);
+}
+
+/// Bug logins-1. A token is dated by its last transaction, and a quiet zone makes none.
+#[test]
+#[should_panic(expected = "it has just been playing")]
+fn a_player_who_watches_a_quiet_zone_skips_the_queue() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    world.rig.connect(2, None);
+    let args = Cells::numbered([at(middle(EAST))]);
+    let far = Subscription { id: SubscriptionId(1), query: "near".into(), args };
+    world.rig.gateway.on_client(world.rig.now, ConnectionId(2), ClientMessage::Subscribe(far));
+    world.pace = Duration::from_secs(1);
+    for _ in 0..310 {
+        world.pass_in_steps(10, Duration::from_millis(100));
+        shout(&mut world, middle(EAST) + 100, "busy");
+    }
+    assert_eq!(world.head(WEST).1, token.frontier.get(WEST).unwrap());
+    assert_eq!(world.rig.gateway.metrics().connections, 2);
+    assert!(may_skip(&mut world, 1, Claims::default(), Some(token)), "it has just been playing");
 }

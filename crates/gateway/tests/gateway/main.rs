@@ -17,6 +17,7 @@ mod losses;
 mod memory;
 mod migrations;
 mod own_writes;
+mod parked;
 mod presence;
 mod publishing;
 mod rebalancing;

@@ -2,9 +2,11 @@
 
 use super::{Events, shape, total, until_edges_use};
 use crate::front_door::{Wire, hello};
-use crate::harness::{Cluster, JWT_SECRET, eventually, patiently};
+use crate::harness::{Cluster, JWT_SECRET, Shape, eventually, patiently, zonedb};
 use serde_json::{Value as Json, json};
+use std::process::Stdio;
 use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use zonedb_client::{Client, Core, Event, sign_jwt_with};
 use zonedb_model::Key;
 use zonedb_protocol::{ClientMessage, ErrorCode, Features, Hello, ServerMessage, binary, json};
@@ -75,4 +77,54 @@ async fn newcomers_wait_at_an_edge_and_others_get_in() {
 #[tokio::test]
 async fn newcomers_wait_at_a_gateways_own_port_and_others_get_in() {
     newcomers_wait_and_others_get_in(0).await;
+}
+
+/// A full world with one edge, and a connection that has the first place in its queue.
+async fn full_world(gateway_flags: Vec<(&'static str, &'static str)>) -> (Cluster, Wire) {
+    let mut cluster = Cluster::start(Shape { gateway_flags, ..shape(1, 1) }).await;
+    until_edges_use(&cluster, 1).await;
+    cluster.gateways[0].switch_now("full on").await;
+    let is_queued = async || {
+        let (wire, told) = ask_to_wait(&cluster, cluster.jwt(Key(99))).await;
+        (told["place"] == 1).then_some(wire)
+    };
+    let first = eventually("a player to be queued", is_queued).await;
+    (cluster, first)
+}
+
+/// Returns the connection, and the first thing that it is told.
+async fn ask_to_wait(cluster: &Cluster, credential: String) -> (Wire, Json) {
+    let mut wire = Wire::open(&cluster.entrances()[0], json::SUBPROTOCOL).await;
+    wire.send_json(json!({ "type": "hello", "queue": true, "credential": credential })).await;
+    let told = wire.find_json(|_| true).await;
+    (wire, told)
+}
+
+/// Bug logins-2.
+#[tokio::test]
+#[should_panic(expected = "they hold places")]
+async fn those_who_could_not_get_in_hold_no_places_in_the_queue() {
+    let (cluster, _first) = full_world(vec![("--guests", "off"), ("--connections-each", "2")]).await;
+    let credentials = [String::new(), cluster.jwt(Key(1))].into_iter().cycle().take(10);
+    let mut crowd = Vec::new();
+    for credential in credentials {
+        crowd.push(ask_to_wait(&cluster, credential).await);
+    }
+    let (_, told) = ask_to_wait(&cluster, cluster.jwt(Key(2))).await;
+    assert!(told["place"].as_u64().unwrap() <= 4, "they hold places: {told}");
+}
+
+/// Bug logins-3.
+#[tokio::test]
+async fn a_command_that_waits_in_the_queue_says_so() {
+    let (mut cluster, _first) = full_world(Vec::new()).await;
+    let mut command = tokio::process::Command::from(zonedb());
+    command.args(["call", "join", r#"at={"x":5,"y":5}"#, "--url", &cluster.urls()[0]]);
+    command.args(["--credential", &cluster.jwt(Key(1))]).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut call = command.kill_on_drop(true).spawn().unwrap();
+    let mut said = BufReader::new(call.stderr.take().unwrap()).lines();
+    let line = patiently("the command to say why it waits", said.next_line()).await.unwrap();
+    assert_eq!(line.unwrap(), "the world is full: at place 2 in the queue of logins");
+    cluster.gateways[0].switch_now("full off").await;
+    assert!(patiently("the call", call.wait()).await.unwrap().success());
 }

@@ -1,0 +1,201 @@
+//! A parked stream misses nothing and repeats nothing, whatever interrupts it.
+
+use crate::logs::{World, at, text};
+use crate::resuming::{GAME, WEST, middle, shout, step};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use zonedb_gateway::HistoryBudget;
+use zonedb_model::{Frontier, Key, RowId, ShardId};
+use zonedb_protocol::{Op, ServerMessage, SubscriptionId};
+
+const RADIUS: i32 = 30;
+const WORLD_METRES: i32 = 3 * 512;
+
+/// The player walks along the zones, and the story notes what it must hear and see.
+struct Story {
+    world: World,
+    dice: u64,
+    player: i32,
+    /// It also watches the signs around this fixed place.
+    stage: i32,
+    signs: Vec<(RowId, i32)>,
+    owed: Vec<String>,
+    /// What it heard and held before it last resumed.
+    heard: Vec<String>,
+    held: BTreeSet<(SubscriptionId, RowId)>,
+}
+
+fn zone_at(metres: i32) -> ShardId {
+    ShardId((metres / 512) as u16)
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut world = World::new(GAME, |config| config.history = HistoryBudget::new(16 << 10));
+        world.pace = Duration::from_millis(20);
+        world.insert(WEST, world.row("player", 1, &[("at", at(470))]));
+        ["around", "inbox"].iter().for_each(|query| world.subscribe(query, []));
+        let stage = [450, 520, 600, 1020, 1300][seed as usize % 5];
+        world.subscribe("near", [at(stage)]);
+        world.logs.iter_mut().for_each(|log| log.is_sifted = true);
+        world.pass(1);
+        let (signs, owed, heard, held) = Default::default();
+        Self { world, dice: seed, player: 470, stage, signs, owed, heard, held }
+    }
+
+    fn roll(&mut self, below: i32) -> i32 {
+        self.dice = self.dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.dice >> 33) as i32 % below
+    }
+
+    fn near(&mut self, metres: i32, by: i32) -> i32 {
+        (metres + self.roll(2 * by + 1) - by).clamp(1, WORLD_METRES - 1)
+    }
+
+    /// Makes one transaction, or one crossing.
+    fn act(&mut self, number: usize) {
+        let centre = if self.roll(3) == 0 { self.stage } else { self.player };
+        let (kind, place) = (self.roll(10), self.near(centre, 60));
+        match kind {
+            0..3 => {
+                let reach = if self.roll(30) == 0 { 600 } else { 12 };
+                let to = self.near(self.player, reach);
+                match (zone_at(self.player), zone_at(to)) {
+                    (from, zone) if from == zone => step(&mut self.world, to),
+                    (from, zone) => {
+                        self.world.travel(from, zone, self.world.row("player", 1, &[("at", at(to))]))
+                    }
+                }
+                self.player = to;
+            }
+            3..6 => {
+                let words = format!("event {number}");
+                shout(&mut self.world, place, &words);
+                self.owed.extend(((place - self.player).abs() <= RADIUS).then_some(words));
+            }
+            6 => {
+                let words = format!("event {number}");
+                let columns = [("to", self.world.owner("player", 1)), ("text", text(&words))];
+                self.world.emit(zone_at(self.player), self.world.row("notice", 0, &columns));
+                self.owed.push(words);
+            }
+            7 => {
+                let sign =
+                    self.world.row("sign", number as u64, &[("at", at(place)), ("text", text("sign"))]);
+                self.signs.push((sign.id, place));
+                self.world.insert(zone_at(place), sign);
+            }
+            _ if self.signs.is_empty() => {}
+            _ => {
+                let index = self.roll(self.signs.len() as i32) as usize;
+                let (id, from) = (self.signs[index].0, std::mem::replace(&mut self.signs[index].1, place));
+                let Key(key) = id.key();
+                let sign = self.world.row("sign", key, &[("at", at(place))]);
+                match (zone_at(from), zone_at(place)) {
+                    (from, zone) if from == zone => self.world.update(sign),
+                    (from, zone) => self.world.travel(from, zone, sign),
+                }
+            }
+        }
+    }
+
+    fn interrupt(&mut self) {
+        let (zone, hundredths) = (ShardId(self.roll(3) as u16), self.roll(400) as u64);
+        match self.roll(7) {
+            0 => self.world.silent = vec![zone],
+            1 => self.world.stopped = vec![zone],
+            2 => self.world.rig.publish(self.world.schema.clone()),
+            3 => {
+                self.world.seal_keys.insert(0, [hundredths as u8; 16]);
+                self.world.rig.gateway.set_seal_keys(&self.world.seal_keys);
+            }
+            4 if self.world.frames().any(|frame| !frame.sections.is_empty()) => {
+                let token = self.world.token();
+                (self.heard, self.held) = (self.events(), self.rows());
+                self.world.resume(token, Frontier::default());
+            }
+            5 => self.world.pass(20),
+            _ => {}
+        }
+        self.world.pass_briefly(hundredths);
+    }
+
+    fn events(&self) -> Vec<String> {
+        let lately = self.world.heard().into_iter().filter(|words| words.starts_with("event"));
+        self.heard.iter().cloned().chain(lately).collect()
+    }
+
+    fn rows(&self) -> BTreeSet<(SubscriptionId, RowId)> {
+        let mut rows = self.held.clone();
+        for section in self.world.frames().flat_map(|frame| &frame.sections) {
+            for op in section.ops.iter() {
+                let is_sound = match op.unwrap() {
+                    Op::Insert { id, .. } | Op::Enter { id, .. } => rows.insert((section.subscription, id)),
+                    Op::Remove { id, .. } | Op::Leave { id, .. } => rows.remove(&(section.subscription, id)),
+                    Op::Update { id, .. } => rows.contains(&(section.subscription, id)),
+                    Op::Event { .. } => true,
+                };
+                assert!(is_sound, "an op does not fit what the client holds");
+            }
+        }
+        rows
+    }
+
+    fn check(&self, seed: u64) {
+        assert!(self.world.frames().all(|frame| frame.reset.is_none()), "seed {seed}");
+        let sorted = |mut events: Vec<String>| (events.sort(), events).1;
+        assert_eq!(sorted(self.events()), sorted(self.owed.clone()), "seed {seed}");
+        let due = [(1, self.player), (3, self.stage)].into_iter().flat_map(|(query, centre)| {
+            let near = self.signs.iter().filter(move |(_, place)| (place - centre).abs() <= RADIUS);
+            near.map(move |(id, _)| (SubscriptionId(query), *id))
+        });
+        assert_eq!(self.rows(), due.collect(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_walker_has_every_event_once_and_the_right_rows_through_stops_publishes_and_resumes() {
+    let mut in_groups = 0;
+    for seed in 0..20 {
+        let mut story = Story::new(seed);
+        for round in 0..12 {
+            for number in 0..40 {
+                story.act(1000 + 40 * round + number);
+                let hundredths = story.roll(12) as u64;
+                story.world.pass_briefly(hundredths);
+                if number == 20 {
+                    story.interrupt();
+                }
+            }
+            let was_held_up = story.world.silent.drain(..).chain(story.world.stopped.drain(..)).count() > 0;
+            story.world.pass_briefly(if was_held_up { 400 } else { 40 });
+            story.check(seed);
+            in_groups += story.world.rig.gateway.metrics().frames_in_groups;
+        }
+    }
+    assert!(in_groups > 1000, "{in_groups}");
+}
+
+#[test]
+fn it_is_told_of_a_stall_as_soon_as_one_that_is_not_parked() {
+    let configs: [fn(&mut zonedb_gateway::Config); 2] = [|it| it.parks = false, |it| it.parks = true];
+    for (metres, is_silent) in [(middle(WEST), false), (500, false), (500, true)] {
+        let longest = configs.map(|configure| {
+            let wait = |phase: u64| {
+                let mut world = World::new(GAME, configure);
+                world.insert(WEST, world.row("player", 1, &[("at", at(metres))]));
+                world.subscribe("around", []);
+                world.pass_briefly(200 + 17 * phase);
+                if is_silent { &mut world.silent } else { &mut world.stopped }.push(WEST);
+                shout(&mut world, 520, "over the border");
+                let is_told = |_: &u64| {
+                    world.pass_briefly(1);
+                    world.told.iter().any(|it| matches!(it, ServerMessage::Stalled(_)))
+                };
+                (0..1000).find(is_told).expect("it is told of its stall")
+            };
+            (0..12).map(wait).max().unwrap()
+        });
+        assert!(longest[1] <= longest[0] + 10, "{metres} {is_silent} {longest:?}");
+    }
+}
