@@ -42,8 +42,19 @@ A client that resumes in a crowd's zone starts in that crowd's lines. At 40 ms t
 At 4 moves a second, the crowd's p99 rose from 4.5 to 8.6 s, and its resets from 75 to 1,038.
 The later drafts' spikes are not explained. The guess is that crowd players who were handed over started among the bystanders, which led to the rule for resumes.
 
+**The final build** ran beside an earlier one, with the same players at 2.7 moves a second. The host's load was 100 to 240, and every run missed its bounds before the surge. Each cell gives the earlier build and then the final one.
+
+| The host's load | Bystanders' p99 in the surge, ms | Their calls that failed | The crowd's calls that failed 10 s after it | Resets |
+|---|---|---|---|---|
+| 107 | 3,940 and 573 | 13% and 0.04% | 0 and 0.15% | 22 and 1,709 |
+| 130, with a quota of 0.45 | 5,759 and 493 | 26% and 0.02% | 0.37% and 0.95% | 949 and 1,935 |
+| 240 | 3,656 and 611 | 38% and 0.25% | 0.02% and 89% | 647 and 2,414 |
+
+The earlier build has neither groups nor the queue of logins, except in the second row.
+
 ## What is left
 
+- A crowd is reset far more often, and its snapshots then compete in its own lines. That may be why it had not recovered in the last row. In the seven runs of drafts, none of its calls failed 10 s after the surge.
 - No run with real processes has met the target of 150 ms. It needs a quiet machine, where the full-size workload's load of 1.5 times is also to be calibrated.
 - Applying a crowd's transactions to the mirror, and taking its calls, are in no line.
 - A crowd can fill the window that it shares with its bystanders at an edge.

@@ -32,6 +32,7 @@ These are single runs of `too_many_logins` at `--scale 0.25`, with a quarter of 
 | The first draft of the queue | 166, 193 and 128 | 0 |
 
 The draft let in about 965 of 4,500 newcomers, and its slowest resume took 387 ms. It missed the target of 150 ms, but so did its calm phase.
+The final build ran three times beside one without the queue, at a host load of 90 to 200, which overloaded both before the surge. It let no newcomer in. Of the players' calls, 4 to 12% failed, against 24 to 39%.
 On separate machines, 120,000 bots logged in within about 19 s, and none was queued.
 
 The draft also slowed the logins of an idle world from 14 to 20 s, since snapshots alone made it full. So a thread now limits logins only while its players make calls.
