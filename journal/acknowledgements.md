@@ -46,6 +46,19 @@ The figures are from the model in `crates/node/src/time/tests.rs`. It has 12 mac
 
 The model's round trip does not shrink with the packets, as that of a machine with a busy tunnel should.
 
+Real processes ran by turns, with the first three changes switched off and on. They were 36 nodes in 12 named machines, with `--shortest-round 8` and 7,500 calls a second.
+Other work kept the 32 cores at a load of 110 to 130, so the times say much about the machine.
+
+| Means, in ms | Read to run | Links' round trip | Their ratio | A node's writes a second |
+|---|--:|--:|--:|--:|
+| Before | 19.1 and 12.9 | 7.6 and 5.6 | 2.5 and 2.3 | 1,752 and 2,681 |
+| After | 6.0 and 8.9 | 3.7 and 5.2 | 1.6 and 1.7 | 2,475 and 2,225 |
+| With no echo at all | 5.8 | 9.5 | 0.6 | 1,135 |
+
+The wait fell by about a third. The writes showed no gain, perhaps because starved nodes take few turns, and ask at most once in each.
+
+The simulator does not guard this rule. With a planted fault that let a node's own clock answer for all others, 50 seeds of `--focus clocks` passed. Two tests of the model failed.
+
 ## A queue is not an overload
 
 A caller's new requests were refused once its oldest had waited for 12 slices of 5 ms. Counting slices excuses the pause itself, but not the work that it leaves.
@@ -60,6 +73,8 @@ The same rule refused a backend with 8,192 calls in flight, which are 20 slices 
 | **The same, or once the node has 36 slices' work waiting** | Built. The zone stays overloaded until its queue is empty |
 
 In the backlog's tests, a pause that leaves 24 slices' work refuses nothing, and nor do 64 callers with 128 calls in flight each. A backend whose calls in flight take over 180 ms to run is still refused.
+On real processes, 64 connections that each sent 128 calls at a time had none of 204,800 refused. But the old rule refused none there either, so that run proves nothing of the change.
+The cause of the refusals among 120,000 players is likewise inferred from the code, since no metric says which rule declined a request.
 
 Gateways refused 190,000 calls in that run, five times what the nodes declined. A decline also refuses the calls behind it, and a gateway refuses calls while a client's frames are late. No metric tells the two apart.
 
