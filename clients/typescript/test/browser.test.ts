@@ -120,6 +120,7 @@ test("a player who crosses a border while servers die is in every frame of anoth
   await screenshot(watcher, "driftmere");
 
   await admin.locator("#health[data-state=up]").waitFor();
+  await admin.click("#join button");
   await admin.click("#call button");
   await admin.getByText("Committed in zone").waitFor();
   await admin.selectOption("#table", "player");

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Dev, until } from "./dev.js";
+import { Dev, screenshot, until } from "./dev.js";
 
 const GAME = `
 import { call, t, table } from "zonedb";
@@ -91,6 +91,158 @@ test("the console", async (t) => {
     await other.fill("#sign-in input", dev.links.console.split("#")[1]);
     await other.click("#sign-in button");
     await other.locator("#health[data-state=up]").waitFor();
+  });
+  assert.deepEqual(dev.pageErrors, []);
+});
+
+const MARKUP = "<img src=x onerror=alert(1)>";
+const LORE = `${MARKUP}  ${"long ".repeat(60)}${"x".repeat(300)}`;
+const WORLD = `
+import { call, everyRow, handler, onConnect, shared, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position() });
+export const stone = table({ id: t.key(), at: t.position() });
+export const curse = table({ id: t.key(), at: t.position() });
+export const ware = shared({ id: t.key(), lore: t.string() });
+const at = { x: 1, y: 1 };
+export const arrive = onConnect(player, (ctx) => {
+  if (!ctx.get(player, ctx.caller)) ctx.insert(player, { id: ctx.caller, at });
+});
+export const pave = call(player, {}, (ctx) => {
+  for (let count = 0; count < 253; count++) ctx.insert(stone, { at });
+});
+export const hex = call(player, {}, (ctx) => {
+  ctx.insert(curse, { at });
+});
+export const haunt = everyRow(curse, 500, () => {
+  throw new Error("${MARKUP}");
+});
+export const note = handler({}, () => {});
+export const writeToNobody = call(player, {}, (ctx) => {
+  ctx.send(player, 999, note, {});
+});`;
+
+test("the console of a live world", async (t) => {
+  const dev = new Dev(t);
+  writeFileSync(join(dev.folder, "index.ts"), WORLD);
+  const ware = [1, 2, 3, 4].map((id) => ({ id, lore: LORE }));
+  writeFileSync(join(dev.folder, "shared-tables.json"), JSON.stringify({ ware }));
+  await dev.start();
+  const tab = await dev.tab(dev.links.console);
+  const isHealthy = () => tab.locator("#health[data-state=up]").waitFor();
+  const shows = (selector: string, hasText: string | RegExp) =>
+    tab.locator(selector, { hasText }).first().waitFor();
+  const lookAt = async (table: string) => {
+    await tab.click("#map", { position: { x: 5, y: 5 } });
+    await tab.selectOption("#table", table);
+    await shows("#rows-title", `of ${table} at`);
+  };
+  const keys = () =>
+    until("rows are shown", async () => {
+      const shown = await tab.locator("#rows td:first-child").allTextContents();
+      return shown.length ? shown : undefined;
+    });
+
+  await t.test("is no player until it is told to join", async () => {
+    await isHealthy();
+    await lookAt("player");
+    const player = await dev.player();
+    await player.call("pave");
+    await shows("#rows td", String(player.me));
+    assert.deepEqual(await keys(), [String(player.me)]);
+    assert.equal(await tab.evaluate(() => Object.keys(sessionStorage).join().includes("console.")), false);
+    await tab.click("#join button");
+    await shows("#rows-title", "2 rows");
+  });
+
+  await t.test("pages through every row", async () => {
+    await lookAt("stone");
+    await shows("#rows-title", "253 rows");
+    const seen = await keys();
+    assert.equal(seen.length, 100);
+    await shows("#pages", "Showing 1 to 100 of 253");
+    for (const range of ["101 to 200", "201 to 253"]) {
+      await tab.click("#next");
+      await shows("#pages", range);
+      seen.push(...(await keys()));
+    }
+    assert.equal(new Set(seen).size, 253);
+    assert.ok(await tab.isDisabled("#next"));
+    await tab.click("#previous");
+    await shows("#pages", "101 to 200");
+    assert.deepEqual(await keys(), seen.slice(100, 200));
+    await lookAt("player");
+    await shows("#rows-title", "2 rows");
+    assert.equal((await keys()).length, 2);
+  });
+
+  await t.test("shows a shared table, with long cells whole and as text", async () => {
+    await lookAt("ware");
+    assert.deepEqual(await keys(), ["1", "2", "3", "4"]);
+    const cell = tab.locator("#rows td").nth(1);
+    assert.equal(await cell.innerText(), JSON.stringify(LORE));
+    assert.ok(await cell.evaluate((cell) => cell.scrollWidth <= cell.clientWidth), "nothing is cut");
+  });
+
+  await t.test("keeps a selected key while the rows around it change", async () => {
+    // Fixed answers, since one that came late would rightly clear the rows.
+    let rows = [5, 7000123].map((id) => ({ id, gold: 0 }));
+    await tab.route("**/tables/**", (route) =>
+      route.fulfill({ json: { position: 1, count: rows.length, skipped: 0, columns: ["id", "gold"], rows } }),
+    );
+    await tab.locator("#rows td", { hasText: "7000123" }).dblclick({ position: { x: 10, y: 12 } });
+    rows = [3, 4, 7000123].map((id) => ({ id, gold: 99 }));
+    await shows("#rows td", "99");
+    assert.equal(await tab.evaluate(() => String(getSelection())), "7000123");
+    assert.deepEqual(await tab.locator("#rows td").allTextContents(), [
+      "3",
+      "99",
+      "4",
+      "99",
+      "7000123",
+      "99",
+    ]);
+    await tab.unrouteAll({ behavior: "wait" });
+  });
+
+  await t.test("keeps a paused gateway's row, and a history of what became of it", async () => {
+    const [pid, { port }] = [dev.pidOf("gateway-2")!, new URL(dev.links.gateways[1])];
+    const is = (state: string) => new RegExp(`:${port}/?${state}`);
+    process.kill(pid, "SIGSTOP");
+    try {
+      await shows("#gateways tr", is("gone"));
+      await tab.reload();
+      await shows("#gateways tr", is("gone"));
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    await shows("#gateways tr", is("up"));
+    await tab.reload();
+    await shows("#events tr", is("gone"));
+    await shows("#events tr", is("up"));
+  });
+
+  await t.test("advises no `stop-waiting` for nodes that `zonedb dev` is starting", async () => {
+    await isHealthy();
+    const pids = NODES.map((node) => dev.pidOf(node));
+    for (const pid of pids.slice(1)) process.kill(pid!, "SIGKILL");
+    await until("they run again", () => [1, 2].every((n) => (dev.pidOf(NODES[n]) ?? pids[n]) !== pids[n]));
+    assert.doesNotMatch(dev.output, /stop-waiting/);
+  });
+
+  await t.test("is not healthy while a dead letter waits or a tick fails", async () => {
+    const player = await dev.player();
+    await player.call("writeToNobody");
+    await shows("#health:not([data-state=up])", "dead letters wait");
+    await shows("#warnings", "DEAD LETTERS: 1,");
+    dev.run("dead-letters", "--clear");
+    await isHealthy();
+    await player.call("hex");
+    await shows("#health:not([data-state=up])", "`haunt` is failing");
+    await shows("#warnings", MARKUP);
+    await shows("#events", "dead letters wait");
+    await lookAt("ware");
+    assert.equal(await tab.locator("main img").count(), 0);
+    await screenshot(tab, "console-troubles");
   });
   assert.deepEqual(dev.pageErrors, []);
 });

@@ -45,6 +45,7 @@ test("the guide to structs and enums is typed, and plays in the client and the c
 
   // The arguments that the console suggests are valid.
   const tab = await dev.tab(dev.links.console);
+  await tab.click("#join button");
   await tab.locator("#call select").selectOption("command");
   assert.match(await tab.locator("#call input").inputValue(), /"order":{"kind":"idle"}/);
   await tab.locator("#call input").press("Enter");

@@ -6,7 +6,11 @@ export interface Status {
   zone_size: number;
   game_version: number;
   tables: string[];
+  /** The first check of the servers that fails. */
   trouble: string | null;
+  /** How the game's own code is failing. */
+  game_trouble: string | null;
+  warnings: string[];
   may_kill: boolean;
   /** Only the directory's writer knows which gateways run. */
   knows_gateways: boolean;
@@ -21,12 +25,20 @@ export interface Status {
     load: number;
   }[];
   gateways: { url: string; clients: number | null; mirrors: number | null }[];
+  /** The URLs of the gateways that have lately left the map. */
+  missing_gateways: string[];
   heaviest: { kind: "player" | "zone"; id: number; server: string; cores: number; bytes_a_second: number }[];
 }
 
 export interface Rows {
   position: number;
+  is_shared: boolean;
   count: number;
+  /** How many rows come before this page. */
+  skipped: number;
+  /** The keys at which the pages on either side begin. */
+  previous: number | null;
+  next: number | null;
   columns: string[];
   rows: Record<string, unknown>[];
 }

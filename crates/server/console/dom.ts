@@ -15,10 +15,37 @@ export function pill(state: string): HTMLElement {
   return element;
 }
 
+/** Marks an element, so that `fill` finds it again when its neighbours come and go. */
+export function keyed(key: string, element: HTMLElement): HTMLElement {
+  element.dataset.key = key;
+  return element;
+}
+
+/** Gives an element these children. What is already right is left alone, so text that is selected in it stays so. */
+export function fill(selector: string, ...children: (Node | string)[]): void {
+  patch(find(selector), make("div", ...children));
+}
+
+function patch(shown: Node, wanted: Node): void {
+  const keyOf = (node: Node) => (node as HTMLElement).dataset?.key;
+  const children = [...wanted.childNodes];
+  const keys = new Set(children.map(keyOf));
+  for (const old of [...shown.childNodes]) if (!keys.has(keyOf(old))) old.remove();
+  children.forEach((child, index) => {
+    const old = shown.childNodes[index] ?? null;
+    if (!old || keyOf(old) !== keyOf(child)) shown.insertBefore(child, old);
+    else if (old.cloneNode().isEqualNode(child.cloneNode())) patch(old, child);
+    else old.replaceWith(child);
+  });
+  while (shown.childNodes.length > children.length) shown.lastChild!.remove();
+}
+
+/** A row is known by its first cell. */
 export function fillTable(selector: string, headings: string[], rows: unknown[][]): void {
   const cell = (value: unknown) => make("td", value instanceof Node ? value : String(value ?? "–"));
+  const line = (cells: HTMLElement[]) => keyed(cells[0].textContent!, make("tr", ...cells));
   const head = make("tr", ...headings.map((heading) => make("th", heading)));
-  find(selector).replaceChildren(make("table", head, ...rows.map((row) => make("tr", ...row.map(cell)))));
+  fill(selector, make("table", head, ...rows.map((row) => line(row.map(cell)))));
 }
 
 /** Leaves the choice as it is, if it is still there. */

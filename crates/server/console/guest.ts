@@ -8,7 +8,7 @@ import {
   type Signature,
   type Subscription,
 } from "zonedb-client";
-import { fillSelect, find, make } from "./dom.js";
+import { fill, fillSelect, find, make } from "./dom.js";
 
 /** The first query is tried on at most this many zones each way. */
 const FIRST_WATCHED_ZONES = 4;
@@ -65,7 +65,8 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
   db.on("game", () => (refreshCalls(), refreshQueries()));
   setInterval(() => {
     if (!watched || document.hidden) return;
-    find("#frontier").replaceChildren(
+    fill(
+      "#frontier",
       ...[...db.frontier].map(([shard, position]) => make("span", `${shard} `, make("b", String(position)))),
     );
     const { query, subscription } = watched;

@@ -1,10 +1,12 @@
 // The console: asks its gateway for the cluster's state, over and over, and shows it.
 
 import type { Point } from "zonedb-client";
-import { api, type Rows, setToken, type Status, Unauthorized } from "./api.js";
-import { fillSelect, fillTable, find, make, pill } from "./dom.js";
+import { api, setToken, type Status, Unauthorized } from "./api.js";
+import { fill, fillSelect, fillTable, find, make, pill } from "./dom.js";
+import { note } from "./events.js";
 import { startGuest } from "./guest.js";
 import { drawMap, hueOf, zoneAt } from "./map.js";
+import { askRows, clearRows, turnTo } from "./rows.js";
 
 const ASK_EVERY_MS = 400;
 const PAUSE_MAX_MS = 1500;
@@ -12,7 +14,8 @@ const PAUSE_MAX_MS = 1500;
 const HEAVIEST_SHOWN = 3;
 
 const canvas = find<HTMLCanvasElement>("#map");
-const table = find<HTMLSelectElement>("#table");
+/** The URL of each gateway that this page has heard of. */
+const gatewayUrls = new Set<string>();
 let status: Status | undefined;
 let heardAt: Date | undefined;
 let chosen = 0;
@@ -21,16 +24,17 @@ let dots: Point[][] = [];
 let killedAt = Infinity;
 
 function showHealth(text: string, state: string): void {
-  find("#health").textContent = text;
+  fill("#health", text);
   find("#health").dataset.state = state;
 }
 
 /** Marks all that the page shows as old, until the next answer. */
 function showDoubt(why: string): void {
   showHealth(why, "down");
+  if (status) note("the world", `unknown: ${why}`);
   find("main").classList.add("old");
   for (const state of document.querySelectorAll("main .pill")) state.replaceWith(pill("unknown"));
-  find("#summary").textContent = heardAt ? `Last heard at ${heardAt.toLocaleTimeString()}` : "";
+  fill("#summary", heardAt ? `Last heard at ${heardAt.toLocaleTimeString()}` : "");
 }
 
 function showZone(status: Status): void {
@@ -43,17 +47,39 @@ function showZone(status: Status): void {
   };
   const fact = ([name, value]: [string, unknown]) =>
     make("div", make("dt", name), make("dd", String(value ?? "–")));
-  find("#zone dl").replaceChildren(...Object.entries(facts).map(fact));
+  fill("#zone dl", ...Object.entries(facts).map(fact));
   Object.assign(find("#kill"), { hidden: !status.may_kill, disabled: writer === null });
   drawMap(canvas, status, chosen, dots);
 }
 
+function showGateways({ gateways, missing_gateways, knows_gateways }: Status): void {
+  for (const url of [...gateways.map(({ url }) => url), ...missing_gateways]) gatewayUrls.add(url);
+  const gatewayRow = (url: string) => {
+    // A gateway that was restarted is on the map twice, until its old lease ends.
+    const listed = gateways.filter((gateway) => gateway.url === url);
+    const heard = listed.find((gateway) => gateway.clients !== null);
+    const state = heard ? "up" : !listed.length ? "gone" : knows_gateways ? "silent" : "unknown";
+    note(`gateway ${url}`, state, "up");
+    return [url, pill(state), heard?.clients, heard?.mirrors];
+  };
+  const rows = [...gatewayUrls].sort().map(gatewayRow);
+  fillTable("#gateways", ["Gateway", "State", "Clients", "Zones mirrored"], rows);
+}
+
 function showStatus(status: Status): void {
-  const { zones, nodes, gateways, trouble } = status;
+  const { zones, nodes, warnings, game_version } = status;
   const load = zones.reduce((sum, zone) => sum + zone.load, 0).toLocaleString("en");
-  showHealth(trouble ?? "healthy", trouble ? "" : "up");
-  find("#summary").textContent =
-    `${zones.length} zones · ${load} transactions a second · ${status.game_version ? `game version ${status.game_version}` : "no game yet"}`;
+  const trouble = status.trouble ?? status.game_trouble;
+  const health = trouble ?? (warnings.length ? "running, with warnings" : "healthy");
+  showHealth(health, trouble ? "" : "up");
+  // A trouble's words may count its seconds, and each count is not an event.
+  note("the world", health.replace(/, for \d+ s so far/, ""), "healthy");
+  find("#warnings").hidden = !warnings.length;
+  fill("#warnings", ...warnings.map((warning) => make("p", warning)));
+  const game = game_version ? `game version ${game_version}` : "no game yet";
+  note("the world's game", game);
+  fill("#summary", `${zones.length} zones · ${load} transactions a second · ${game}`);
+  for (const { id, state } of nodes) note(`node ${id}`, state.toLowerCase(), "up");
   const nodeRow = ({ id, state, address, writers, replicas, load }: Status["nodes"][0]) => {
     const swatch = make("i");
     swatch.style.background = `hsl(${hueOf(status, id)} 60% 58%)`;
@@ -67,14 +93,7 @@ function showStatus(status: Status): void {
     ];
   };
   fillTable("#nodes", ["Node", "State", "Address", "Writer of", "Replicas", "Load"], nodes.map(nodeRow));
-  // A gateway that was restarted is on the map twice, until its old lease ends.
-  const gatewayRow = (url: string) => {
-    const heard = gateways.find((gateway) => gateway.url === url && gateway.clients !== null);
-    const state = heard ? "up" : status.knows_gateways ? "silent" : "unknown";
-    return [url, pill(state), heard?.clients, heard?.mirrors];
-  };
-  const urls = [...new Set(gateways.map(({ url }) => url))].sort();
-  fillTable("#gateways", ["Gateway", "State", "Clients", "Zones mirrored"], urls.map(gatewayRow));
+  showGateways(status);
   const heavyRow = ({ kind, id, server, cores, bytes_a_second }: Status["heaviest"][0]) => [
     `${kind} ${id}`,
     server,
@@ -87,7 +106,7 @@ function showStatus(status: Status): void {
     ["Heaviest", "Server", "CPU", "Bytes"],
     ["player", "zone"].flatMap(top).map(heavyRow),
   );
-  fillSelect(table, status.tables);
+  fillSelect(find("#table"), status.tables);
   showZone(status);
 }
 
@@ -101,32 +120,9 @@ async function askStatus(): Promise<void> {
   find("main").hidden = false;
   if (isFirst) {
     chosen = status.zones.reduce((best, zone, shard, all) => (zone.load > all[best].load ? shard : best), 0);
-    startGuest((latest) => drawMap(canvas, status!, chosen, (dots = latest))).catch((error) => {
-      find("#watch .hint").textContent = find("#call .hint").textContent =
-        `This page cannot be a guest: ${error.message}`;
-    });
+    turnTo(0);
   }
   showStatus(status);
-}
-
-async function askRows(): Promise<void> {
-  const [zone, name] = [chosen, table.value];
-  if (!name) return;
-  const { position, count, columns, rows } = await api<Rows>(
-    `zones/${zone}/tables/${encodeURIComponent(name)}`,
-  );
-  find("#rows-title").textContent =
-    `Zone ${zone}: ${count} ${count === 1 ? "row" : "rows"} of ${name} at position ${position}`;
-  fillTable(
-    "#rows",
-    columns,
-    rows.map((row) => columns.map((column) => JSON.stringify(row[column]))),
-  );
-}
-
-function clearRows(why: string): void {
-  find("#rows-title").textContent = why;
-  find("#rows").replaceChildren();
 }
 
 /** The slower the answers, the rarer the questions, so that a console never burdens a busy gateway. */
@@ -142,7 +138,21 @@ async function keep(ask: () => Promise<void>, onError: (error: Error) => void): 
 
 canvas.onclick = ({ offsetX, offsetY }) => {
   chosen = zoneAt(status!, canvas, offsetX, offsetY);
+  turnTo(0);
   showZone(status!);
+};
+
+// A connection is a player to the game, whose hooks may make lasting rows for it. So only a click opens one.
+find("#join button").onclick = async () => {
+  const button = find<HTMLButtonElement>("#join button");
+  button.disabled = true;
+  try {
+    await startGuest((latest) => drawMap(canvas, status!, chosen, (dots = latest)));
+    for (const card of ["#join", "#watch", "#call"]) find(card).hidden = card === "#join";
+  } catch (error) {
+    fill("#join .hint", `This page cannot be a guest: ${(error as Error).message}`);
+    button.disabled = false;
+  }
 };
 
 find("#kill").onclick = async ({ detail }) => {
@@ -168,7 +178,10 @@ function takeTokenFromLink(): void {
 
 takeTokenFromLink();
 onhashchange = takeTokenFromLink;
-keep(askRows, (error) => clearRows(error.message));
+keep(
+  () => askRows(chosen),
+  (error) => clearRows(error.message),
+);
 keep(askStatus, (error) => {
   showDoubt(error.message);
   if (!(error instanceof Unauthorized)) return;

@@ -2,7 +2,7 @@
 
 use crate::access::Access;
 use crate::status::Summary;
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
@@ -10,18 +10,20 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ring::digest::{SHA256, digest};
+use serde::Deserialize;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
-use zonedb_model::{ColumnSet, ShardId};
+use zonedb_model::{ColumnSet, Key, ShardId};
 use zonedb_operator::{Operator, Status, TailFrom, Tailed};
 use zonedb_protocol::json::row_to_json;
 
-const ROWS_SHOWN: usize = 100;
+const PAGE_ROWS: usize = 100;
 const NODES_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
 
@@ -92,19 +94,37 @@ fn unavailable(why: impl Display) -> Failure {
 
 async fn status(State(console): State<Arc<Console>>) -> Reply {
     let status = console.status().await?;
-    let mut reply = json!(Summary::of(&status));
+    let summary = Summary::of(&status);
+    let mut reply = json!(summary);
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
     reply["tables"] = status.map.game.schema.declared_tables().map(|table| table.name.as_str()).collect();
     reply["trouble"] = json!(status.trouble());
+    reply["game_trouble"] = json!(summary.game_trouble());
+    reply["warnings"] = json!(summary.warnings());
+    let current = status.reports.values().filter(|report| report.map_version >= status.map.version);
+    reply["missing_gateways"] = json!(BTreeSet::from_iter(current.flat_map(|it| &it.missing_gateways)));
     reply["knows_gateways"] = json!(status.overview.is_some());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
 }
 
-async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(ShardId, String)>) -> Reply {
+/// A page begins at a key, so that it keeps its rows while others come and go before it.
+#[derive(Deserialize)]
+struct Page {
+    from: Option<u64>,
+}
+
+/// A page of the rows that a zone has of a table. Every zone has all the rows of a shared table.
+async fn rows(
+    State(console): State<Arc<Console>>,
+    Path((zone, table)): Path<(ShardId, String)>,
+    Query(page): Query<Page>,
+) -> Reply {
     let map = console.map().await?;
     let schema = &map.game.schema;
     let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
+    let shared = map.shared_shard().filter(|_| schema.is_shared(table.id));
+    let shard = shared.unwrap_or(zone);
     let mut tail = console.operator().tail([(shard, TailFrom::FeedSnapshot)]);
     let first = tokio::time::timeout(FEED_SNAPSHOT_WITHIN, tail.next())
         .await
@@ -119,7 +139,11 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     }
     rows.retain(|row| row.id.table() == table.id);
     rows.sort_unstable_by_key(|row| row.id);
-    let shown = rows.iter().take(ROWS_SHOWN).map(|row| {
+    let skipped = rows.partition_point(|row| row.id.key() < Key(page.from.unwrap_or(0)));
+    // The first page starts at 0, so that it shows a row that later arrives with the lowest key.
+    let previous =
+        (skipped > 0).then(|| if skipped > PAGE_ROWS { rows[skipped - PAGE_ROWS].id.key() } else { Key(0) });
+    let shown = rows[skipped..].iter().take(PAGE_ROWS).map(|row| {
         row_to_json(
             schema,
             row.id,
@@ -130,7 +154,11 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
     Ok(Json(json!({
         "position": outline.position,
+        "is_shared": shared.is_some(),
         "count": rows.len(),
+        "skipped": skipped,
+        "previous": previous,
+        "next": rows.get(skipped + PAGE_ROWS).map(|row| row.id.key()),
         "columns": Value::from_iter(columns),
         "rows": Value::from_iter(shown),
     })))

@@ -226,11 +226,7 @@ impl Summary {
         parts.extend(self.lack_of_gateways.iter().map(|why| format!("GATEWAYS MISSING: {why}.")));
         parts.extend(self.memory.text());
         parts.extend(self.memory.shortages());
-        parts.extend(self.logins_waiting.filter(|count| *count > 0).map(|count| {
-            format!(
-                "The world is FULL, with {count} in the queue of logins. Add servers to let them in sooner."
-            )
-        }));
+        parts.extend(self.queue_of_logins());
         let mut hottest: Vec<_> = self.zones.iter().collect();
         hottest.sort_by_key(|zone| Reverse((zone.load, zone.lag)));
         let zone = |it: &Zone| {
@@ -249,6 +245,31 @@ impl Summary {
         parts.extend(self.migrations.text());
         parts.extend(self.troubles());
         parts.join("\n\n")
+    }
+
+    /// What needs attention, though the servers may pass every check. It is in the words of [`Self::text`].
+    pub fn warnings(&self) -> Vec<String> {
+        let all =
+            [self.tick_troubles(), self.dead_letters(), self.memory.shortages(), self.queue_of_logins()];
+        all.into_iter().flatten().collect()
+    }
+
+    /// Says in a few words how the game's own code is failing, if it is.
+    pub fn game_trouble(&self) -> Option<String> {
+        let of_zones = self.zones.iter().flat_map(|zone| &zone.tick_troubles);
+        let mut troubles = of_zones.chain(self.shared.iter().flat_map(|it| &it.tick_troubles));
+        let failing =
+            troubles.find(|it| it.error.is_some()).map(|it| format!("`{}` is failing", it.function));
+        let letters = self.dead_letters().map(|_| "dead letters wait".into());
+        let parts: Vec<_> = failing.into_iter().chain(letters).collect();
+        (!parts.is_empty()).then(|| parts.join(", and "))
+    }
+
+    fn queue_of_logins(&self) -> Option<String> {
+        let count = self.logins_waiting.filter(|count| *count > 0)?;
+        Some(format!(
+            "The world is FULL, with {count} in the queue of logins. Add servers to let them in sooner."
+        ))
     }
 
     fn heaviest_of(&self, kind: &str) -> Option<String> {
