@@ -139,6 +139,7 @@ test("on a running cluster", async (t) => {
     for (const [method, path] of [
       ["GET", "status"],
       ["GET", "zones/0/tables/player"],
+      ["GET", "tables/player/rows/1"],
       ["POST", "zones/0/kill-writer"],
     ]) {
       for (const authorization of ["", "Bearer ", `Bearer ${adminToken}x`, `Bearer ${ann.credential}`]) {

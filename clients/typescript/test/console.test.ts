@@ -101,6 +101,7 @@ const WORLD = `
 import { call, everyRow, handler, onConnect, shared, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position() });
 export const stone = table({ id: t.key(), at: t.position() });
+export const item = table({ id: t.key(), at: t.owner(player), name: t.string() });
 export const curse = table({ id: t.key(), at: t.position() });
 export const ware = shared({ id: t.key(), lore: t.string() });
 const at = { x: 1, y: 1 };
@@ -109,6 +110,10 @@ export const arrive = onConnect(player, (ctx) => {
 });
 export const pave = call(player, {}, (ctx) => {
   for (let count = 0; count < 253; count++) ctx.insert(stone, { at });
+});
+export const travel = call(player, { to: t.point(), name: t.string() }, (ctx, { to, name }) => {
+  ctx.insert(item, { at: { owner: ctx.caller }, name });
+  ctx.update(player, ctx.caller, { at: to });
 });
 export const hex = call(player, {}, (ctx) => {
   ctx.insert(curse, { at });
@@ -182,6 +187,35 @@ test("the console of a live world", async (t) => {
     assert.equal(await cell.innerText(), JSON.stringify(LORE));
     assert.ok(await cell.evaluate((cell) => cell.scrollWidth <= cell.clientWidth), "nothing is cut");
   });
+
+  await t.test(
+    "finds a player by its key, wherever it has gone, with its items and nobody else's",
+    async () => {
+      const search = async (table: string, key: number, outcome: string) => {
+        await tab.selectOption("#search select", table);
+        await tab.fill("#search input", ` ${key} `);
+        const text = await until("the search is answered", async () => {
+          await tab.click("#search button");
+          await tab.locator("#found", { hasNotText: "Looking" }).waitFor();
+          const text = (await tab.textContent("#found"))!;
+          return /answer/.test(text) ? undefined : text;
+        });
+        assert.ok(text.includes(outcome), text);
+      };
+      const [ada, bob] = [await dev.player(), await dev.player()];
+      await bob.call("travel", { to: { x: 250, y: 250 }, name: "shield" });
+      await ada.call("travel", { to: { x: 70, y: 1 }, name: "sword" });
+      await search("player", ada.me, "In zone 1 at");
+      await ada.call("travel", { to: { x: 250, y: 250 }, name: MARKUP });
+      await search("player", ada.me, "In zone 15 at");
+      const names = await tab.locator("#found td:nth-child(3)").allTextContents();
+      assert.deepEqual(names.sort(), [JSON.stringify(MARKUP), '"sword"']);
+      await search("ware", 3, "Shared by all zones");
+      await search("ware", 5, "`ware` has no row with the key 5");
+      await search("player", 12345, "`player` has no row with the key 12345");
+      await search("player", 2 ** 53, "a key is a whole number");
+    },
+  );
 
   await t.test("keeps a selected key while the rows around it change", async () => {
     // Fixed answers, since one that came late would rightly clear the rows.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zonedb_format::log::DeadLetter;
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
-use zonedb_model::{NodeId, Position, ShardId, Stamp, Value, codec};
+use zonedb_model::{NodeId, Position, RowId, ShardId, Stamp, Value, codec};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
@@ -38,6 +38,18 @@ impl Operator {
         self.ask_writer(zone, Ask::Close(zone, stamp), &mut writer).await.map(drop)
     }
 
+    /// The zone that holds a row, and a position at which it did. `None` if the row does not exist.
+    pub async fn locate(&self, row: RowId) -> Result<Option<(ShardId, Position)>> {
+        let map = self.map().await?;
+        let home = map.world.grid.home(row.key());
+        let (outcome, zone, position) =
+            self.pursue(home, Ask::Locate(row), &mut { map.placement(home).writer }).await?;
+        match outcome {
+            Outcome::Committed(Value::Bool(exists)) => Ok(exists.then_some((zone, position))),
+            _ => Err(Error::Failed(format!("shard {zone} does not say whether it has the row"))),
+        }
+    }
+
     /// Asks until it is answered. `writer` is where to try first, and is left at where that was.
     pub(crate) async fn ask_writer(&self, shard: ShardId, ask: Ask, writer: &mut NodeId) -> Result<Outcome> {
         self.ask_writer_for_position(shard, ask, writer).await.map(|(outcome, _)| outcome)
@@ -50,10 +62,20 @@ impl Operator {
         ask: Ask,
         writer: &mut NodeId,
     ) -> Result<(Outcome, Position)> {
+        self.pursue(shard, ask, writer).await.map(|(outcome, _, position)| (outcome, position))
+    }
+
+    /// The same, with the shard that has answered, since a search for a row follows it from zone to zone.
+    async fn pursue(
+        &self,
+        mut shard: ShardId,
+        ask: Ask,
+        writer: &mut NodeId,
+    ) -> Result<(Outcome, ShardId, Position)> {
         let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
         while started.elapsed() < 2 * PATIENCE {
             match self.hub.request(*writer, shard, ask.clone(), ANSWER_WITHIN).await {
-                Some(Ok(Answer::Done { outcome, position, .. })) => return Ok((outcome, position)),
+                Some(Ok(Answer::Done { outcome, position, .. })) => return Ok((outcome, shard, position)),
                 Some(Ok(Answer::Unknown)) => {
                     return Err(Error::Failed(format!(
                         "shard {shard} cannot tell whether it did as it was asked, since so many others have followed"
@@ -65,6 +87,9 @@ impl Operator {
                     let nodes = map.placement(shard).nodes();
                     let mut after = nodes.clone().skip_while(|node| node != writer).skip(1).chain(nodes);
                     *writer = after.next().expect("a shard has replicas");
+                }
+                Some(Err(Decline::Elsewhere { shard: next, .. })) if matches!(ask, Ask::Locate(_)) => {
+                    (shard, *writer) = (next, self.map().await?.placement(next).writer);
                 }
                 Some(Err(_)) => {}
             }

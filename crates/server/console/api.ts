@@ -1,4 +1,4 @@
-// The routes of site/console.rs, and the admin token that they need.
+// The routes of site/console/, and the admin token that they need.
 
 export interface Status {
   columns: number;
@@ -41,6 +41,14 @@ export interface Rows {
   next: number | null;
   columns: string[];
   rows: Record<string, unknown>[];
+}
+
+/** A row, and then the rows that it owns, by table. */
+export interface Found {
+  /** A shared row is in none. */
+  zone: number | null;
+  position: number;
+  tables: (Pick<Rows, "columns" | "rows"> & { name: string })[];
 }
 
 export class Unauthorized extends Error {}

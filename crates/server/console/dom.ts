@@ -16,7 +16,7 @@ export function pill(state: string): HTMLElement {
 }
 
 /** Marks an element, so that `fill` finds it again when its neighbours come and go. */
-export function keyed(key: string, element: HTMLElement): HTMLElement {
+function keyed(key: string, element: HTMLElement): HTMLElement {
   element.dataset.key = key;
   return element;
 }
@@ -41,11 +41,17 @@ function patch(shown: Node, wanted: Node): void {
 }
 
 /** A row is known by its first cell. */
-export function fillTable(selector: string, headings: string[], rows: unknown[][]): void {
+export function makeTable(headings: string[], rows: unknown[][]): HTMLElement {
   const cell = (value: unknown) => make("td", value instanceof Node ? value : String(value ?? "–"));
   const line = (cells: HTMLElement[]) => keyed(cells[0].textContent!, make("tr", ...cells));
   const head = make("tr", ...headings.map((heading) => make("th", heading)));
-  fill(selector, make("table", head, ...rows.map((row) => line(row.map(cell)))));
+  const table = make("table", head);
+  for (const row of rows) table.append(line(row.map(cell)));
+  return table;
+}
+
+export function fillTable(selector: string, headings: string[], rows: unknown[][]): void {
+  fill(selector, makeTable(headings, rows));
 }
 
 /** Leaves the choice as it is, if it is still there. */

@@ -106,7 +106,7 @@ function showStatus(status: Status): void {
     ["Heaviest", "Server", "CPU", "Bytes"],
     ["player", "zone"].flatMap(top).map(heavyRow),
   );
-  fillSelect(find("#table"), status.tables);
+  for (const select of ["#table", "#search select"]) fillSelect(find(select), status.tables);
   showZone(status);
 }
 

@@ -1,8 +1,10 @@
 //! The console's data. Every route needs the admin token, since it shows all rows and all their columns.
 
+mod rows;
+
 use crate::access::Access;
 use crate::status::Summary;
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
@@ -10,7 +12,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ring::digest::{SHA256, digest};
-use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -19,13 +20,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
-use zonedb_model::{ColumnSet, Key, ShardId};
-use zonedb_operator::{Operator, Status, TailFrom, Tailed};
-use zonedb_protocol::json::row_to_json;
+use zonedb_model::ShardId;
+use zonedb_operator::{Operator, Status};
 
-const PAGE_ROWS: usize = 100;
 const NODES_ANSWER_WITHIN: Duration = Duration::from_secs(1);
-const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
 
 type Failure = (StatusCode, String);
 type Reply = Result<Json<Value>, Failure>;
@@ -67,7 +65,8 @@ pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
     });
     Router::new()
         .route("/status", get(status))
-        .route("/zones/{shard}/tables/{table}", get(rows))
+        .route("/zones/{shard}/tables/{table}", get(rows::page))
+        .route("/tables/{table}/rows/{key}", get(rows::find))
         .route("/zones/{shard}/kill-writer", post(kill_writer))
         .layer(middleware::from_fn_with_state(console.clone(), admit))
         .with_state(console)
@@ -106,62 +105,6 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     reply["knows_gateways"] = json!(status.overview.is_some());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
-}
-
-/// A page begins at a key, so that it keeps its rows while others come and go before it.
-#[derive(Deserialize)]
-struct Page {
-    from: Option<u64>,
-}
-
-/// A page of the rows that a zone has of a table. Every zone has all the rows of a shared table.
-async fn rows(
-    State(console): State<Arc<Console>>,
-    Path((zone, table)): Path<(ShardId, String)>,
-    Query(page): Query<Page>,
-) -> Reply {
-    let map = console.map().await?;
-    let schema = &map.game.schema;
-    let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
-    let shared = map.shared_shard().filter(|_| schema.is_shared(table.id));
-    let shard = shared.unwrap_or(zone);
-    let mut tail = console.operator().tail([(shard, TailFrom::FeedSnapshot)]);
-    let first = tokio::time::timeout(FEED_SNAPSHOT_WITHIN, tail.next())
-        .await
-        .ok()
-        .transpose()
-        .map_err(unavailable)?;
-    let Some(Tailed::FeedSnapshot { mut rows, outline, .. }) = first else {
-        return Err(unavailable("no replica of this zone answers"));
-    };
-    if map.game_version < tail.game_version() {
-        return Err(unavailable("a new game is being published"));
-    }
-    rows.retain(|row| row.id.table() == table.id);
-    rows.sort_unstable_by_key(|row| row.id);
-    let skipped = rows.partition_point(|row| row.id.key() < Key(page.from.unwrap_or(0)));
-    // The first page starts at 0, so that it shows a row that later arrives with the lowest key.
-    let previous =
-        (skipped > 0).then(|| if skipped > PAGE_ROWS { rows[skipped - PAGE_ROWS].id.key() } else { Key(0) });
-    let shown = rows[skipped..].iter().take(PAGE_ROWS).map(|row| {
-        row_to_json(
-            schema,
-            row.id,
-            schema.without_dropped_values(table.id, &row.cells).view(),
-            ColumnSet::ALL,
-        )
-    });
-    let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
-    Ok(Json(json!({
-        "position": outline.position,
-        "is_shared": shared.is_some(),
-        "count": rows.len(),
-        "skipped": skipped,
-        "previous": previous,
-        "next": rows.get(skipped + PAGE_ROWS).map(|row| row.id.key()),
-        "columns": Value::from_iter(columns),
-        "rows": Value::from_iter(shown),
-    })))
 }
 
 async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
