@@ -8,12 +8,14 @@ For 508,000 feed snapshots, nodes refused 3.6 million requests. [The new placeme
 ## Where the 103 mirrors came from
 
 **A wrong guess:** that they were far mirrors, kept by teleports or by clients that a starved node held in the wrong place. So the gateway now counts its mirrors by distance.
-These are single runs on one busy machine, with about as many teleports for each thread as that run had, 2.5 to 2.8 a second.
+The first two rows are single runs on one busy machine, with about as many teleports for each thread as that run had, 2.5 to 2.8 a second.
+The third is the end of a later run of those players on separate machines, at `1048cd48`, after one of six gateways was lost. Before that it had 100 a thread.
 
 | World | Region | Border | Standby | Far | All |
 |---|--:|--:|--:|--:|--:|
 | 384 zones, 16 threads, 6,000 players | 24.2 | 20.9 | 1.5 | 5.2 | 52 |
 | The same, with one node of four held to 0.04 cores | 24.2 | 21.1 | 2.5 | 5.6 | 54 |
+| 2,000 zones, 30 threads, 120,000 players | 67 | 45 | 1.3 | 9.9 | 123 |
 
 `--scale 0.3` leaves the grid as it is. So that run had 2,000 zones on 36 threads, or 56 in each region, and a compact region of that size has a border of over 30.
 The target is for 400,000 players on about three times the threads, where region and border should come to about 50. No budget can lower that part.
@@ -62,4 +64,5 @@ A node's `Busy` does not pause its other shards' requests, because it may mean o
 ## What was tested
 
 Two gateways in three in the simulator have a history budget of 0 or 100 kB, and as many have room for at most two far mirrors and two snapshots. The checker fails any reset within the retention.
-None of the three budgets has been reached on separate machines yet, so their gains there are not measured.
+In that later run the history was 0.9 to 2.3 GiB for six threads, against a budget of 6, and the gateways ended with 3.9 to 5.3 GiB. Most of the rest is probably rows, at about 9,000 a mirror.
+Nodes refused none of its 36,700 snapshots, and feeds were reopened 10,100 times. It was no overload, so it does not show what the budgets gain in one.

@@ -62,6 +62,11 @@ pub struct Config {
     pub far_mirrors: usize,
     /// One node is asked for this many feed snapshots at a time, which are counted likewise.
     pub snapshots_a_node: usize,
+    // Warm mirrors halved the p99.9 around a gateway's loss. They are off because they double the copies of each transaction,
+    // and the calm p99 was worse in three of four noisy runs. Try 70 where failovers matter most and the nodes have room.
+    // See journal/warm-standbys.md.
+    /// It mirrors the zones that it stands by for while that leaves it no more mirrors than this, besides far ones.
+    pub warm_mirrors: usize,
     pub limits: Limits,
     pub guest_limits: Limits,
     /// What each identity has used of those limits' rates. Give every thread of a process a clone of the same one.
@@ -100,6 +105,7 @@ impl Config {
             history: HistoryBudget::new(HISTORY_BYTES_A_THREAD),
             far_mirrors: 32,
             snapshots_a_node: 8,
+            warm_mirrors: 0,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),
             rates: IdentityRates::default(),

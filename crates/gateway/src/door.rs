@@ -42,6 +42,8 @@ pub struct Door {
     latest: Stamp,
     /// A test has asked for no openings.
     pub is_shut: bool,
+    /// At the last upkeep the thread, or most nodes, could not keep up.
+    pub is_strained: bool,
     /// What the edges are told.
     pub openings: Openings,
 }
@@ -60,6 +62,7 @@ impl Door {
             full_nodes,
             latest,
             is_shut: false,
+            is_strained: false,
             openings,
         }
     }
@@ -109,6 +112,7 @@ impl Door {
         let is_behind = cx.scheduler.round(cx.now) > cx.config.longest_tick.mul_f64(LATE_ROUND)
             || cx.scheduler.queue_wait(cx.now) > LATE_SNAPSHOTS;
         let is_full = is_behind && self.busy >= BUSY_SHARE || 2 * self.full_nodes.count_ones() > NODE_ANSWERS;
+        self.is_strained = is_full;
         self.throttle.note_calls(cx.metrics.calls - std::mem::replace(&mut self.calls, cx.metrics.calls));
         self.throttle.sample(cx.now, clients, is_full);
         // An edge that is full itself could not use a share.

@@ -615,6 +615,7 @@ impl Gateway {
         cx.scheduler.upkeep(now, self.clients.len(), &cx.config);
         self.door.upkeep(cx, self.clients.len());
         services.feeds.upkeep(cx, cx.scheduler.round(now));
+        services.feeds.warm(cx, self.door.is_strained);
         services.router.upkeep(cx);
         services.router.search(cx);
         self.service_calls.release_unfit(cx, services);

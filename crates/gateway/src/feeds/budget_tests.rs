@@ -167,3 +167,31 @@ fn idle_far_mirrors_make_room_for_those_that_wait() {
     // The first forty are idle after 1.8 s. Overdrafts alone would have made sixteen by then.
     assert!(rig.watch(400..440, SLOW, 45)[44] >= 28);
 }
+
+impl Rig {
+    /// Its clients watch the first `needed` zones for so many seconds. Returns the others that it then has mirrors of.
+    fn warm_zones(&mut self, needed: u16, seconds: usize, is_strained: bool) -> Vec<u16> {
+        self.cx.config.warm_mirrors = 70;
+        for _ in 0..20 * seconds {
+            self.watch(0..needed, CALM, 1);
+            self.feeds.warm(&mut self.cx, is_strained);
+        }
+        (needed..1000).filter(|zone| self.mirrored([*zone]) == 1).collect()
+    }
+}
+
+/// Zone 100 is on its border, and zone 199 has a neighbour less that it stands by for.
+#[test]
+fn a_thread_mirrors_the_zones_that_it_stands_by_for_as_far_as_it_has_room() {
+    let warm_zones = |needed| Rig::new().warm_zones(needed, 5, false);
+    assert_eq!(warm_zones(40), Vec::from_iter(101..129));
+    assert_eq!([0, 10, 70].map(|needed| warm_zones(needed).len()), [0, 8, 0]);
+}
+
+#[test]
+fn warm_mirrors_outlast_a_short_strain_but_not_a_long_one_and_come_back_after_it() {
+    let mut rig = Rig::new();
+    let phases = [(5, false), (2, true), (5, false), (8, true), (10, false), (25, false)];
+    let counts = phases.map(|(seconds, is_strained)| rig.warm_zones(40, seconds, is_strained).len());
+    assert_eq!(counts, [28, 28, 28, 0, 0, 28]);
+}

@@ -31,6 +31,10 @@ impl Distance {
         }
     }
 
+    pub(crate) fn is_near(self) -> bool {
+        matches!(self, Self::Region | Self::Border)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Region => "region",

@@ -2,7 +2,8 @@
 //!
 //! A mirror is made when some stream wants it, and dropped a while after the last has left. `supply` decides what
 //! one shard's mirror holds, `reading` keeps it up, and `closing` makes it reach the times that streams wait for.
-//! `fetches` and `history_budget` bound what all the mirrors together cost the nodes and the process.
+//! `fetches` and `history_budget` bound what all the mirrors together cost the nodes and the process, and `warming`
+//! spends what is left on the zones that the thread stands by for.
 
 #[cfg(test)]
 mod budget_tests;
@@ -17,6 +18,7 @@ mod supply;
 #[cfg(test)]
 mod tests;
 mod waiters;
+mod warming;
 
 pub use closing::STALLED_AFTER;
 pub use distance::Distance;
@@ -33,12 +35,13 @@ use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use supply::Supply;
+use warming::Warming;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_format::map::World;
 use zonedb_format::request::{Answer, Ask};
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId};
+use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId, rare};
 use zonedb_views::mirror::Mirror;
 use zonedb_views::stream::Closing;
 use zonedb_views::work::{Step, Work, time_to_apply};
@@ -71,6 +74,8 @@ pub struct Feeds {
     fetches: Fetches,
     /// The version of the map by which the supplies' distances were found.
     map_version: u64,
+    warming: Warming,
+    is_short_of_memory: bool,
     /// The work of the batches that have come since the last chores.
     work_brought: Duration,
     next_renewal: Moment,
@@ -115,6 +120,8 @@ impl Feeds {
             developing: BTreeSet::new(),
             fetches: Fetches::default(),
             map_version: 0,
+            warming: Warming::default(),
+            is_short_of_memory: false,
             work_brought: Duration::ZERO,
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
@@ -407,8 +414,7 @@ impl Feeds {
             if has_new_map {
                 supply.distance = Distance::of(cx, shard);
             }
-            let is_near = matches!(supply.distance, Distance::Region | Distance::Border);
-            let linger = 2 * round + if is_near { LINGER } else { LINGER_FAR };
+            let linger = 2 * round + if supply.distance.is_near() { LINGER } else { LINGER_FAR };
             let is_read = now - supply.wanted <= 2 * round + LINGER_FAR;
             supply.earned = if is_read {
                 LINGER.min(supply.earned + passed)
@@ -440,6 +446,7 @@ impl Feeds {
         let is_slow = round > STRAINED_TICKS * cx.config.longest_tick;
         self.fetches.upkeep(now, is_slow || shortage.is_some_and(|it| it.is_acute));
         self.begin_fetches(cx);
+        self.is_short_of_memory = shortage.is_some();
         cx.metrics.history_bytes = history_bytes as u64;
         cx.metrics.queued_snapshots = self.fetches.waiting.len() as u64;
         cx.metrics.mirrors_at = Default::default();
@@ -448,6 +455,19 @@ impl Feeds {
             self.next_renewal = now + RENEW_EVERY;
             self.renew(cx);
         }
+    }
+
+    /// Keeps warm mirrors, and makes at most one. Call it after each upkeep, with whether the thread or the nodes are full.
+    pub fn warm(&mut self, cx: &mut Context, is_strained: bool) {
+        let needed = self.supplies().filter(|it| it.distance.is_near()).count();
+        let (zones, may_make) = self.warming.plan(cx, needed, is_strained || self.is_short_of_memory);
+        let (zones, may_make) = (zones.to_vec(), if self.fetches.waiting.is_empty() { may_make } else { 0 });
+        let whole = |shard| Want { shard, since: None, feed_filter: FeedFilter::ALL };
+        if let Some(&zone) = zones.iter().take(may_make).find(|zone| !self.has_asked_for(&whole(**zone))) {
+            rare!("gateway: a standby's mirror is made ahead of need");
+            self.want(cx, whole(zone));
+        }
+        zones.into_iter().for_each(|zone| self.keep(cx.now, zone, FeedFilter::ALL));
     }
 
     /// While pins keep too much history, the mirror in which they keep the most gives up its oldest.

@@ -353,3 +353,20 @@ fn each_search_for_the_past_asks_every_replica() {
 fn a_feed_whose_one_link_is_too_narrow_finds_a_better_one() {
     assert_ne!(moves_of_a_slow_feed(300, false), [], "no other replica was tried");
 }
+
+/// A stream that is behind asks by stamp for a zone that its view comes to.
+#[test]
+fn history_that_was_given_up_for_the_budget_is_fetched_again_only_within_the_retention() {
+    let (mut rig, feed) = Rig::new();
+    rig.0.config.history = HistoryBudget::new(0);
+    for at in 11..=110 {
+        rig.0.now = rig.0.now + Duration::from_secs(1);
+        rig.0.cluster.on_pong(rig.0.now, NODE, 1, None, &mut rig.0.effects);
+        rig.send_txn(feed, at);
+        rig.1.keep(rig.0.now, ZONE, FeedFilter::of([TableId(0)]));
+        rig.1.upkeep(&mut rig.0, Duration::ZERO);
+    }
+    assert!(rig.span().0 > 95);
+    let is_sought = [45, 50].map(|stamp| rig.1.want_past(&mut rig.0, ZONE, Since::Stamp(Stamp(stamp))));
+    assert_eq!(is_sought, [false, true]);
+}

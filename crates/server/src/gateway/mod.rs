@@ -91,6 +91,11 @@ pub struct Args {
     /// behind wait while it is fetched from nodes [default: 1024 a thread, or a quarter of all memory if that is less].
     #[arg(long, env = "ZONEDB_HISTORY_MEMORY", value_name = "MIB")]
     history_memory: Option<u32>,
+    // See `Config::warm_mirrors` for what it gains and why it is off, and journal/warm-standbys.md.
+    /// While a thread has time and fewer mirrors than this, it also mirrors the zones that it would take over from a failed
+    /// gateway. That shortens their players' wait, and costs memory and traffic from the nodes. Try 70 [default: 0].
+    #[arg(long, env = "ZONEDB_WARM_MIRRORS", value_name = "N")]
+    warm_mirrors: Option<usize>,
     // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
     // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
     // gain was measured. See journal/test-switches.md.
@@ -156,6 +161,7 @@ pub async fn run(args: Args) -> Result<()> {
     [config.limits.connections, config.guest_limits.connections] = connections;
     config.history = HistoryBudget::new(history_bytes(args.history_memory, threads, crate::memory::latest()));
     monitor.gauge("gateway_history_budget_bytes", "See --history-memory", config.history.bytes as f64);
+    config.warm_mirrors = args.warm_mirrors.unwrap_or(config.warm_mirrors);
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
     let next_write = NextWrite::default();
