@@ -60,6 +60,13 @@ impl Backup<'_> {
         Ok((game.version, found.map_err(|defect| flaw(&game.name(), defect, Culprit::Game(game.version)))?))
     }
 
+    /// One shard of a base.
+    pub(crate) fn snapshot(&self, grid: Grid, base: &Base, shard: ShardId) -> Attempt<Shard> {
+        let name = base.snapshot_name(shard);
+        let decode = |image: Bytes| Shard::restore(shard, grid, &image).map_err(|_| Defect::Damaged);
+        self.read(&name)?.and_then(decode).map_err(|it| flaw(&name, it, Culprit::Base(base.first_segment)))
+    }
+
     /// Loads a base, and gives `visit` each segment from the base's first through `last`, with its batches queued.
     pub(crate) fn replay(
         &self,
@@ -69,13 +76,7 @@ impl Backup<'_> {
         mut visit: impl FnMut(&mut Replay, Option<(Point, Landmark)>) -> Attempt<()>,
     ) -> Attempt<Replay> {
         let threads = self.store.parallelism();
-        let load = |shard: &ShardId| {
-            let name = base.snapshot_name(*shard);
-            let decode = |image: Bytes| Shard::restore(*shard, grid, &image).map_err(|_| Defect::Damaged);
-            self.read(&name)?
-                .and_then(decode)
-                .map_err(|it| flaw(&name, it, Culprit::Base(base.first_segment)))
-        };
+        let load = |shard: &ShardId| self.snapshot(grid, base, *shard);
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let queues = shards.iter().map(|_| VecDeque::new()).collect();

@@ -55,7 +55,7 @@ enum Verb {
     Share(operate::share::Args),
     /// Show the machines, the gateways, the hottest zones and whatever is wrong.
     Status(operate::status::Args),
-    /// Print shards' committed transactions as JSON lines.
+    /// Print committed transactions as JSON lines, from the running cluster or from a backup.
     Log(operate::log::Args),
     /// Print the messages that nobody would take, or clear them.
     DeadLetters(operate::dead_letters::Args),

@@ -8,7 +8,7 @@ mod prune;
 pub mod restore;
 mod run;
 mod salvage;
-mod store;
+pub(crate) mod store;
 mod verify;
 mod witness;
 
@@ -74,7 +74,7 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    fn open(self, store: &dyn Store) -> zonedb_backup::Result<Location<'_>> {
+    pub(crate) fn open(self, store: &dyn Store) -> zonedb_backup::Result<Location<'_>> {
         Location::open(store, self.timeline.map(TimelineId))
     }
 }
@@ -128,7 +128,7 @@ pub(crate) async fn stored_world(location: &str, when: When) -> Result<Restored>
 }
 
 /// Runs work that blocks, away from the thread that serves sockets.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("work on a backup does not panic")
 }
 

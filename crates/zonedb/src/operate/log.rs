@@ -1,6 +1,6 @@
 //! `zonedb log`: prints shards' committed transactions as JSON lines.
 
-use super::log_json;
+use super::{log_backup, log_json};
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -51,7 +51,12 @@ A change's `columns` depend on its `op`:
   condemn     None. The row's owner, which owned too much for one transaction, is deleted, and no query or picture
               has the row from here on. A later delete has its columns.
   expect, complete
-              None. Between the two, such an owner and then its rows arrive `from` another shard.";
+              None. Between the two, such an owner and then its rows arrive `from` another shard.
+
+With --from, a line also has the version of the `game` that names its tables and columns. A move is one update, or an
+insert if the row is new, so no change has the op depart, arrive, release, expect or complete. With --row or --tables,
+a line has only the changes that were asked for, and a transaction without any is left out. If transactions are missing
+from the backup, it prints those before them and fails. With --cursor, lines may be repeated after a restart.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -68,11 +73,16 @@ pub struct Args {
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]
+    backup: log_backup::Args,
+    #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    super::unless_reader_left(print(args).await)
+    match args.backup.from.clone() {
+        Some(location) => log_backup::run(&location, args.backup, args.follow).await,
+        None => super::unless_reader_left(print(args).await),
+    }
 }
 
 async fn print(args: Args) -> Result<()> {

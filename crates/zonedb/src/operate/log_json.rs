@@ -7,7 +7,7 @@ use zonedb_format::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Sto
 use zonedb_format::request::Outcome;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::{Enum, Field, Schema};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Row, RowId, ShardId, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Position, Row, RowId, ShardId, Value};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
 
@@ -29,35 +29,42 @@ pub fn batch(
     batch: &Batch,
 ) -> Result<Vec<Json>, Malformed> {
     let line = |(position, (txn, story)): (u64, (Result<Txn, _>, Result<Story, _>))| {
-        let (txn, story) = (txn?, story?);
-        let changes: Json = txn.changes.iter().filter_map(|it| change(schema, it)).collect();
-        let cause = cause(schema, signatures, &story.cause);
-        let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
-        line["stamp"] = json!(txn.stamp);
-        if let Some(receipt) = txn.received {
-            line["received"] = json!(receipt);
-        }
-        let mut dependencies =
-            txn.dependencies.iter().filter(|dependency| dependency.shard != shard).peekable();
-        if dependencies.peek().is_some() {
-            line["needs"] = dependencies
-                .map(|dependency| (dependency.shard.to_string(), json!(dependency.now)))
-                .collect();
-        }
-        if !story.reads.is_empty() {
-            line["reads"] =
-                story.reads.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
-        }
-        if !story.sent.is_empty() {
-            let sent = story
-                .sent
-                .iter()
-                .map(|sent| with(row_message(schema, signatures, &sent.row_message), "via", json!(sent.via)));
-            line["sent"] = sent.collect();
-        }
-        Ok(line)
+        Ok(transaction(schema, signatures, (shard, Position(position)), &txn?, &story?))
     };
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
+}
+
+pub fn transaction(
+    schema: &Schema,
+    signatures: &Signatures,
+    (shard, position): (ShardId, Position),
+    txn: &Txn,
+    story: &Story,
+) -> Json {
+    let changes: Json = txn.changes.iter().filter_map(|it| change(schema, it)).collect();
+    let cause = cause(schema, signatures, &story.cause);
+    let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
+    line["stamp"] = json!(txn.stamp);
+    if let Some(receipt) = txn.received {
+        line["received"] = json!(receipt);
+    }
+    let mut dependencies = txn.dependencies.iter().filter(|dependency| dependency.shard != shard).peekable();
+    if dependencies.peek().is_some() {
+        line["needs"] =
+            dependencies.map(|dependency| (dependency.shard.to_string(), json!(dependency.now))).collect();
+    }
+    if !story.reads.is_empty() {
+        line["reads"] =
+            story.reads.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
+    }
+    if !story.sent.is_empty() {
+        let sent = story
+            .sent
+            .iter()
+            .map(|sent| with(row_message(schema, signatures, &sent.row_message), "via", json!(sent.via)));
+        line["sent"] = sent.collect();
+    }
+    line
 }
 
 pub fn dead_letter(schema: &Schema, signatures: &Signatures, shard: ShardId, dead: &DeadLetter) -> Json {

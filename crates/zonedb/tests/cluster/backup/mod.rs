@@ -4,6 +4,7 @@ mod destroying;
 mod files;
 mod from_folders;
 mod games;
+mod history;
 mod identities;
 mod looking_back;
 mod lost_site;

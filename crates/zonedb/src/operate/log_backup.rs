@@ -1,0 +1,311 @@
+//! `zonedb log --from`: prints the transactions in a backup, for one row or as a feed with a cursor.
+
+use super::log_selection::{NamedRow, Selection};
+use super::{log_cursor, log_json, unless_reader_left};
+use crate::backup::{self, Timeline, blocking, store};
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rayon::prelude::*;
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write, stdout};
+use std::path::PathBuf;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use zonedb_backup::{Cursor, Error, Location, Page, Store, StoredBatch, show_time};
+use zonedb_format::log::{Story, Txn};
+use zonedb_model::schema::Schema;
+use zonedb_model::{Position, ShardId, Stamp, TimelineId, Timestamp};
+use zonedb_script::Signatures;
+use zonedb_server::printing::json_line;
+
+/// A follower looks for the next segment this often.
+const POLL_EVERY: Duration = Duration::from_millis(200);
+/// After so long without a segment, a follower lists the backup again. That takes many requests.
+const REOPEN_AFTER: Duration = Duration::from_secs(5);
+/// While segments keep coming, the cursor is saved this often. A restart repeats what was printed since.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// The agent uploads a game beside the segments, so it may come later than its first transactions.
+const GAME_WITHIN: Duration = Duration::from_secs(30);
+const GAMES_KEPT: usize = 8;
+/// Making JSON takes most of the time, so several threads share about this many lines.
+const LINES_AT_ONCE: usize = 4096;
+const LINES_A_THREAD_MIN: usize = 256;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Reading a backup")]
+pub struct Args {
+    /// Read the backup in this folder or s3:// URL, and not the running cluster.
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["shards", "after", "picture"])]
+    pub from: Option<String>,
+    /// Print only the changes to this row and to the rows that it owns, in the order of their logical timestamps.
+    #[arg(long, value_name = "TABLE:KEY", value_parser = NamedRow::parse, requires = "from")]
+    row: Option<NamedRow>,
+    /// Print only the changes to these tables and events, separated by commas.
+    #[arg(long, value_delimiter = ',', value_name = "NAME", requires = "from")]
+    tables: Vec<String>,
+    /// Begin at this time, such as 2027-01-05T09:30:00Z, or so long ago, such as 24h [default: the backup's beginning]
+    #[arg(long, value_name = "TIME", value_parser = time_or_age, requires = "from")]
+    since: Option<Timestamp>,
+    /// Keep the place in this file, and go on from there if it exists. --since then has no effect.
+    #[arg(long, value_name = "FILE", requires = "from", conflicts_with = "row")]
+    cursor: Option<PathBuf>,
+    #[command(flatten)]
+    timeline: Timeline,
+}
+
+fn time_or_age(text: &str) -> Result<Timestamp> {
+    match humantime::parse_duration(text) {
+        Ok(age) => Ok(Timestamp::default() + UNIX_EPOCH.elapsed()?.saturating_sub(age)),
+        Err(_) => backup::time(text).ok().context("write it like 24h or 2027-01-05T09:30:00Z"),
+    }
+}
+
+pub async fn run(location: &str, args: Args, follow: bool) -> Result<()> {
+    let (store, has_cursor) = (store::open(location, false)?, args.cursor.is_some());
+    let printed = blocking(move || print(&*store, &args, follow)).await;
+    // A feed whose reader has left has not been delivered.
+    if has_cursor { printed } else { unless_reader_left(printed) }
+}
+
+fn print(store: &dyn Store, args: &Args, follow: bool) -> Result<()> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% {eta}")?;
+    let progress = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+    progress.set_message("Reading the snapshots");
+    let mut location = args.timeline.open(store)?;
+    let mut selection = Selection::new(&location.newest_game()?.schema, &args.tables, args.row.as_ref())?;
+    let cursor = match args.cursor.as_deref().map(log_cursor::load).transpose()?.flatten() {
+        Some(cursor) => cursor,
+        None => {
+            let (cursor, time, owned) = location.start_log(args.since, |shard| selection.owned_in(shard))?;
+            selection.start_with(owned.into_iter().flatten());
+            if args.since.is_none() {
+                progress.suspend(|| eprintln!("The backup begins at {}.", show_time(time)));
+            }
+            cursor
+        }
+    };
+    location.check_cursor(&cursor)?;
+    progress.set_length(location.segments_after(&cursor)?);
+    let (games, held, saved) = Default::default();
+    let mut printer = Printer { args, selection, cursor, saved, games, held, progress };
+    printer.save()?;
+    let mut ended = printer.print_from(&location, follow);
+    while follow && ended.as_ref().err().is_none_or(is_outage) {
+        if let Err(outage) = ended {
+            printer.progress.suspend(|| eprintln!("warning: {outage}. Trying again."));
+            std::thread::sleep(REOPEN_AFTER);
+        }
+        ended = args.timeline.open(store).map_err(Into::into).and_then(|reopened| {
+            location = reopened;
+            location.check_cursor(&printer.cursor)?;
+            printer.print_from(&location, follow)
+        });
+    }
+    // What came before a gap is printed too, and is not repeated by the next run.
+    let finished = printer.release(printer.held.len()).and_then(|()| printer.save());
+    ended.and(finished)
+}
+
+/// Whether the store has failed, which it may not do for long.
+fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Store(_)))
+}
+
+/// What is needed to print the transactions of one game.
+struct Names {
+    version: u64,
+    schema: Schema,
+    signatures: Signatures,
+}
+
+/// A transaction with only the changes that are to be printed.
+struct Selected<'a> {
+    stored: &'a StoredBatch,
+    position: Position,
+    txn: Txn,
+    story: Story,
+}
+
+impl Selected<'_> {
+    fn line(&self, names: &Names) -> Line {
+        let (shard, position) = (self.stored.shard, self.position);
+        let mut json = log_json::transaction(
+            &names.schema,
+            &names.signatures,
+            (shard, position),
+            &self.txn,
+            &self.story,
+        );
+        json["game"] = json!(names.version);
+        Line { shard, position, stamp: self.txn.stamp, text: json_line(json) }
+    }
+}
+
+struct Line {
+    shard: ShardId,
+    position: Position,
+    stamp: Stamp,
+    text: String,
+}
+
+struct Printer<'a> {
+    args: &'a Args,
+    selection: Selection,
+    /// Every line before it has been flushed, or is in `held`.
+    cursor: Cursor,
+    /// The cursor in the file, and when it was saved.
+    saved: Option<(Cursor, Instant)>,
+    /// By the version that a shard names.
+    games: BTreeMap<(TimelineId, u64), Names>,
+    /// The lines that wait for their causes in other shards. Only those of `--row` do, which has no cursor file.
+    held: Vec<Line>,
+    progress: ProgressBar,
+}
+
+impl Printer<'_> {
+    /// Prints to the end of the backup. A follower goes on until no segment has come for a while.
+    fn print_from(&mut self, location: &Location, follow: bool) -> Result<()> {
+        let mut last_read = Instant::now();
+        loop {
+            let pages = location.read_log(&self.cursor, follow)?;
+            if pages.is_empty() {
+                self.progress.finish_and_clear();
+                self.save()?;
+                if !follow || last_read.elapsed() > REOPEN_AFTER {
+                    return Ok(());
+                }
+                std::thread::sleep(POLL_EVERY);
+            }
+            for page in pages {
+                self.print_page(location, page)?;
+                last_read = Instant::now();
+                if self.saved.as_ref().is_some_and(|(_, when)| when.elapsed() > SAVE_EVERY) {
+                    self.save()?;
+                }
+            }
+        }
+    }
+
+    /// It changes nothing if the store fails, so the page can be read again.
+    fn print_page(&mut self, location: &Location, page: Page) -> Result<()> {
+        let timeline = page.cursor.timeline();
+        if self.games.len() > GAMES_KEPT {
+            self.games.clear();
+        }
+        for stored in &page.batches {
+            self.fetch_game(location, timeline, stored)?;
+        }
+        let mut selected = Vec::new();
+        for (index, stored) in page.batches.iter().enumerate() {
+            let context = || format!("shard {}'s log cannot be read at {}", stored.shard, stored.batch.first);
+            select(stored, &mut self.selection, &mut selected).with_context(context)?;
+            if selected.len() >= LINES_AT_ONCE || index + 1 == page.batches.len() {
+                let line = |it: Selected| it.line(&self.games[&(timeline, it.stored.game_version)]);
+                self.held.par_extend(selected.par_drain(..).with_min_len(LINES_A_THREAD_MIN).map(line));
+                if !self.selection.follows_a_row() {
+                    self.release(self.held.len())?;
+                }
+            }
+        }
+        let ready = sort(&mut self.held, &page.settled);
+        self.release(ready)?;
+        self.cursor = page.cursor;
+        self.progress
+            .set_message(page.time.map(|it| format!("Reading {}", show_time(it))).unwrap_or_default());
+        self.progress.inc(1);
+        Ok(())
+    }
+
+    fn fetch_game(&mut self, location: &Location, timeline: TimelineId, stored: &StoredBatch) -> Result<()> {
+        let (key, began) = ((timeline, stored.game_version), Instant::now());
+        while !self.games.contains_key(&key) {
+            if let Some((version, game)) = location.game(timeline, stored.game_version)? {
+                self.games
+                    .insert(key, Names { version, signatures: Signatures::of(&game), schema: game.schema });
+            } else if began.elapsed() > GAME_WITHIN {
+                bail!(
+                    "the backup lacks version {} of the game, which shard {} has used",
+                    key.1,
+                    stored.shard
+                );
+            } else {
+                std::thread::sleep(POLL_EVERY);
+            }
+        }
+        Ok(())
+    }
+
+    /// Prints so many of the lines that are held, and flushes them.
+    fn release(&mut self, count: usize) -> Result<()> {
+        if count == 0 {
+            return Ok(());
+        }
+        let mut out = BufWriter::with_capacity(1 << 16, stdout().lock());
+        let mut write = || {
+            self.held
+                .drain(..count)
+                .try_for_each(|line| writeln!(out, "{}", line.text))
+                .and_then(|()| out.flush())
+        };
+        Ok(self.progress.suspend(&mut write)?)
+    }
+
+    fn save(&mut self) -> Result<()> {
+        let Some(path) = &self.args.cursor else { return Ok(()) };
+        if self.saved.as_ref().is_none_or(|(saved, _)| *saved != self.cursor) {
+            log_cursor::save(path, &self.cursor)?;
+            self.saved = Some((self.cursor.clone(), Instant::now()));
+        }
+        Ok(())
+    }
+}
+
+/// Puts a row's lines in order, and returns how many of them no later page can precede.
+///
+/// The agent copies each shard at its own pace, so a change may be stored before an earlier one in the zone that the row left.
+fn sort(lines: &mut [Line], settled: &[Position]) -> usize {
+    lines.sort_by_key(|line| line.stamp);
+    let is_settled = |line: &Line| settled.get(usize::from(line.shard.0)) >= Some(&line.position);
+    lines.iter().rposition(is_settled).map_or(0, |last| last + 1)
+}
+
+/// Adds each transaction of a batch that is to be printed.
+fn select<'a>(
+    stored: &'a StoredBatch,
+    selection: &mut Selection,
+    selected: &mut Vec<Selected<'a>>,
+) -> Result<()> {
+    let StoredBatch { shard, batch, wanted_from, .. } = stored;
+    if batch.last() < *wanted_from && !selection.follows_a_row() {
+        return Ok(());
+    }
+    // Stories are decoded only as far as the last transaction that is printed.
+    let mut stories = (batch.first.0..).zip(batch.stories());
+    for (position, txn) in (batch.first.0..).map(Position).zip(batch.txns()) {
+        let mut txn = txn?;
+        txn.changes = txn.changes.into_iter().filter_map(|change| selection.select(*shard, change)).collect();
+        if position < *wanted_from || txn.changes.is_empty() && !selection.is_everything() {
+            continue;
+        }
+        let (_, story) = stories.find(|(at, _)| *at == position.0).context("a transaction has no cause")?;
+        selected.push(Selected { stored, position, txn, story: story? });
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_waits_for_the_earlier_one_in_a_shard_that_is_copied_later() {
+    let line = |shard, position, stamp| Line {
+        shard: ShardId(shard),
+        position: Position(position),
+        stamp: Stamp(stamp),
+        text: String::new(),
+    };
+    let mut lines = vec![line(1, 7, 30)];
+    assert_eq!(sort(&mut lines, &[]), 0);
+    assert_eq!(sort(&mut lines, &[Position(3), Position(6)]), 0);
+    lines.extend([line(0, 4, 20), line(1, 9, 40)]);
+    assert_eq!(sort(&mut lines, &[Position(3), Position(8)]), 2);
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| it.stamp.0)), [20, 30, 40]);
+}

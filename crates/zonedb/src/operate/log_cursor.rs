@@ -1,0 +1,37 @@
+//! The file in which `zonedb log --from` keeps its place between runs.
+
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
+use tempfile::NamedTempFile;
+use zonedb_backup::Cursor;
+
+/// It is `None` if there is no such file yet.
+pub fn load(path: &Path) -> Result<Option<Cursor>> {
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        other => other.with_context(|| format!("cannot read the cursor {}", path.display()))?,
+    };
+    serde_json::from_slice(&bytes)
+        .with_context(|| format!("{} is not a cursor of `zonedb log`", path.display()))
+}
+
+/// Replaces the file in one step. The standard output must have been flushed, and is synced first if it is a file.
+///
+/// The rename is not synced, because an earlier cursor only repeats lines.
+pub fn save(path: &Path, cursor: &Cursor) -> Result<()> {
+    let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() {
+        output.sync_data().context("cannot sync the output")?;
+    }
+    let replace = || -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let mut file = NamedTempFile::new_in(path.parent().context("it is not a file's name")?)?;
+        file.write_all(&serde_json::to_vec(cursor)?)?;
+        file.as_file().sync_data()?;
+        Ok(file.persist(path).map(drop)?)
+    };
+    replace().with_context(|| format!("cannot save the cursor {}", path.display()))
+}
