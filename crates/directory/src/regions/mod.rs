@@ -43,7 +43,8 @@ const LATE_AFTER: Duration = Duration::from_millis(1300);
 /// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
 const CUT_PREMIUM: f64 = 1.25;
 /// Shifting leaves regions ragged, so those made for a crowd this many times smaller are cut afresh. As a world fills,
-/// that comes to a few hand-overs for each client in all.
+/// that comes to a few hand-overs for each client in all. It goes by the whole crowd and not by a gateway's part of it,
+/// since a cut moves most clients, and the survivors of a failure have no time for that.
 const OUTGROWN: f64 = 1.5;
 /// Among hundreds of gateways shifting always leaves one a little uneven. It has failed only beyond this.
 const FAILED: f64 = 1.25;
@@ -58,8 +59,8 @@ pub struct Surveyor {
     goal: Regions,
     next_step: Moment,
     uneven_since: Option<Moment>,
-    /// The least mean load since the last cut.
-    least_mean: Option<f64>,
+    /// The least load of all zones together since the last cut.
+    least_total: Option<f64>,
 }
 
 impl Surveyor {
@@ -120,8 +121,8 @@ impl Surveyor {
         has_new_capacity: bool,
         has_late_report: bool,
     ) -> Option<Territory> {
-        let least_mean = self.least_mean.get_or_insert(f64::MAX);
-        *least_mean = least_mean.min(territory.mean());
+        let least_total = self.least_total.get_or_insert(f64::MAX);
+        *least_total = least_total.min(territory.total());
         let has_few_clients = territory.mean() <= SLACK_CLIENTS;
         if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_new_capacity) {
             territory.cut();
@@ -130,7 +131,7 @@ impl Surveyor {
         if territory.has_orphans() {
             rare!("a gone gateway's zones spread");
             territory.adopt_orphans();
-            let evened = is_uneven(&territory, TOO_BUSY).then(|| even_out(&territory, least_mean));
+            let evened = is_uneven(&territory, TOO_BUSY).then(|| even_out(&territory, least_total));
             return evened.flatten().or(Some(territory));
         }
         if !has_new_capacity {
@@ -138,7 +139,7 @@ impl Surveyor {
             let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
             self.uneven_since.take_if(|since| now - *since >= wait)?;
         }
-        even_out(&territory, least_mean)
+        even_out(&territory, least_total)
     }
 }
 
@@ -154,17 +155,17 @@ fn is_uneven(territory: &Territory, too_busy: f64) -> bool {
 }
 
 /// Returns more even regions, if they are worth their hand-overs.
-fn even_out(territory: &Territory, least_mean: &mut f64) -> Option<Territory> {
+fn even_out(territory: &Territory, least_total: &mut f64) -> Option<Territory> {
     let (least, most) = territory.extremes();
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
     shifted.shift_borders(EVEN_ENOUGH);
     cut.cut();
-    let evened = if territory.mean() > OUTGROWN * *least_mean
+    let evened = if territory.total() > OUTGROWN * *least_total
         || is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
         || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
     {
         rare!("regions cut afresh");
-        *least_mean = cut.mean();
+        *least_total = cut.total();
         cut
     } else {
         rare!("region borders shifted");

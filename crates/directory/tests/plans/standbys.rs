@@ -55,3 +55,16 @@ fn the_regions_are_compact_again_soon_after_a_failure_and_no_thread_is_swamped_m
         0
     );
 }
+
+#[test]
+fn a_failure_is_not_taken_for_growth_of_the_crowd_which_would_cut_the_world_afresh() {
+    let mut stage = of_size(6, 6, 90_000);
+    // A third more is too little for a fresh cut, but the survivors will have over half as many again.
+    stage.clients.extend(Vec::from_iter(stage.clients.iter().copied().step_by(3)));
+    stage.settle();
+    let dead = stage.gateway_of_each_client()[0].process();
+    stage.gateways.retain(|id| id.process() != dead);
+    let moves_a_client = handed_over(&mut stage, 30) / stage.gateways.len() as f64;
+    assert!(moves_a_client < 0.5, "{moves_a_client}");
+    assert!(imbalance(&stage) < 1.15, "{}", imbalance(&stage));
+}

@@ -58,6 +58,10 @@ impl Territory {
         self.mean
     }
 
+    pub fn total(&self) -> f64 {
+        self.zone_loads.iter().sum()
+    }
+
     pub fn has_orphans(&self) -> bool {
         !self.orphans.is_empty()
     }
