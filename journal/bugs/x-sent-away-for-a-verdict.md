@@ -8,8 +8,9 @@ In a developer's (a model) sweep, `zonedb-sim --focus timed-kicks --seed 9630021
 
 ## Cause
 
-It has not been traced, and no fix has been tried. The report resembles [checks-5](checks-5-a-move-needs-the-players-shard.md).
+In that seed the player's zone had no writer, since every node had restarted 1.7 s earlier, and both gateways asked it in vain. The simulator held that the first gateway could by then have gone by its record of the admission.
+So, by reading, a gateway that has begun to ask for a verdict does not look at its records again. No fix has been tried. The report resembles [checks-5](checks-5-a-move-needs-the-players-shard.md).
 
 ## Test
 
-`a_client_is_not_sent_away_for_a_verdict_while_a_gateway_is_usable`, in `testing/sim/tests/seeds.rs`, runs that seed and is expected to fail.
+None shows it now. The seed passes since the tick began to follow the processor's room, which changed every run's timing, and 1,040 new seeds did not show it.

@@ -742,13 +742,6 @@ fn a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told() {
     all_pass_with(Some(Focus::SharedOutage), &[82_100_113, 91_000_006]);
 }
 
-/// Bug x-sent-away-for-a-verdict.
-#[test]
-#[should_panic(expected = "away, though it could use")]
-fn a_client_is_not_sent_away_for_a_verdict_while_a_gateway_is_usable() {
-    all_pass_with(Some(Focus::TimedKicks), &[96_300_211]);
-}
-
 /// Bug queries-4.
 #[test]
 fn a_reset_waits_for_the_shared_tables_that_a_settled_zone_needs() {
