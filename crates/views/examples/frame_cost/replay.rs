@@ -66,6 +66,14 @@ struct Zones {
     work: Work,
 }
 
+impl Zones {
+    /// Stands for closings that take no time. All zones commit together, so none will have an earlier transaction.
+    fn close(&mut self) {
+        let latest = self.mirrors.iter().map(Mirror::head_stamp).max().unwrap_or_default();
+        self.mirrors.iter_mut().for_each(|mirror| mirror.watermark = latest);
+    }
+}
+
 impl Mirrors for Zones {
     fn grid(&self) -> &Grid {
         &self.grid
@@ -200,6 +208,7 @@ fn timed(work: impl FnOnce()) -> Duration {
 pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
     _ = std::fs::write("/proc/thread-self/comm", "setup");
     let mut gateway = Gateway::new(recording);
+    gateway.zones.close();
     let clients = recording.clients.iter().step_by(if are_behind { LATE_SAMPLE } else { 1 });
     let mut clients = Vec::from_iter(clients.map(|&(key, zone)| gateway.open(scene, recording, key, zone)));
     gateway.send();
@@ -209,8 +218,12 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
     let mut batches = recording.batches.iter().peekable();
     let mut mirror_until = |zones: &mut Zones, now: Moment| {
         while let Some((moment, shard, batch)) = batches.next_if(|(moment, ..)| *moment <= now) {
-            zones.mirrors[usize::from(shard.0)].take(*moment, batch).unwrap();
+            let mirror = &mut zones.mirrors[usize::from(shard.0)];
+            let next = mirror.head().next();
+            mirror.take(*moment, batch).unwrap();
+            assert!(mirror.history.stamp_at(next) > mirror.watermark, "a zone was closed too soon");
         }
+        zones.close();
     };
     let (end, tick) = (recording.seconds * 1_000_000, scene.tick_ms * 1000);
     if are_behind {

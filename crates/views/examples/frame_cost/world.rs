@@ -16,6 +16,8 @@ use zonedb_shard::{Context, Limits, Shard};
 const GAME: &str = concat!(include_str!("../../../../games/driftmere/index.ts"), include_str!("setup.ts"));
 /// A shard commits this often, and an envelope or an acknowledgement takes as long.
 const COMMIT_MICROS: u64 = 4000;
+/// Calls come within this time before a commit. So each is later than all that any zone has committed before.
+const CALLS_MICROS: u64 = COMMIT_MICROS * 3 / 4;
 /// The world runs for this long before the recording, and a chat line lasts as long.
 const WARM_UP_SECONDS: u64 = 3;
 
@@ -58,10 +60,16 @@ impl Recording {
         // Every row lands.
         (0..4).for_each(|_| world.exchange());
         let (grid, region, start) = (world.grid, world.rect(scene.region), world.now);
-        let clients = players.iter().filter(|it| region.contains(it.at));
-        let clients = clients.map(|it| (it.key, grid.shard_at(it.at).unwrap())).collect();
         let zones = world.shards.iter().map(|shard| shard.feed_snapshot(FeedFilter::ALL));
-        let zones = zones.map(|(outline, rows, _)| (outline, rows.collect())).collect();
+        let zones = Vec::from_iter(zones.map(|(outline, rows, _)| (outline, Vec::from_iter(rows))));
+        // The zone that holds a player is not always that of its last step.
+        let rows = grid
+            .shards()
+            .zip(&zones)
+            .flat_map(|(zone, (_, rows))| rows.iter().map(move |row| (row.id, zone)));
+        let (zone_of, table) = (FastMap::from_iter(rows), world.schema.table_named("player").unwrap().id);
+        let clients = players.iter().filter(|it| region.contains(it.at));
+        let clients = clients.map(|it| (it.key, zone_of[&RowId::new(table, it.key)])).collect();
         world.batches.clear();
         world.play(&mut players, seconds * 1_000_000);
         world.batches.iter_mut().for_each(|(moment, ..)| moment.0 -= start.0);
@@ -158,9 +166,8 @@ impl<'s> World<'s> {
         let row = RowId::new(self.schema.table_named("player").unwrap().id, key);
         let call = new_call(self.now, (key, self.calls), row, name, Cells::numbered(args));
         let request = Request { ticket: 0, shard, awaiting: None, ask: Ask::Call(call) };
-        // Calls come at any time between two commits, so that the timestamps of neighbouring zones interleave.
-        let early =
-            COMMIT_MICROS - (COMMIT_MICROS * key.0 / (self.scene.players as u64 + 1)).min(COMMIT_MICROS);
+        // Calls come at different times before a commit, so that the timestamps of neighbouring zones interleave.
+        let early = CALLS_MICROS.saturating_sub(CALLS_MICROS * key.0 / (self.scene.players as u64 + 1));
         self.lend(shard, early, |shard, context| shard.request(context, &request).result.is_ok())
     }
 
