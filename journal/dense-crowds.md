@@ -52,9 +52,36 @@ The later drafts' spikes are not explained. The guess is that crowd players who 
 
 The earlier build has neither groups nor the queue of logins, except in the second row.
 
+## A crowd that needs more than its share
+
+An independent tester (a model) ran the workload three times with 2,000 bystanders, at a host load of about 40, before the change below. Each time, no call of the crowd failed from 5 s after the surge.
+
+| Gateways | The crowd, and its moves a second | Its calls that failed in the surge | Resets | Bystanders' p99 in the surge, ms |
+|---|---|---|---|---|
+| One | 2,400, 6 | 83% | 9 | 1,169 |
+| Three on one core | 1,700, 3 | 1.8% | 0 | 119 |
+| Three on one core, with both edges | 1,700, 4 | 46% | 837 | 561 |
+
+The rig did show a loop of resets, on a slower machine, and it needed no surge. The bystanders' sweep never rests there, so it leaves the crowd 30% of the thread. A crowd that needs more falls behind, and a reset gives it no more time.
+So a crowd that is a second late while it makes few calls is now *starved*, and weighs eight times as much until it is within 0.2 s.
+
+These figures are from 10 to 60 s after a surge of 20 s, on a machine 80 times as slow as the gateway counts. The last column is for a crowd that steps every 400 ms, and the others for once a second.
+
+| Design | Resets go on | The crowd's delay, s | Bystanders', s | The crowd's calls refused |
+|---|---|---|---|---|
+| One sweep | No | 0.56 | 0.54 | 0 |
+| Lines with fixed weights | Yes, about 11 a second | over 20 | about 0.3 | most |
+| Longer turns also while calls are few | Yes | over 17 | about 0.3 | most, in two samples of three |
+| Lines only while the thread has many calls | No | 5.3, later 0.5 | about 0.5 | most |
+| Starved only while a second late | No | 2.3 | 0.56 | 48% |
+| **Starved until within 0.2 s** | No | 2.6 | 0.60 | 25% |
+
+The second to fourth rows are from three samples of a second each. The fourth made bystanders 2 s late at the start of a surge. A threshold of half a second made them 0.18 s late, which also fails their test.
+
 ## What is left
 
-- A crowd is reset far more often, and its snapshots then compete in its own lines. That may be why it had not recovered in the last row. In the seven runs of drafts, none of its calls failed 10 s after the surge.
+- A starved crowd still [loses calls that one sweep would carry](bugs/crowd-1-crowd-is-refused-calls-that-one-sweep-carries.md).
+- A crowd is reset far more often in a surge than it was in one sweep.
 - No run with real processes has met the target of 150 ms. It needs a quiet machine, where the full-size workload's load of 1.5 times is also to be calibrated.
 - Applying a crowd's transactions to the mirror, and taking its calls, are in no line.
 - A crowd can fill the window that it shares with its bystanders at an edge.

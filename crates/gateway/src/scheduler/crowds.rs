@@ -16,6 +16,8 @@ const CROWDS_MAX: usize = 4;
 const CROWD_SHARE: f64 = 1.0 / 8.0;
 /// It must also fill this many lanes. A few costly players are heavy identities instead.
 const LANES_MIN: usize = 2;
+/// A starved crowd weighs this many times as much. Its bystanders then get fewer frames, as they would in one sweep.
+const STARVED_TIMES: usize = 8;
 
 /// The lines of the signed-in players, or of the guests. The first class has all who are in no crowd.
 pub(super) struct Classes(pub Vec<Class>);
@@ -47,13 +49,14 @@ impl Classes {
     }
 
     /// Start-time fair queuing. Each crowd weighs as much as its clients, and the first class as much as all clients, so
-    /// it never gets less than half.
+    /// it gets at least half unless a crowd is starved.
     pub fn charge(&mut self, line: Line, work: Duration) {
         if self.0.len() == 1 {
             return;
         }
         let all = self.0.iter().map(Class::len).sum::<usize>().max(1);
         let weight = if line.class == 0 { all } else { self.0[line.class].len().max(1) };
+        let weight = if self.0[line.class].is_starved { STARVED_TIMES * weight } else { weight };
         let start = self.0[line.class].ahead;
         self.0.iter_mut().for_each(|class| class.ahead = class.ahead.saturating_sub(start));
         self.0[line.class].ahead = work * all as u32 / weight as u32;

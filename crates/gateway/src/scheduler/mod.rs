@@ -11,14 +11,15 @@
 //! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
+mod call_rate;
 mod crowds;
 mod state;
 mod sweep;
 
 use crate::Config;
-use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use crate::tick::Tick;
+use call_rate::CallRate;
 use crowds::Classes;
 pub use state::{Blocker, State};
 use std::cmp::Reverse;
@@ -179,6 +180,10 @@ struct Class {
     /// Each has the earliest deadline first.
     queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 2],
     shares: Shares<4>,
+    /// Only a crowd's calls are counted.
+    calls: CallRate,
+    /// It is a crowd that makes few calls, has been very late, and is still late.
+    is_starved: bool,
 }
 
 impl Class {
@@ -189,6 +194,13 @@ impl Class {
     /// How long the first in the ordinary queue has waited, beyond its handicap.
     fn queue_wait(&self, now: Moment) -> Duration {
         self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
+    }
+
+    /// If a crowd is very late although it makes few calls, neither refusals nor resets would end that. It needs more time.
+    fn review_starving(&mut self, now: Moment) {
+        let wait = self.sweeps.iter().map(|it| it.round(now)).fold(self.queue_wait(now), Duration::max);
+        let bearable = if self.is_starved { LATE_AFTER } else { VERY_LATE_AFTER };
+        self.is_starved = wait > bearable && !self.calls.is_high(now);
     }
 
     /// When each line next has work, in the order of `LineKind`.
@@ -230,9 +242,7 @@ pub struct Scheduler {
     pub tick: Tick,
     /// The share of a core above which an identity is heavy.
     heavy_share: f64,
-    /// A rate of calls that is too low to be what makes frames late, and when calls last went beyond it.
-    few_calls: Allowance,
-    had_many_calls: Option<Moment>,
+    calls: CallRate,
     has_refused: bool,
     last_upkeep: Moment,
     /// The frames since then that were not empty.
@@ -246,8 +256,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(config: &Config) -> Self {
-        let (classes, shares, identities, zones, busy, counted) = Default::default();
-        let few_calls = Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
+        let (classes, shares, identities, zones, calls, busy, counted) = Default::default();
         let (tick, heavy_share, has_refused) = (Tick::new(config), 1.0, false);
         Self {
             classes,
@@ -256,8 +265,7 @@ impl Scheduler {
             zones,
             tick,
             heavy_share,
-            few_calls,
-            had_many_calls: None,
+            calls,
             has_refused,
             last_upkeep: Moment(0),
             frames_with_changes: 0,
@@ -342,6 +350,9 @@ impl Scheduler {
         let (index, has_work) = next[side]?;
         let is_late = self.classes[side].0[index].queue_wait(now) > self.round(now) + LATE_AFTER;
         let class = &mut self.classes[side].0[index];
+        if index > 0 {
+            class.review_starving(now);
+        }
         let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
         let kind = kinds[class.shares.pick(|line| has_work[line])?];
         let fast_tick = self.tick.length().min(sweep::FAST_TICK).max(config.shortest_tick);
@@ -480,7 +491,7 @@ impl Scheduler {
     #[inline]
     pub fn budget(&self, now: Moment, promptness: &Promptness, config: &Config) -> Duration {
         let lateness = promptness.lateness(now, config);
-        if lateness.is_zero() || !self.has_many_calls(now) {
+        if lateness.is_zero() || !self.calls.is_high(now) {
             return config.entitlement;
         }
         let more = config.entitlement.mul_f64(lateness.div_duration_f64(LATENESS_AN_ENTITLEMENT));
@@ -492,11 +503,7 @@ impl Scheduler {
     /// Otherwise the clients that are prompt would keep most of the thread, and their calls would leave the rest ever
     /// further behind. Like a longer turn, this is done only while there are calls to refuse.
     pub fn is_starved_in_queue(&self, now: Moment, standing: &Standing, config: &Config) -> bool {
-        !standing.is_heavy && standing.promptness.is_overdue(now, config) && self.has_many_calls(now)
-    }
-
-    fn has_many_calls(&self, now: Moment) -> bool {
-        self.had_many_calls.is_some_and(|at| now - at <= WINDOW)
+        !standing.is_heavy && standing.promptness.is_overdue(now, config) && self.calls.is_high(now)
     }
 
     /// Whether a connection's frames are prompt enough for it to make another call.
@@ -506,11 +513,13 @@ impl Scheduler {
     #[inline]
     pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
         standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
-        if !self.few_calls.take(now) {
-            self.had_many_calls = Some(now);
+        self.calls.note_call(now, config);
+        if standing.class > 0 {
+            let Classes(classes) = &mut self.classes[usize::from(standing.is_guest)];
+            classes[usize::from(standing.class)].calls.note_call(now, config);
         }
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
-        if is_shut || !standing.promptness.may_call(now, config) && self.has_many_calls(now) {
+        if is_shut || !standing.promptness.may_call(now, config) && self.calls.is_high(now) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
             return false;

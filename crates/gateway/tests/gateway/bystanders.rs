@@ -54,6 +54,7 @@ struct World {
     zones: Vec<(Option<FeedId>, Position, Stamp)>,
     /// Those of the bystanders and of the crowd.
     tallies: [Tally; 2],
+    slowness: u32,
 }
 
 fn subscription() -> Subscription {
@@ -86,7 +87,7 @@ impl World {
             }
         };
         let (players, zones) = ((0..PLAYERS).map(player).collect(), vec![Default::default(); ZONES as usize]);
-        let mut world = Self { rig, players, zones, tallies: Default::default() };
+        let mut world = Self { rig, players, zones, tallies: Default::default(), slowness: SLOWNESS };
         for key in 0..PLAYERS {
             let client = world.rig.connect(key, None);
             world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Subscribe(subscription()));
@@ -119,7 +120,7 @@ impl World {
             }
             let due = self.rig.gateway.poll(now);
             Vec::from_iter(self.rig.gateway.effects()).into_iter().for_each(|effect| self.carry_out(effect));
-            let work = Duration::from_nanos(self.rig.gateway.metrics().work_nanos - before) * SLOWNESS;
+            let work = Duration::from_nanos(self.rig.gateway.metrics().work_nanos - before) * self.slowness;
             self.rig.gateway.on_worked(work);
             self.rig.now =
                 (now + work.max(Duration::from_micros(1))).max(due.min(now + Duration::from_millis(1)));
@@ -211,4 +212,36 @@ fn a_crowd_that_is_too_dense_slows_itself_and_not_its_bystanders() {
             "{tally:?}"
         );
     }
+}
+
+/// A machine that slows down so far that one sweep for all would take over half a second, and a surge on top of that.
+fn slow_world_after_a_surge(crowds_step: Duration) -> World {
+    let mut world = World::new();
+    world.slowness = 80;
+    world.play(20, Duration::from_millis(70));
+    world.play(15, crowds_step);
+    world
+}
+
+#[test]
+fn a_crowd_that_needs_more_than_its_share_is_not_reset_again_and_again() {
+    let mut world = slow_world_after_a_surge(CALM_STEP);
+    let resets = world.rig.gateway.metrics().late_streams;
+    // A stream is late after five seconds.
+    for tally in world.play(30, CALM_STEP) {
+        assert!(
+            tally.commits > 0 && tally.refusals == 0 && tally.delay < Duration::from_secs(5),
+            "{tally:?}"
+        );
+    }
+    assert_eq!(world.rig.gateway.metrics().late_streams, resets);
+}
+
+/// Bug crowd-1.
+#[test]
+#[should_panic(expected = "one sweep for all would refuse none")]
+fn a_crowd_is_not_refused_calls_that_its_gateway_could_carry() {
+    let step = Duration::from_millis(400);
+    let [_, crowd] = slow_world_after_a_surge(step).play(30, step);
+    assert!(crowd.refusals == 0, "one sweep for all would refuse none: {crowd:?}");
 }
