@@ -75,7 +75,7 @@ fn a_client_takes_no_costly_backlog_to_the_gateway_of_its_region() {
 #[test]
 fn a_gateway_with_too_many_clients_sheds_some_and_takes_none_meanwhile() {
     // It takes a slower machine to overload groups as much.
-    for (parks, slowness) in [(false, 1000), (true, 1250)] {
+    for (parks, slowness) in [(false, 1000), (true, 1000), (true, 1250)] {
         let mut crowd = Crowd::configured(Kind::Walkers, |config| config.parks = parks);
         crowd.step_every = Duration::from_secs(1_000_000);
         crowd.add_gateway();
