@@ -286,7 +286,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [logins-2](bugs/logins-2-anybody-can-fill-the-queue.md) | Connections that could never get in hold places in the queue of logins | open |
+| [logins-2](bugs/logins-2-anybody-can-fill-the-queue.md) | Connections that could never get in held places in the queue of logins | fixed |
 | [weigh-2](bugs/weigh-2-slow-migration-lets-a-banned-player-call.md) | A slow migration let a banned player go on calling | fixed |
 | [tally-2](bugs/tally-2-banned-player-commits-to-its-own-row.md) | A player whom a publish banned committed calls for seconds | fixed |
 | [edges-4, access-18](bugs/edges-4-kick-misses-an-uncounted-session.md) | A kick misses a session that leaves out `connection` | fixed |

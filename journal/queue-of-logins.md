@@ -17,7 +17,7 @@ Gateways grant a rate of openings, edges hold the queue, and a gateway judges ea
 | Who may skip | Whoever a gateway finds to be an operator, or to have its own recent token | An edge has no secrets. Believing any token would let a newcomer jump the queue, and so would believing an old one |
 | The place | That in the thread's own queue, with openings shared by the queues' lengths | An estimate for the whole world can rise while a player watches it |
 
-A client without an opening is shown to a gateway at once. That costs one check of its credential, and a bad credential never takes a place.
+A client without an opening is shown to a gateway at once. That costs one check of its credential, and a client that could not sign in never takes a place. New guests were at first spared that check, which was [a mistake](bugs/logins-2-anybody-can-fill-the-queue.md).
 A waiting client is told something once a second, and not every 450 ms like a player, since each write costs what a frame does.
 A token's age is measured in logical timestamps, against the latest that the gateway has mirrored, because those need not follow the wall clock.
 

@@ -1,6 +1,9 @@
 //! Why a gateway hands a client back to its edge, which then tries another gateway.
 
 use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+use zonedb_format::registry::Fingerprint;
+use zonedb_model::Key;
 use zonedb_protocol::{Error, ErrorCode};
 
 /// The reason for a hand-over that names no gateway.
@@ -13,7 +16,25 @@ pub enum Dismissal {
     /// A reason that makes no difference to the edge.
     Other(Error),
     /// The client has no opening, and may not skip the queue of logins.
-    MustWait,
+    MustWait(Places),
+}
+
+/// Whose place a client takes in the queue of logins, and how many that payer may hold in one thread's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Places {
+    /// Whom the place is charged to.
+    pub payer: Payer,
+    /// As many as the gateway would let in together.
+    pub most: u32,
+}
+
+/// Whom a gateway charges for a client that it lets in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Payer {
+    /// The identity that the client's credential names.
+    Identity(Key, Option<Fingerprint>),
+    /// The [`household`](crate::household) of a new guest.
+    Address(IpAddr),
 }
 
 impl Dismissal {
@@ -28,7 +49,7 @@ impl Dismissal {
                 "this gateway cannot reach the zone that says whose this key is",
             ),
             Self::Other(error) => error,
-            Self::MustWait => Error::new(ErrorCode::Overloaded, "the world is full"),
+            Self::MustWait(_) => Error::new(ErrorCode::Overloaded, "the world is full"),
         }
     }
 }

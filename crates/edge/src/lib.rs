@@ -28,7 +28,7 @@ mod throttle;
 mod waits;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
-pub use dismissal::Dismissal;
+pub use dismissal::{Dismissal, Payer, Places};
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, LEAST_CLIENTS, Limits};

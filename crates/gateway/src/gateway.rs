@@ -23,7 +23,7 @@ use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_edge::{Dismissal, EdgeLinks, Input, Reach};
+use zonedb_edge::{Dismissal, EdgeLinks, Input, Places, Reach};
 use zonedb_format::map::{Crowd, GatewayReport, Map, MapUpdate, Pace};
 use zonedb_format::memory::Memory;
 use zonedb_format::request::{Ask, Relay, Relayed};
@@ -298,11 +298,11 @@ impl Gateway {
     }
 
     /// A client has said hello without an opening, and the driver has checked its credential. Returns whether the driver
-    /// is to go on with `on_connect`. Otherwise the client has been sent back to its edge.
-    pub fn screen(&mut self, id: ConnectionId, admitted: &Admitted, hello: &Hello) -> bool {
+    /// is to go on with `on_connect`. Otherwise the client has been sent back to its edge, to wait in one of `places`.
+    pub fn screen(&mut self, id: ConnectionId, admitted: &Admitted, hello: &Hello, places: Places) -> bool {
         let may_go_on = !self.is_ready() || self.door.may_skip_queue(&self.cx, admitted, hello);
         if !may_go_on {
-            self.close(id, Farewell::HandOver(Err(Dismissal::MustWait)));
+            self.close(id, Farewell::HandOver(Err(Dismissal::MustWait(places))));
         }
         may_go_on
     }

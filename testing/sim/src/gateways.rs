@@ -9,7 +9,7 @@ use crate::servers::Thread;
 use crate::sim::Sim;
 use crate::sockets::url;
 use std::time::Duration;
-use zonedb_edge::{Edge, EdgeLinks, Input};
+use zonedb_edge::{Edge, EdgeLinks, Input, Payer, Places};
 use zonedb_format::map::GatewayEntry;
 use zonedb_format::registry::{Claimant, Fingerprint};
 use zonedb_format::{Message, Peer};
@@ -236,7 +236,11 @@ impl turn::Driver for Driver<'_> {
                         claims,
                         edge,
                     };
-                    if !self.gateway().links.lacks_opening(id) || self.core().screen(id, &admitted, &hello) {
+                    // The simulator has no sign-in, and so no limit on the connections of an identity.
+                    let places = Places { payer: Payer::Identity(caller, None), most: u32::MAX };
+                    if !self.gateway().links.lacks_opening(id)
+                        || self.core().screen(id, &admitted, &hello, places)
+                    {
                         self.core().on_connect(now, id, admitted, *hello);
                     }
                 }

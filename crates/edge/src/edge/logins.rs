@@ -4,7 +4,8 @@
 //! while there is an opening takes it. Any other gets a *ticket*, which is its place in the order of arrival.
 //!
 //! Only a gateway can check a credential or a token. So a client with a ticket is still shown to one, which takes it if
-//! it is an operator or has just been playing, and otherwise sends it back to wait. A client that has been welcomed
+//! it is an operator or has just been playing, refuses it if it could not sign in, and otherwise sends it back to wait.
+//! It then names the *payer* of the place, who holds no more places than it could use. A client that has been welcomed
 //! never needs an opening, wherever it moves. See `journal/queue-of-logins.md`.
 
 use super::Edge;
@@ -15,10 +16,11 @@ use crate::limits::{FRAMES_LATE_AFTER, LOGINS_WAITING_MAX, TELL_PLACE_AFTER, TEL
 use crate::link::{Openings, Waiting};
 use crate::session::Session;
 use crate::throttle::Throttle;
+use crate::{Payer, Places};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Moment, rare};
+use zonedb_model::{FastMap, Moment, rare};
 use zonedb_protocol::{Error, ErrorCode, Features, ServerMessage};
 
 /// Openings that nobody takes are kept for this long.
@@ -32,8 +34,10 @@ const SATURATED_CHECKS: u32 = 3;
 pub type Ticket = u64;
 
 pub struct Logins {
-    /// Each waiting client, and when it is next to be told its place.
-    queue: BTreeMap<Ticket, (Slot, Moment)>,
+    /// Each waiting client, when it is next to be told its place, and who pays for that.
+    queue: BTreeMap<Ticket, (Slot, Moment, Payer)>,
+    /// How many of those places each payer holds.
+    held: FastMap<Payer, u32>,
     last_ticket: Ticket,
     /// The openings that are left, or `None` while nothing limits them.
     openings: Option<f64>,
@@ -70,8 +74,8 @@ impl FramePace {
 
 impl Logins {
     pub fn new(least_clients: usize) -> Self {
-        let (queue, last_ticket, openings, free_sockets, frames) = Default::default();
-        Self { queue, last_ticket, openings, free_sockets, own: Throttle::new(least_clients), frames }
+        let (queue, held, last_ticket, openings, free_sockets, frames) = Default::default();
+        Self { queue, held, last_ticket, openings, free_sockets, own: Throttle::new(least_clients), frames }
     }
 
     pub fn len(&self) -> usize {
@@ -88,7 +92,12 @@ impl Logins {
     }
 
     pub fn leave(&mut self, ticket: Option<Ticket>) {
-        ticket.inspect(|ticket| _ = self.queue.remove(ticket));
+        let Some((.., payer)) = ticket.and_then(|ticket| self.queue.remove(&ticket)) else { return };
+        let held = self.held.get_mut(&payer).expect("every place is counted");
+        *held -= 1;
+        if *held == 0 {
+            self.held.remove(&payer);
+        }
     }
 
     /// Frames are piling up for want of the edge's time.
@@ -140,29 +149,47 @@ impl Edge {
 
     /// Takes a client that has just said hello.
     pub(super) fn log_in(&mut self, slot: Slot) {
-        if self.logins.queue.is_empty() && self.logins.take_opening() {
-            return self.attach_anywhere(slot);
+        if !(self.logins.queue.is_empty() && self.logins.take_opening()) {
+            self.logins.last_ticket += 1;
+            self.sessions.get(slot).expect("it has just come").ticket = Some(self.logins.last_ticket);
         }
-        self.logins.last_ticket += 1;
-        let session = self.sessions.get(slot).expect("it has just come");
-        session.ticket = Some(self.logins.last_ticket);
-        if session.is_new_guest() { self.join_queue(slot) } else { self.attach_anywhere(slot) }
+        self.attach_anywhere(slot);
     }
 
-    /// Makes a client wait that has a ticket and no gateway.
-    pub(super) fn join_queue(&mut self, slot: Slot) {
+    /// Makes a client wait that has a ticket, and that a gateway has sent back.
+    pub(super) fn join_queue(&mut self, slot: Slot, Places { payer, most }: Places) {
         let Some(ticket) = self.sessions.get(slot).and_then(|session| session.ticket) else {
             return self.attach_anywhere(slot);
         };
+        self.logins.leave(Some(ticket));
+        if self.logins.held.get(&payer).is_some_and(|held| *held >= most) {
+            // Its other connections may be dead without our knowing, so the client is to try again.
+            return self.refuse_login(
+                slot,
+                match payer {
+                    Payer::Identity(..) => {
+                        "the world is full, and this identity has too many connections waiting"
+                    }
+                    Payer::Address(_) => {
+                        "the world is full, and this address has too many new guests waiting"
+                    }
+                },
+            );
+        }
         if self.logins.len() >= LOGINS_WAITING_MAX.min(self.logins.free_sockets.unwrap_or(usize::MAX)) {
             rare!("edge: the queue of logins is full");
-            self.metrics.logins_refused += 1;
             let why = "the world is full, and so is this server's queue of logins: try again later";
-            return self.close(slot, ServerMessage::Goodbye(Error::new(ErrorCode::Overloaded, why)));
+            return self.refuse_login(slot, why);
         }
         rare!("edge: a newcomer joins the queue of logins");
         self.metrics.logins_queued += 1;
-        self.logins.queue.insert(ticket, (slot, self.now + TELL_PLACE_AFTER));
+        self.logins.queue.insert(ticket, (slot, self.now + TELL_PLACE_AFTER, payer));
+        *self.logins.held.entry(payer).or_default() += 1;
+    }
+
+    fn refuse_login(&mut self, slot: Slot, why: &str) {
+        self.metrics.logins_refused += 1;
+        self.close(slot, ServerMessage::Goodbye(Error::new(ErrorCode::Overloaded, why)));
     }
 
     /// Call it at each check, with the time since the last.
@@ -176,7 +203,8 @@ impl Edge {
             && self.logins.take_opening()
         {
             rare!("edge: a newcomer is let in from the queue of logins");
-            let (_, (slot, _)) = self.logins.queue.pop_first().expect("it is not empty");
+            let (&ticket, &(slot, ..)) = self.logins.queue.first_key_value().expect("it is not empty");
+            self.logins.leave(Some(ticket));
             self.sessions.get(slot).expect("a closed client leaves the queue").ticket = None;
             self.attach_anywhere(slot);
         }
@@ -187,7 +215,7 @@ impl Edge {
 
     /// A binary client that cannot read its place gets a heartbeat, so that it goes on waiting. JSON begins with a `Welcome`.
     fn tell_places(&mut self) {
-        for (place, (slot, due)) in (1..).zip(self.logins.queue.values_mut()) {
+        for (place, (slot, due, _)) in (1..).zip(self.logins.queue.values_mut()) {
             if *due > self.now {
                 continue;
             }

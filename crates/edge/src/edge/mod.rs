@@ -97,7 +97,7 @@ pub struct Metrics {
     pub logins_waiting: u64,
     /// The clients that have joined that queue.
     pub logins_queued: u64,
-    /// The clients for which it had no room.
+    /// The clients for which it had no room, or whose payers had all the places that they may.
     pub logins_refused: u64,
     /// The memory held for unanswered calls, and for records that are queued or partly received.
     pub buffered_bytes: u64,

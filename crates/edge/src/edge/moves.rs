@@ -282,10 +282,10 @@ impl Edge {
                 }
                 None => self.attach_anywhere(slot),
             },
-            Err(Dismissal::MustWait) => {
+            Err(Dismissal::MustWait(places)) => {
                 session.undo_move();
                 session.forget_declines();
-                self.join_queue(slot);
+                self.join_queue(slot, places);
             }
             Err(dismissal) => {
                 session.note_declined(from);

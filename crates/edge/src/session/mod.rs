@@ -278,11 +278,6 @@ impl Session {
         self.stream.open_requests().next().is_none()
     }
 
-    /// Whether it has come without a credential, and so can neither resume nor be an operator.
-    pub fn is_new_guest(&self) -> bool {
-        self.credential.is_empty()
-    }
-
     pub fn has_feature(&self, feature: Features) -> bool {
         self.features.has(feature)
     }

@@ -4,7 +4,7 @@ use crate::logs::{World, at};
 use crate::resuming::{EAST, WEST, middle, shout, watching};
 use crate::rig::{EDGE, Rig};
 use std::time::Duration;
-use zonedb_edge::{Input, Waiting};
+use zonedb_edge::{Input, Payer, Places, Waiting};
 use zonedb_format::request::Decline;
 use zonedb_gateway::{Admitted, ConnectionId, OPERATOR_CLAIM};
 use zonedb_model::access::Claims;
@@ -35,7 +35,8 @@ fn may_skip(world: &mut World, player: u64, claims: Claims, token: Option<Token>
         token,
         features,
     };
-    world.rig.gateway.screen(ConnectionId(9), &admitted, &hello)
+    let places = Places { payer: Payer::Identity(Key(player), None), most: 1 };
+    world.rig.gateway.screen(ConnectionId(9), &admitted, &hello, places)
 }
 
 #[test]

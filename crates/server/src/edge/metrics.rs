@@ -73,7 +73,7 @@ impl Metrics {
             ("edge_failovers_total", "Clients resumed because their gateway or its link failed", sum(|core| core.failovers)),
             ("edge_rebalanced_total", "Clients sent to an edge that has room", sum(|core| core.redirects)),
             ("edge_logins_queued_total", "Clients that have joined the queue of logins", sum(|core| core.logins_queued)),
-            ("edge_logins_refused_total", "Clients turned away because that queue was full", sum(|core| core.logins_refused)),
+            ("edge_logins_refused_total", "Clients turned away because that queue had no place for them", sum(|core| core.logins_refused)),
             ("edge_link_writes_total", "Writes to gateways", net.writes),
             ("edge_link_sent_bytes_total", "Sent to gateways", net.sent_bytes),
             ("edge_link_received_bytes_total", "Received from gateways", net.received_bytes),

@@ -237,9 +237,13 @@ impl Driver {
                 self.figures.refused_sign_ins += 1;
                 self.core.on_unverified_guest(now, id);
             }
-            Ok(Some(pass))
-                if self.edges.lacks_opening(id) && !self.core.screen(id, &pass.admitted, &hello) => {}
             Ok(Some(pass)) => {
+                if self.edges.lacks_opening(id) {
+                    let places = self.sign_in.places(&pass, address);
+                    if !self.core.screen(id, &pass.admitted, &hello, places) {
+                        return self.sign_in.give_back(places.payer);
+                    }
+                }
                 self.recorder.record(|| Record::SignedIn(hello.session, Identity::of(&pass.admitted)));
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {
                     self.hub.send(Up::Evict { worker, connection });

@@ -128,7 +128,7 @@ impl Metrics {
             ("gateway_refused_connections_total", "Connections that the game's onAdmit hook refused", core.refused_connections),
             ("gateway_kicks_total", "Connections that a kick ended", core.kicks),
             ("edge_logins_queued_total", "Clients that have joined the queue of logins", all.edge.logins_queued),
-            ("edge_logins_refused_total", "Clients turned away because that queue was full", all.edge.logins_refused),
+            ("edge_logins_refused_total", "Clients turned away because that queue had no place for them", all.edge.logins_refused),
             ("link_writes_total", "Writes to the sockets of other servers and operators", net.writes),
             ("edge_link_writes_total", "Writes on links between edges and gateways", edges.writes),
             ("edge_link_sent_bytes_total", "Sent on those links", edges.sent_bytes),

@@ -2,13 +2,15 @@
 
 use super::*;
 use crate::limits::LOGINS_WAITING_MAX;
-use crate::{Dismissal, Openings, Waiting};
+use crate::{Dismissal, Openings, Payer, Places, Waiting};
 use std::collections::BTreeMap;
 use zonedb_protocol::Features;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The gateways let a client with this credential skip the queue.
 const PRIVILEGED: &str = "privileged";
+/// All clients with this credential have one payer, who may hold two places.
+const SHARED: &str = "shared";
 
 /// One edge, and gateways that welcome whoever has an opening. A client's session has the number of its connection.
 struct World {
@@ -104,7 +106,9 @@ impl World {
                 Input::Hello(id, _, _, hello)
                     if links.lacks_opening(id) && hello.credential != PRIVILEGED =>
                 {
-                    links.hand_over(id, Err(Dismissal::MustWait), 0, false)
+                    let key = if hello.credential == SHARED { u64::MAX } else { hello.session.0 };
+                    let places = Places { payer: Payer::Identity(zonedb_model::Key(key), None), most: 2 };
+                    links.hand_over(id, Err(Dismissal::MustWait(places)), 0, false)
                 }
                 Input::Hello(id, _, _, hello) => {
                     assert_eq!(
@@ -225,10 +229,31 @@ fn the_queue_is_bounded_and_leaves_sockets_for_those_who_resume() {
         world.edge.set_free_sockets(free_sockets);
         (0..=most).for_each(|id| world.connect(id, "", Features::ALL, false));
         world.connect(most + 1, PRIVILEGED, Features::ALL, false);
-        world.run(Duration::from_millis(5));
+        // Each is shown to the gateway, which reads about 120 of them in a step.
+        world.run(Duration::from_millis(5 + most / 120));
         assert!(is_turned_away(&world, most) && !is_turned_away(&world, most - 1));
         assert_eq!((world.sessions(), world.edge.metrics().logins_refused), (vec![most + 1], 1));
     }
+}
+
+#[test]
+fn a_payer_holds_only_so_many_places_and_gets_back_those_of_clients_that_leave_or_are_let_in() {
+    let mut world = World::full(1);
+    let come = |world: &mut World, ids: std::ops::Range<u64>| {
+        ids.for_each(|id| world.connect(id, SHARED, Features::ALL, false));
+        world.run(SECOND);
+        (world.edge.metrics().logins_waiting, world.edge.metrics().logins_refused)
+    };
+    assert_eq!(come(&mut world, 0..5), (2, 3));
+    assert!(
+        matches!(world.last_told(2), Some(ServerMessage::Goodbye(it)) if it.code == ErrorCode::Overloaded)
+    );
+    world.edge.on_disconnect(ConnectionId(0));
+    assert_eq!(come(&mut world, 5..7), (2, 4));
+    world.grant(&[None], 0);
+    assert_eq!(world.sessions(), [1, 5]);
+    world.grant(&[Some(0)], 0);
+    assert_eq!(come(&mut world, 7..10), (2, 5));
 }
 
 #[test]

@@ -30,7 +30,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
-use zonedb_edge::household;
+use zonedb_edge::{Payer, Places, household};
 use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
@@ -179,6 +179,15 @@ pub struct Outdated {
 }
 
 impl Pass {
+    fn identity(&self) -> Identity {
+        (self.admitted.caller, self.admitted.account.map(|it| it.fingerprint).or(self.admitted.subject()))
+    }
+
+    /// A guest claims its key only when that has just been drawn.
+    fn is_new_guest(&self) -> bool {
+        self.admitted.is_guest && self.admitted.claimant.is_some()
+    }
+
     fn guest(caller: Key, credential: Option<String>, verified_by: KeyId, keys: &Keys) -> Self {
         let (claimant, account, claims, edge) = Default::default();
         let signed_by = Some(if credential.is_some() { keys.guests[0].0 } else { verified_by });
@@ -382,6 +391,27 @@ impl SignIn {
         }
     }
 
+    /// The places that a client may wait in. They are as many as its payer could use if all its clients were let in.
+    pub fn places(&self, pass: &Pass, address: IpAddr) -> Places {
+        let args = &self.shared.args;
+        if pass.is_new_guest() {
+            let most = if address.to_canonical().is_loopback() { u32::MAX } else { args.guests_a_minute };
+            return Places { payer: Payer::Address(household(address)), most };
+        }
+        let (key, fingerprint) = pass.identity();
+        let most = args.most_connections(pass.admitted.is_guest).try_into().unwrap_or(u32::MAX);
+        Places { payer: Payer::Identity(key, fingerprint), most }
+    }
+
+    /// Undoes what `admit` has charged for a client that must wait, since it is admitted again when its turn comes.
+    pub fn give_back(&mut self, payer: Payer) {
+        if let Payer::Address(address) = payer
+            && let Some(count) = self.shared.usage().new_guests.get_mut(&address)
+        {
+            *count = count.saturating_sub(1);
+        }
+    }
+
     /// The `Goodbye` that answers a guest's challenge.
     pub fn answer(&self, challenge: Challenge, session: SessionId) -> Error {
         guests::answer(challenge, session, &self.shared.args.guest_url, &self.shared.keys())
@@ -390,8 +420,7 @@ impl SignIn {
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
     /// the others may be dead without our knowing. One that the newest replaces goes before the oldest.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass, hello: &Hello) -> Option<WorkerConnection> {
-        let fingerprint = pass.admitted.account.map(|it| it.fingerprint).or(pass.admitted.subject());
-        let (caller, is_guest) = ((pass.admitted.caller, fingerprint), pass.admitted.is_guest);
+        let (caller, is_guest) = (pass.identity(), pass.admitted.is_guest);
         self.callers.insert(id, (caller, pass.basis));
         pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let mut usage = self.shared.usage();
@@ -604,6 +633,30 @@ mod tests {
         assert_eq!(admit(&mut last, &again.credential.unwrap()).caller, guest.caller);
         assert_eq!(later.seal_keys(), last.seal_keys());
         assert!(start("signing-secret = ['new', 'old']\nleaked-signing-secret = 'old'").is_err());
+    }
+
+    /// The bug logins-2.
+    #[test]
+    fn a_new_guest_waits_at_its_addresss_cost_and_is_counted_once() {
+        let args = Flags::parse_from(["", "--guests-a-minute", "1"]).args;
+        let file = crate::secrets::parse_toml("file".as_ref(), "").unwrap();
+        let mut sign_in = SignIn::new(args, &file, vec!["key".into()]).unwrap();
+        let address: IpAddr = "2001:db8::7".parse().unwrap();
+        let admit = |sign_in: &mut SignIn, credential: &str| {
+            sign_in.admit(Moment(0), Timestamp(0), address, credential).map(Option::unwrap)
+        };
+        let screened = admit(&mut sign_in, "").unwrap();
+        let places = sign_in.places(&screened, address);
+        assert_eq!(places, Places { payer: Payer::Address(household(address)), most: 1 });
+        assert_eq!(sign_in.places(&screened, [127, 0, 0, 1].into()).most, u32::MAX);
+        sign_in.give_back(places.payer);
+        let guest = admit(&mut sign_in, "").unwrap().admitted;
+
+        let again = admit(&mut sign_in, &guest.credential.unwrap()).unwrap();
+        let places = sign_in.places(&again, address);
+        assert_eq!(places, Places { payer: Payer::Identity(guest.caller, None), most: 4 });
+        sign_in.give_back(places.payer);
+        assert_eq!(admit(&mut sign_in, "").err().map(|it| it.code), Some(ErrorCode::Limit));
     }
 
     /// The bug door-1.

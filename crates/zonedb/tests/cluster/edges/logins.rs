@@ -102,7 +102,6 @@ async fn ask_to_wait(cluster: &Cluster, credential: String) -> (Wire, Json) {
 
 /// Bug logins-2.
 #[tokio::test]
-#[should_panic(expected = "they hold places")]
 async fn those_who_could_not_get_in_hold_no_places_in_the_queue() {
     let (cluster, _first) = full_world(vec![("--guests", "off"), ("--connections-each", "2")]).await;
     let credentials = [String::new(), cluster.jwt(Key(1))].into_iter().cycle().take(10);
