@@ -1,6 +1,6 @@
 //! Runs on separate machines, each of which is a loopback address here.
 
-use crate::support::{Run, expect_exit, last_stamps, read_json, start, turn, wait_for, workload};
+use crate::support::{Run, expect_exit, last_stamps, read_json, start, turn, turn_alone, wait_for, workload};
 use serde_json::Value;
 use std::process::Child;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -81,9 +81,10 @@ fn machines_apply_the_workloads_events_and_the_parts_know_which_they_hit() {
 
 #[test]
 fn callers_and_observers_are_timed_wherever_they_run_and_wherever_they_travel() {
-    let on_one_machine = Run::of("travellers").report;
+    let _turn = turn_alone();
+    let on_one_machine = Run::out_of_turn("travellers", |_| {}).report;
     let kinds = ["bots", "bots", "bots", "bots", "nodes 1", "nodes 1", "nodes 1", "gateways 1"];
-    let (_turn, fleet) = (turn(), Fleet::new("travellers", &kinds));
+    let fleet = Fleet::new("travellers", &kinds);
     let report = fleet.report(fleet.start_all(&["--margin=0"]));
 
     // The seed decides every call, so both runs have nearly the same samples.

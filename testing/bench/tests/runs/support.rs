@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use zonedb_bench::Recording;
@@ -31,11 +31,17 @@ pub fn zonedb() -> &'static Path {
     })
 }
 
+static TURNS: RwLock<()> = RwLock::new(());
+
 /// On a small machine, one cluster runs at a time.
-pub fn turn() -> Option<MutexGuard<'static, ()>> {
-    static TURN: Mutex<()> = Mutex::new(());
+pub fn turn() -> (Option<RwLockWriteGuard<'static, ()>>, Option<RwLockReadGuard<'static, ()>>) {
     let small = std::thread::available_parallelism().unwrap().get() < 8;
-    small.then(|| TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner()))
+    (small.then(turn_alone), (!small).then(|| TURNS.read().unwrap_or_else(PoisonError::into_inner)))
+}
+
+/// For a test that compares two runs, which the other tests' clusters would starve unequally.
+pub fn turn_alone() -> RwLockWriteGuard<'static, ()> {
+    TURNS.write().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub fn workload(name: &str) -> String {
@@ -99,7 +105,12 @@ impl Run {
 
     /// `watch` is given the run's own folder as soon as the run has started.
     pub fn watched(name: &str, watch: impl FnOnce(&Path)) -> Self {
-        let (_turn, folder) = (turn(), TempDir::new().unwrap());
+        let _turn = turn();
+        Self::out_of_turn(name, watch)
+    }
+
+    pub fn out_of_turn(name: &str, watch: impl FnOnce(&Path)) -> Self {
+        let folder = TempDir::new().unwrap();
         let args = [&workload(name), "--no-pin", "--folder=run", "--record=record", "--report=report.json"];
         let child = start(folder.path(), &args);
         watch(&folder.path().join("run"));
