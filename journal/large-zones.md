@@ -34,6 +34,9 @@ The last two differ only in who counts the owners, so the first is not kept as a
 Slices need a place to go on from in a map that changes. `CowMap` is therefore cut into segments by hash, and a walk's place is a hash. That also bounds the map's growth.
 Each segment has its own overlay, so a checkpoint still [copies only what changes](freezing-a-shard.md). Each slice is sorted by itself, and the runs are merged into the tree.
 
+Slices of pruning first rode on closings too, and a watched world was then slow to rest. A slice told other zones which pointers had expired, streams closed the first zone a second later to pass those receipts, and that closing pruned the next slice.
+Seed 10 of the simulator's focus `large` and seed 35 of `owners` broke L1 that way. We first suspected the gateways, but their frames kept coming. A closing now prunes nothing.
+
 ## Measured
 
 `testing/audit/large_zone.py`, with the `tuning` profile, on 32 virtual cores that other work overloaded. Data was in memory. Each run has eight changes of writer. Times are the longest gap between commits, in seconds.

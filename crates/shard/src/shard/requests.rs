@@ -95,6 +95,8 @@ fn close(mut tx: Transaction, stamp: Stamp) -> Held {
     }
     // If the log has been put back, a token knows another transaction at this position, and only a later stamp tells it so.
     tx.txn.stamp = stamp.max(tx.writer.first_clock.unwrap_or_default());
+    // A closing does not prune. That posts envelopes, and streams would ask for another closing to pass their receipts.
+    tx.count_age();
     tx.answer(Cause::Upkeep, outcome)
 }
 

@@ -19,14 +19,19 @@ impl Transaction<'_> {
         }
     }
 
-    fn prune(&mut self) {
-        let (wall, limits) = (self.wall, &self.writer.limits);
-        let (life, round, count) =
-            (limits.session_life, limits.pointer_life / 4, SLICES_PER_PRUNING * limits.slice_rows);
+    /// Counts the time that has passed. If nothing has pruned in this turn yet, nothing will.
+    pub fn count_age(&mut self) {
+        let (wall, life) = (self.wall, self.writer.limits.session_life);
         self.writer.age.observe(wall, life);
         if let Some(age) = self.writer.age.to_note(self.state, wall, life) {
             self.spare_payer(|tx| tx.note(SystemChange::Age(Some(age))));
         }
+    }
+
+    fn prune(&mut self) {
+        self.count_age();
+        let (wall, limits) = (self.wall, &self.writer.limits);
+        let (round, count) = (limits.pointer_life / 4, SLICES_PER_PRUNING * limits.slice_rows);
         let pruning = &mut self.writer.pruning;
         if (wall - pruning.last).max(pruning.last - wall)
             < if pruning.is_over() { round } else { PRUNING_PAUSE }

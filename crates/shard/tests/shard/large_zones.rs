@@ -268,3 +268,25 @@ fn a_pass_and_a_migration_that_are_listed_in_slices_reach_every_row() {
     run(&mut scene);
     assert_eq!(scene.rings(), [8; 300]);
 }
+
+/// Streams close zones to pass receipts. If closings posted envelopes, a quiet world would not rest until all was pruned.
+#[test]
+fn a_closing_posts_nothing_although_pointers_have_expired() {
+    let (mut world, [home, passed, last]) =
+        (World::new(Limits::default()), [SHARDS[0], SHARDS[1], SHARDS[2]]);
+    let key = world.join(home, passed);
+    world.settle();
+    world.call(key, "move", &[middle(last)]).unwrap();
+    world.settle();
+    world.wall = world.wall + 2 * Limits::default().pointer_life;
+    let (stamp, before) = (Stamp(world.wall.0), world.history(home).len());
+    world.ask(passed, Ask::Close(passed, stamp)).unwrap();
+    world.settle();
+    assert_eq!(world.last_txn(passed).stamp, stamp);
+    assert_eq!(world.history(home).len(), before);
+
+    world.wall = world.wall + Duration::from_secs(1);
+    world.join(passed, passed);
+    world.settle();
+    assert_eq!(world.history(home).len(), before + 1, "the next call prunes, and the home is told");
+}
