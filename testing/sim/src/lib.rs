@@ -47,6 +47,7 @@ mod report;
 mod rest;
 mod restore;
 mod revisions;
+mod rollbacks;
 mod rooms;
 mod salvage;
 mod scenario;

@@ -88,6 +88,7 @@ pub struct Sim {
     pub harmed: Option<usize>,
     /// The replicas on other machines that were sound when that began, each with its node and the life of its process.
     pub sound_at_harm: Vec<(zonedb_format::replica::GroupId, usize, u64)>,
+    pub unnoticed_rollbacks: Vec<crate::rollbacks::Rollback>,
     pub disaster: Option<crate::disasters::Disaster>,
     /// Wrong clocks have been half of some jury, so nothing is promised of transactions' times.
     pub has_left_clock_model: bool,
@@ -190,6 +191,7 @@ impl Sim {
             commits: Default::default(),
             harmed: None,
             sound_at_harm: Vec::new(),
+            unnoticed_rollbacks: Vec::new(),
             disaster: None,
             has_left_clock_model: false,
             outages: Outages::default(),

@@ -6,6 +6,7 @@ use crate::faults::{Fault, Mishap, What};
 use crate::game::Edition;
 use crate::network::{Link, node_id};
 use crate::operator::Task;
+use crate::rollbacks::{self, Rollback};
 use crate::sim::{NEVER, Phase, Sim, trace};
 use crate::sockets::Upward;
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use zonedb_format::operator::{DirectoryOrder, Order};
 use zonedb_format::request::Ask;
 use zonedb_model::{Moment, NodeId};
 use zonedb_node::Node;
+use zonedb_node::trust::Trust;
 
 impl Sim {
     pub fn strike(&mut self, Fault { what, lasts }: Fault) {
@@ -173,7 +175,11 @@ impl Sim {
         }
         for &index in nodes {
             self.stop_node(index, until);
-            self.nodes[index].disk.harm(harm, &mut self.dice);
+            let disk = &mut self.nodes[index].disk;
+            let from = Trust::restore(&disk.read()).version();
+            disk.harm(harm, &mut self.dice);
+            let to = Trust::restore(&disk.read()).version();
+            self.unnoticed_rollbacks.push(Rollback { node: index, from, to });
         }
         true
     }
@@ -190,6 +196,7 @@ impl Sim {
             let index = self.dice.roll(0..self.nodes.len());
             self.nodes[index].disk.take_copy();
         }
+        rollbacks::resume_noticed(self);
         self.write_off_lost_disks();
         if !self.is_free_of_twins() {
             return;
