@@ -661,6 +661,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [groups-1](bugs/groups-1-guests-delay-bystanders.md) | With groups, guests delay bystanders by over a third of their own delay | open |
 | [x-new-seeds](bugs/x-new-seeds.md) | A few new seeds break C8, ST1 or L1 | open |
 | [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | open |
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |

@@ -499,15 +499,28 @@ fn those_who_have_been_away_catch_up_while_the_others_call_often() {
     assert!(crowd.longest_delay() < Duration::from_secs(1), "{:?}", crowd.longest_delay());
 }
 
+fn guests_leave_others_prompt(parks: bool, slowness: u32) {
+    let mut crowd = Crowd::configured(Kind::Guests, |config| config.parks = parks);
+    let (_, guests_delay) = crowd.measure(600, 3, slowness);
+    assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
+    let bystanders_delay = crowd.bystanders_delay;
+    assert!(
+        bystanders_delay < guests_delay / 3,
+        "bystanders wait {bystanders_delay:?}, and guests {guests_delay:?}"
+    );
+}
+
 #[test]
 fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_late() {
-    // It takes a slower machine to overload groups as much.
-    for (parks, slowness) in [(false, 42), (true, 52)] {
-        let mut crowd = Crowd::configured(Kind::Guests, |config| config.parks = parks);
-        let (_, guests_delay) = crowd.measure(600, 3, slowness);
-        assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
-        assert!(crowd.bystanders_delay < guests_delay / 3, "{:?} {guests_delay:?}", crowd.bystanders_delay);
-    }
+    guests_leave_others_prompt(false, 42);
+    guests_leave_others_prompt(true, 52);
+}
+
+/// Bug groups-1.
+#[test]
+#[should_panic(expected = "bystanders wait")]
+fn guests_in_groups_that_just_overload_a_gateway_cannot_make_others_late() {
+    guests_leave_others_prompt(true, 42);
 }
 
 #[test]
