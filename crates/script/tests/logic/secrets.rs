@@ -62,12 +62,20 @@ fn what_a_game_throws_is_logged_and_reaches_no_run_that_a_player_hears_of() {
             "import {{ request, onAdmit }} from 'zonedb'; const pin = 54321, word = 'sesame';
             const act = (ctx) => {{ {body} }};
             export const f = call(hero, {{}}, act), door = onAdmit(hero, (ctx) => {{ act(ctx) }});
-            export const r = request({{}}, act).replied(act).returned(act), h = handler({{}}, act);"
+            export const r = request({{}}, act).replied(act).returned(act), h = handler({{}}, act);
+            export const undone = handler({{}}, act).returned(() => {{}});"
         ));
         world.zone.sender = Some(world.zone.row);
         let (reply, failed) = (Entry::Replied("r", &Value::Null), Entry::Failed("r", ""));
-        for entry in [Entry::Call("f"), Entry::Admit, Entry::Request("r"), reply, failed, Entry::Handler("h")]
-        {
+        for entry in [
+            Entry::Call("f"),
+            Entry::Admit,
+            Entry::Request("r"),
+            reply,
+            failed,
+            Entry::Handler("h"),
+            Entry::Handler("undone"),
+        ] {
             let reason = world.logic.run(entry, &Cells::default(), &mut world.zone).unwrap_err().reason;
             assert_eq!(reason, "index.ts:3: the game's code failed, and the server's log says why", "{body}");
             assert!(
