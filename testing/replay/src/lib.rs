@@ -26,6 +26,8 @@ pub struct Options {
     pub measured: std::ops::Range<Duration>,
     /// The time between two turns.
     pub beat: Duration,
+    /// Takes the place of the gateway's longest tick. A long one shows what the rounds of an overloaded gateway cost.
+    pub tick: Option<Duration>,
 }
 
 /// What the gateway did in the measured part.
@@ -51,7 +53,8 @@ pub fn replay(tape: &[u8], options: &Options, mut listing: Option<&mut dyn Write
     };
     let (mut now, mut nodes, mut inputs) = (start, Nodes::default(), Vec::new());
     let config = Config::new(id, entry.url.clone(), seeds, seal_key);
-    let mut player = Player::new(Config { edge_address: entry.edge_address, ..config }, start);
+    let longest_tick = options.tick.unwrap_or(config.longest_tick);
+    let mut player = Player::new(Config { edge_address: entry.edge_address, longest_tick, ..config }, start);
     for record in records {
         match record {
             Record::Turn(at) => now = at,

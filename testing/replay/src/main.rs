@@ -25,6 +25,9 @@ struct Args {
     /// The time between two turns.
     #[arg(long, default_value_t = 2000, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     beat: u64,
+    /// The longest tick, if not the gateway's own. A long one shows what the rounds of an overloaded gateway cost.
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(2..))]
+    tick: Option<u64>,
     /// Lists each measured frame here, with its client and its time. Sort two listings to compare them.
     #[arg(long, value_name = "FILE")]
     frames: Option<PathBuf>,
@@ -34,7 +37,8 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let tape = std::fs::read(&args.tape).with_context(|| format!("cannot read {}", args.tape.display()))?;
     let [from, until] = [args.from, args.until].map(|seconds| Duration::from_secs(seconds.into()));
-    let options = Options { measured: from..until, beat: Duration::from_micros(args.beat) };
+    let (beat, tick) = (Duration::from_micros(args.beat), args.tick.map(Duration::from_millis));
+    let options = Options { measured: from..until, beat, tick };
     let mut listing = args.frames.map(File::create).transpose().context("--frames")?.map(BufWriter::new);
     let report = replay(&tape, &options, listing.as_mut().map(|it| it as &mut dyn Write))?;
     listing.iter_mut().try_for_each(Write::flush)?;
@@ -65,5 +69,11 @@ fn print(Report { span, took, metrics: [before, after], closings, unanswered, di
         count(|it| it.answers),
         count(|it| it.mirrored_txns),
         count(|it| it.resets)
+    );
+    println!(
+        "{} frames in {} groups, and {:.1} µs a player-second of counted work",
+        count(|it| it.frames_in_groups),
+        count(|it| it.groups),
+        count(|it| it.work_nanos) as f64 / 1e3 / player_seconds
     );
 }
