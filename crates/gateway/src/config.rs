@@ -75,6 +75,8 @@ pub struct Config {
 
 /// History's part of what a thread holds for its clients.
 const PINNED_BYTES: usize = 128 << 20;
+/// How often a stream is tended between turns that are far apart. Its answers then save its edge a heartbeat.
+pub(crate) const TENDED_EVERY: Duration = Duration::from_millis(350);
 
 impl Config {
     pub fn new(id: GatewayId, url: String, seeds: u16, seal_key: [u8; 16]) -> Self {
@@ -110,6 +112,11 @@ impl Config {
             guest_limits: Limits::for_guests(),
             rates: IdentityRates::default(),
         }
+    }
+
+    /// In a longer round, streams are tended between their turns.
+    pub(crate) fn long_round(&self) -> Duration {
+        self.longest_tick + TENDED_EVERY
     }
 
     #[inline]

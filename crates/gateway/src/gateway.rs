@@ -609,6 +609,8 @@ impl Gateway {
         if !self.kicks.is_empty() {
             self.carry_out_kicks();
         }
+        // After a pause, streams must keep their mirrors before those count as idle.
+        self.tend_between_turns();
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
@@ -632,7 +634,6 @@ impl Gateway {
             self.clients.iter().filter_map(|it| Some((it.client, it.unconfirmed_row()?))),
             self.stopping_since.is_some(),
         );
-        self.tend_between_turns();
         if now >= self.next_report {
             self.shed_memory();
             self.report();

@@ -194,6 +194,9 @@ impl Connection {
         }
         self.tell_answers(cx);
         self.note_whether_astray(cx);
+        if cx.now >= self.pace.next_upkeep {
+            self.keep_mirrors(cx, &mut services.feeds);
+        }
         self.leave_if_overdue(cx, services)
     }
 
@@ -590,12 +593,9 @@ impl Connection {
         }
     }
 
-    fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        self.note_whether_astray(cx);
-        self.attest_if_due(cx);
-        let (now, feeds) = (cx.now, &mut services.feeds);
-        (self.pace.next_upkeep, self.pace.centre_at_upkeep) = (now + UPKEEP_EVERY, self.stream.centre());
-        self.check_clock(now, cx.time())?;
+    /// Keeps the mirrors and the history that its stream reads, or soon will.
+    fn keep_mirrors(&self, cx: &mut Context, feeds: &mut Feeds) {
+        let now = cx.now;
         let grid = feeds.world().grid;
         feeds.work.add(
             Step::Lookup,
@@ -628,6 +628,15 @@ impl Connection {
                 .zones_ahead(&grid)
                 .for_each(|shard| feeds.want(cx, Want { shard, since: None, feed_filter: FeedFilter::ALL }));
         }
+    }
+
+    fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        self.note_whether_astray(cx);
+        self.attest_if_due(cx);
+        let (now, feeds) = (cx.now, &mut services.feeds);
+        (self.pace.next_upkeep, self.pace.centre_at_upkeep) = (now + UPKEEP_EVERY, self.stream.centre());
+        self.check_clock(now, cx.time())?;
+        self.keep_mirrors(cx, feeds);
         self.stream.settle_mirrored_sources(feeds);
         if self.is_stalled() {
             self.stream.put_reset_first();

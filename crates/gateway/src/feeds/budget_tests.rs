@@ -168,6 +168,15 @@ fn idle_far_mirrors_make_room_for_those_that_wait() {
     assert!(rig.watch(400..440, SLOW, 45)[44] >= 28);
 }
 
+/// One crowd with rounds of 52 s kept 758 far mirrors, whose upkeep made its rounds longer still.
+#[test]
+fn idle_mirrors_go_as_soon_however_long_a_round_takes() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.watch(300..500, CALM, 1), [200]);
+    (0..5 * 20).for_each(|_| rig.upkeep(Duration::from_secs(30)));
+    assert_eq!(rig.mirrored(300..500), 0);
+}
+
 impl Rig {
     /// Its clients watch the first `needed` zones for so many seconds. Returns the others that it then has mirrors of.
     fn warm_zones(&mut self, needed: u16, seconds: usize, is_strained: bool) -> Vec<u16> {

@@ -400,9 +400,10 @@ impl Feeds {
         self.supplied.iter().copied().find(has_diverged)
     }
 
-    /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
+    /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep, and
+    /// between their turns if that is long.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
-        let now = cx.now;
+        let (now, round) = (cx.now, round.min(cx.config.long_round()));
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
         self.closing_pace = cx.scheduler.tick.closing_pace();
         let history_bytes = self.supplies().map(Supply::history_bytes).sum();

@@ -3,6 +3,7 @@
 use super::groups::Occasion;
 use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
+use crate::config::TENDED_EVERY;
 use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES};
 use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, State, Task};
@@ -14,8 +15,8 @@ use zonedb_views::work::Step;
 const LANE_WORK_MAX: Duration = Duration::from_millis(8);
 /// A crowd's lane is interrupted sooner, since its bystanders' lanes wait for it.
 const CROWDS_LANE_WORK_MAX: Duration = Duration::from_millis(2);
-/// Each client is tended once in this many upkeeps. In long rounds, its answers then save its edge a heartbeat.
-const TENDED_PARTS: usize = 7;
+/// Each upkeep tends one of this many parts of the clients.
+const TENDED_PARTS: usize = (TENDED_EVERY.as_millis() / UPKEEP_EVERY.as_millis()) as usize;
 
 impl Gateway {
     /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
@@ -67,12 +68,8 @@ impl Gateway {
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
     }
 
-    fn is_long(&self, round: Duration) -> bool {
-        round > self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
-    }
-
-    /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers, and
-    /// hands over those that belong elsewhere. Otherwise it touches no connection, since each would be a cache miss.
+    /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers,
+    /// keeps mirrors, and hands over those that belong elsewhere. Otherwise it touches no connection, since each would be a cache miss.
     ///
     /// Neighbours go on handing clients to a late gateway. If it passed them on only in their turns, it would gather the
     /// more of a moving crowd the later it was.
@@ -80,7 +77,7 @@ impl Gateway {
         // The parts go by the clock, since a late gateway's upkeeps are late too.
         let due = (self.cx.now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
         let parts = (std::mem::replace(&mut self.tended_parts, due)..due).take(TENDED_PARTS);
-        if !self.is_long(self.cx.scheduler.round(self.cx.now)) {
+        if self.cx.scheduler.round(self.cx.now) <= self.cx.config.long_round() {
             return;
         }
         self.cx.edges.note_full(self.cx.now);
@@ -101,7 +98,7 @@ impl Gateway {
         self.services.as_mut().expect("it has a map").workbench.tidy(self.cx.now);
         let mut clients = std::mem::take(&mut self.lane);
         clients.extend(self.cx.scheduler.clients_in(line, lane));
-        if self.is_long(self.cx.scheduler.round_of(self.cx.now, line)) {
+        if self.cx.scheduler.round_of(self.cx.now, line) > self.cx.config.long_round() {
             // A stream is furthest behind just before its frame, and a group's visits come after that.
             for &client in &clients {
                 if self.clients.parked(client).is_some_and(|it| it.needs_checking(&self.cx)) {

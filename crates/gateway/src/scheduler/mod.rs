@@ -322,7 +322,7 @@ impl Scheduler {
     ) -> Standing {
         let classes = &mut self.classes[usize::from(is_guest)];
         let class = resumes.and_then(|it| it.shards().map(|zone| classes.of(zone)).max()).unwrap_or(0);
-        classes.0[class].sweeps[0].push(client);
+        classes.0[class].sweeps[0].push(now, client);
         let promptness = Promptness { served_at: now, earned: 1.0, calls_ahead: 0.0 };
         Standing {
             identity,
@@ -410,7 +410,7 @@ impl Scheduler {
         let rank = found.filter(|(_, sweep)| *sweep == own).map(|(rank, _)| rank);
         let client = classes.0[own.0].sweeps[usize::from(own.1)].survey(place, rank);
         if let Some((_, (class, is_fast))) = found.filter(|_| rank.is_none()) {
-            classes.0[class].sweeps[usize::from(is_fast)].push(client);
+            classes.0[class].sweeps[usize::from(is_fast)].push(now, client);
         }
     }
 

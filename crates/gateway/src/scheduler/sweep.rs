@@ -47,7 +47,10 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn push(&mut self, client: ClientId) {
+    pub fn push(&mut self, now: Moment, client: ClientId) {
+        if self.order.is_empty() {
+            self.due = self.due.max(now);
+        }
         self.order.push((NOWHERE, client));
     }
 
@@ -66,9 +69,14 @@ impl Sweep {
             .then(|| if is_idle { self.due.max(self.began.0 + IDLE_TICK) } else { self.due })
     }
 
-    /// How long a round takes: the last one, or this one if it has already taken longer.
+    /// How long a round takes: the last one, or this one if it has already taken longer, or waited longer to begin.
     pub fn round(&self, now: Moment) -> Duration {
-        if self.next == 0 { self.last_round } else { self.last_round.max(now - self.began.0) }
+        let since = match self.next {
+            0 if self.order.is_empty() => now,
+            0 => self.due + IDLE_TICK,
+            _ => self.began.0,
+        };
+        self.last_round.max(now - since)
     }
 
     /// Lanes that fall in the same `beat` of the thread are given as one, so that their groups are larger.

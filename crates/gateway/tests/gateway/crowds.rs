@@ -486,6 +486,16 @@ fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
     assert_eq!(crowd.rig.gateway.metrics().connections, 0);
 }
 
+#[test]
+fn streams_keep_their_mirror_between_turns_that_are_far_apart() {
+    let mut crowd = Crowd::partly_connected(Kind::Walkers, 64, |_| {});
+    crowd.step_every = Duration::from_secs(1_000_000);
+    crowd.play(Duration::from_secs(2), 1);
+    crowd.rig.now = crowd.rig.now + Duration::from_secs(40);
+    crowd.play(Duration::from_secs(2), 1);
+    assert_eq!(crowd.rig.gateway.metrics().feed_snapshots, 1);
+}
+
 /// edges-21. Those who had stayed kept their half of the thread, and so their prompt frames and all their calls.
 #[test]
 fn those_who_have_been_away_catch_up_while_the_others_call_often() {
