@@ -37,6 +37,11 @@ impl Capacity {
         self.value
     }
 
+    /// How long a change is left alone before a rise.
+    pub fn rest(&self) -> Duration {
+        self.rest
+    }
+
     pub fn changed_at(&self) -> Moment {
         self.changed_at
     }

@@ -20,11 +20,10 @@ use crate::scheduler::Blocker;
 use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::signing_record::{Guest, SigningRecord};
 use crate::{Config, Metrics};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::{Dismissal, EdgeLinks, Input, Places, Reach};
-use zonedb_format::map::{Crowd, GatewayReport, Map, MapUpdate, Pace};
+use zonedb_format::map::{GatewayReport, Map, MapUpdate, Pace};
 use zonedb_format::memory::Memory;
 use zonedb_format::request::{Ask, Relay, Relayed};
 use zonedb_format::{Message, Peer};
@@ -113,7 +112,7 @@ impl Gateway {
         match (message, &mut self.services) {
             (Message::FeedEvent(event), Some(services)) => {
                 if let Some((zone, cost)) = cost_of_feed(&event) {
-                    cx.scheduler.charge_zone(now, zone, cost);
+                    cx.scheduler.charge_mirror(now, zone, cost);
                 }
                 self.door.note_feed(&event);
                 services.feeds.on_event(cx, node, event)
@@ -686,10 +685,7 @@ impl Gateway {
             Reach::Stranded => Duration::ZERO,
         };
         self.cx.config.rates.prune(now);
-        let mut crowds = BTreeMap::new();
-        self.clients.zones().for_each(|zone| *crowds.entry(zone).or_default() += 1);
-        let crowd = |(zone, clients)| Crowd { zone, clients, work: self.cx.scheduler.work_of(now, zone) };
-        let crowds = Vec::from_iter(crowds.into_iter().map(crowd));
+        let crowds = self.cx.scheduler.zone_demands(now, self.clients.zones(), &self.cx.config);
         self.cx.scheduler.find_crowds(&crowds, &self.cx.config);
         let lists_edges = self.cx.config.id.thread_index() == 0;
         let report = GatewayReport {

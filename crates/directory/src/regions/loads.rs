@@ -1,72 +1,100 @@
-//! What each zone's clients count for.
+//! What each zone would cost its gateways if its frames came once a tick.
 //!
 //! A client in a town sees more, and so costs more, than one in the country. Gateways count their work in units that do not
-//! depend on their machines, so a zone keeps its cost when it moves.
+//! depend on their machines, so a zone keeps its cost when it moves. The work that is done for a starved crowd says too
+//! little, so it is scaled by the crowd's lateness. See `journal/demand.md`.
 
 use std::time::Duration;
-use zonedb_format::map::{GatewayReport, Map};
-use zonedb_model::Moment;
+use zonedb_format::map::{Crowd, GatewayReport, Map};
+use zonedb_model::{Moment, ShardId};
 
 /// The least and the most that a client counts for. Part of its cost is never counted, and no player can inflate its zone far.
-const CHEAPEST: f64 = 0.6;
-const DEAREST: f64 = 3.0;
+const CHEAPEST: f64 = 0.3;
+const DEAREST: f64 = 8.0;
 /// A zone is taken to have this many ordinary clients besides its own, so that one snapshot does not make it dear.
 const PRIOR_CLIENTS: f64 = 25.0;
 /// Costs are averaged over about this long, in which a wave of resumes hardly shows.
-const AVERAGED_OVER: Duration = Duration::from_secs(15);
-/// The cost that plans go by follows the average only once they differ by this ratio.
-const STEP: f64 = 1.1;
+const AVERAGED_OVER: Duration = Duration::from_secs(8);
 /// Threads with less counted work than this in a second say more about logins than about play.
 const TELLING_WORK: Duration = Duration::from_millis(10);
+/// Rounds that are twice as long save only part of the work, since each frame then has twice the changes.
+const ELASTICITY: f64 = 0.3;
+/// Beyond this many ticks, a round's length is mostly the backlog of the rounds before it.
+const LONGEST_ROUND: f64 = 30.0;
+
+/// By zone, in clients of the mean cost.
+pub struct Loads {
+    /// That of all its clients, which their gateways share.
+    pub clients: Vec<f64>,
+    /// That of its mirror, which every gateway bears that serves in the zone or beside it.
+    pub mirrors: Vec<f64>,
+}
 
 #[derive(Default)]
 pub struct ZoneCosts {
-    /// By zone, as multiples of the mean client's cost: the moving average, and the cost that plans go by.
-    costs: Vec<(f64, f64)>,
+    /// The moving averages, by zone.
+    averages: Vec<Sample>,
     sampled_at: Moment,
 }
 
-/// The clients that stand in one zone, and the seconds of work that they take in a second.
+/// The clients that stand in one zone and the threads that serve them, with the seconds of work that each takes in a second.
 #[derive(Clone, Copy, Default)]
 struct Sample {
     clients: f64,
-    work: f64,
+    demand: f64,
+    mirrors: f64,
+    mirror_work: f64,
+}
+
+/// The work that a crowd's clients would take in a second if their rounds took just the longest tick.
+pub fn demand(crowd: &Crowd) -> f64 {
+    let ticks = (f64::from(crowd.round_percent.max(1)) / 100.0).min(LONGEST_ROUND);
+    crowd.work.saturating_sub(crowd.mirror_work).as_secs_f64() * ticks.powf(ELASTICITY)
 }
 
 impl ZoneCosts {
-    /// Returns each zone's load, in clients of the mean cost. The clients of the gateways that are `gone` are on their way
-    /// to the others.
+    /// The clients of the gateways that are `gone` are on their way to the others.
     pub fn loads(
         &mut self,
         now: Moment,
         map: &Map,
         serving: &[&GatewayReport],
         gone: &[&GatewayReport],
-    ) -> Vec<f64> {
+    ) -> Loads {
         let present = samples(map, serving, |_, _| true);
         let coming = samples(map, gone, |report, zone| map.serves(report.id, zone));
-        self.average(now, &present, serving.len());
+        self.average(now, &present);
         let clients = present.iter().zip(coming).map(|(present, coming)| present.clients.max(coming.clients));
-        let loads: Vec<_> =
-            clients.clone().zip(&self.costs).map(|(clients, (_, cost))| clients * cost).collect();
-        let scale = clients.sum::<f64>() / loads.iter().sum::<f64>().max(f64::MIN_POSITIVE);
-        loads.into_iter().map(|load| load * scale).collect()
+        let sum = |of: fn(&Sample) -> f64| self.averages.iter().map(of).sum::<f64>();
+        let (all_clients, all_demand) = (sum(|it| it.clients), sum(|it| it.demand));
+        let usual = all_demand / all_clients;
+        if all_clients == 0.0
+            || usual * clients.clone().sum::<f64>() < serving.len() as f64 * TELLING_WORK.as_secs_f64()
+        {
+            return Loads { clients: clients.collect(), mirrors: vec![0.0; present.len()] };
+        }
+        let load = |(clients, average): (f64, &Sample)| {
+            let cost = if average.clients > 0.0 { average.demand / average.clients / usual } else { 1.0 };
+            clients * ((cost * clients + PRIOR_CLIENTS) / (clients + PRIOR_CLIENTS)).clamp(CHEAPEST, DEAREST)
+        };
+        let mirror = |average: &Sample| average.mirror_work / average.mirrors.max(f64::MIN_POSITIVE) / usual;
+        Loads {
+            clients: clients.zip(&self.averages).map(load).collect(),
+            mirrors: self.averages.iter().map(mirror).collect(),
+        }
     }
 
-    fn average(&mut self, now: Moment, samples: &[Sample], threads: usize) {
-        self.costs.resize(samples.len(), (1.0, 1.0));
+    fn average(&mut self, now: Moment, samples: &[Sample]) {
+        self.averages.resize(samples.len(), Sample::default());
         let passed = (now - std::mem::replace(&mut self.sampled_at, now)).min(Duration::from_secs(1));
-        let (clients, work) =
-            samples.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.clients, sum.1 + it.work));
-        if clients == 0.0 || work < threads as f64 * TELLING_WORK.as_secs_f64() {
-            return;
-        }
-        for (sample, (average, cost)) in samples.iter().zip(&mut self.costs) {
-            let ratio = (sample.work * clients / work + PRIOR_CLIENTS) / (sample.clients + PRIOR_CLIENTS);
-            *average += (ratio.clamp(CHEAPEST, DEAREST) - *average) * passed.div_duration_f64(AVERAGED_OVER);
-            if !(1.0 / STEP..=STEP).contains(&(*average / *cost)) {
-                *cost = *average;
-            }
+        let follow = |average: &mut f64, new: f64| {
+            *average += (new - *average) * passed.div_duration_f64(AVERAGED_OVER)
+        };
+        for (sample, average) in samples.iter().zip(&mut self.averages) {
+            follow(&mut average.clients, sample.clients);
+            follow(&mut average.demand, sample.demand);
+            follow(&mut average.mirrors, sample.mirrors);
+            follow(&mut average.mirror_work, sample.mirror_work);
         }
     }
 }
@@ -74,14 +102,16 @@ impl ZoneCosts {
 fn samples(
     map: &Map,
     reports: &[&GatewayReport],
-    counts: impl Fn(&GatewayReport, zonedb_model::ShardId) -> bool,
+    counts: impl Fn(&GatewayReport, ShardId) -> bool,
 ) -> Vec<Sample> {
     let mut samples = vec![Sample::default(); map.world.grid.zone_count()];
     for report in reports {
-        for crowd in report.crowds.iter().filter(|crowd| counts(report, crowd.zone)) {
+        for crowd in report.crowds.iter().filter(|crowd| crowd.clients > 0 && counts(report, crowd.zone)) {
             if let Some(sample) = samples.get_mut(usize::from(crowd.zone.0)) {
                 sample.clients += f64::from(crowd.clients);
-                sample.work += crowd.work.as_secs_f64();
+                sample.demand += demand(crowd);
+                sample.mirrors += 1.0;
+                sample.mirror_work += crowd.mirror_work.as_secs_f64();
             }
         }
     }

@@ -13,10 +13,9 @@ mod mirrors;
 mod standbys;
 mod steps;
 mod territory;
-mod threads;
 
 use crate::news::{News, SILENT_AFTER};
-use capacities::Capacities;
+use capacities::{Capacities, Verdict};
 use loads::ZoneCosts;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -81,7 +80,7 @@ impl Surveyor {
         if serving.is_empty() || map.gateways.keys().copied().any(awaited) {
             return Vec::new();
         }
-        let has_new_capacity = self.capacities.update(now, &serving);
+        let verdict = self.capacities.update(now, &serving);
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
         if map.is_small() {
@@ -97,17 +96,18 @@ impl Surveyor {
         }
         let territory = Territory::new(map.world.grid, &self.goal, &capacities, &loads);
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
-        if let Some(territory) = self.redraw(now, territory, has_new_capacity, has_late_report) {
+        if let Some(territory) = self.redraw(now, territory, verdict, has_late_report) {
             (self.goal, self.uneven_since) = (territory.regions(), None);
         }
         if owners.is_empty() {
             owners.clone_from(&self.goal);
         } else if now >= self.next_step {
-            let step = steps::next(map, &self.goal, &loads, &Vec::from_iter(serving.iter().map(|it| it.id)));
+            let step =
+                steps::next(map, &self.goal, &loads.clients, &Vec::from_iter(serving.iter().map(|it| it.id)));
             self.next_step = if step.is_empty() { now } else { now + STEP_EVERY };
             owners.extend(step);
         }
-        for (zone, standbys) in standbys::choose(map, &owners, &loads, &capacities) {
+        for (zone, standbys) in standbys::choose(map, &owners, &loads.clients, &capacities) {
             owners.entry(zone).or_default().extend(standbys.into_iter().map(Share::standby));
         }
         edits(map, owners.into_iter())
@@ -118,11 +118,11 @@ impl Surveyor {
         &mut self,
         now: Moment,
         mut territory: Territory,
-        has_new_capacity: bool,
+        Verdict { has_changed: has_new_capacity, is_busy }: Verdict,
         has_late_report: bool,
     ) -> Option<Territory> {
         let least_total = self.least_total.get_or_insert(f64::MAX);
-        *least_total = least_total.min(territory.total());
+        *least_total = if is_busy { territory.total() } else { least_total.min(territory.total()) };
         let has_few_clients = territory.mean() <= SLACK_CLIENTS;
         if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_new_capacity) {
             territory.cut();
@@ -134,11 +134,9 @@ impl Surveyor {
             let evened = is_uneven(&territory, TOO_BUSY).then(|| even_out(&territory, least_total));
             return evened.flatten().or(Some(territory));
         }
-        if !has_new_capacity {
-            self.uneven_since = is_uneven(&territory, TOO_BUSY).then(|| self.uneven_since.unwrap_or(now));
-            let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
-            self.uneven_since.take_if(|since| now - *since >= wait)?;
-        }
+        self.uneven_since = is_uneven(&territory, TOO_BUSY).then(|| self.uneven_since.unwrap_or(now));
+        let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
+        self.uneven_since.take_if(|since| has_new_capacity || now - *since >= wait)?;
         even_out(&territory, least_total)
     }
 }

@@ -1,6 +1,7 @@
 //! The planner on a clock of its own, hearing the reports that obedient nodes and gateways would send.
 
 mod capacities;
+mod model;
 mod orders;
 mod placement;
 mod processes;
@@ -8,3 +9,4 @@ mod regions;
 mod stage;
 mod standbys;
 mod weights;
+mod whole_world;

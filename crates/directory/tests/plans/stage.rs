@@ -270,11 +270,10 @@ impl Stage {
             *crowds.get_mut(gateway).unwrap().entry(*zone).or_default() += 1;
         }
         for (id, crowds) in crowds {
-            let (url, clients) = (format!("ws://gateway{id}"), crowds.values().sum());
             let crowd = |(zone, clients)| {
                 let work =
                     (self.client_work * clients).mul_f64(self.dearness.get(&zone).copied().unwrap_or(1.0));
-                Crowd { zone, clients, work }
+                Crowd { zone, clients, work, mirror_work: Duration::ZERO, round_percent: 100 }
             };
             let crowds: Vec<_> = crowds.into_iter().map(crowd).collect();
             // A thread that has more to do than it can gets through less.
@@ -286,22 +285,25 @@ impl Stage {
                 .min(Duration::from_secs(1));
             let edges_wait = self.waits.get(&id).copied().unwrap_or_default();
             let node_round_trip = self.node_round_trips.get(&id).copied().unwrap_or_default();
-            let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, node_round_trip }.into();
-            let report = GatewayReport {
-                release: Default::default(),
-                edges: Box::default(),
-                memory: Box::default(),
-                id,
-                url,
-                edge_address: String::new(),
-                clients,
-                logins_waiting: 0,
-                mirrors: 0,
-                pace,
-                crowds,
-                heaviest: Vec::new(),
-            };
-            self.planner.on_gateway_report(self.now, report);
+            let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, node_round_trip };
+            self.planner.on_gateway_report(self.now, Self::gateway_report(id, pace, crowds));
+        }
+    }
+
+    pub fn gateway_report(id: GatewayId, pace: Pace, crowds: Vec<Crowd>) -> GatewayReport {
+        GatewayReport {
+            release: Default::default(),
+            edges: Box::default(),
+            memory: Box::default(),
+            id,
+            url: format!("ws://gateway{id}"),
+            edge_address: String::new(),
+            clients: crowds.iter().map(|crowd| crowd.clients).sum(),
+            logins_waiting: 0,
+            mirrors: 0,
+            pace: pace.into(),
+            crowds,
+            heaviest: Vec::new(),
         }
     }
 }

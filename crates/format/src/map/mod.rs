@@ -195,7 +195,7 @@ pub struct GatewayReport {
     pub mirrors: u32,
     /// The box keeps every `Message` small.
     pub pace: Box<Pace>,
-    /// The zones in which its clients stand.
+    /// The zones in which its clients stand, and the others that it mirrors.
     pub crowds: Vec<Crowd>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<zonedb_model::usage::Consumer>,
@@ -219,7 +219,6 @@ pub struct EdgeReport {
 /// The gateways to which the directory gives less than a whole share of the clients.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GatewayCapacities {
-    pub processes: Vec<(GatewayId, crate::operator::Weight)>,
     pub threads: Vec<(GatewayId, crate::operator::Weight)>,
 }
 
@@ -236,13 +235,18 @@ pub struct Pace {
     pub node_round_trip: Duration,
 }
 
-/// The clients of one gateway thread that stand in one zone.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// The clients of one gateway thread that stand in one zone, and what the zone costs that thread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Crowd {
     pub zone: ShardId,
     pub clients: u32,
     /// The zone's part of [`Pace::work`].
     pub work: Duration,
+    /// The part of `work` that keeps the zone's mirror up, which is the same for any number of clients.
+    pub mirror_work: Duration,
+    /// The time between two turns of these clients, in percent of the longest tick. It is above 100 while their frames are
+    /// late, and below while the thread spends spare time on more frames.
+    pub round_percent: u16,
 }
 
 /// In a game with hooks, a gateway serves a player for at most this long after sending the last message that the

@@ -66,7 +66,8 @@ impl Classes {
 /// The zones that are to have lines of their own. `had_lines` says which have them now.
 pub fn find(zones: &[Crowd], had_lines: impl Fn(ShardId) -> bool, config: &Config) -> Vec<ShardId> {
     let clients = zones.iter().map(|it| f64::from(it.clients)).sum::<f64>();
-    let work = zones.iter().map(|it| it.work).sum::<Duration>().max(Duration::from_nanos(1));
+    let work = zones.iter().filter(|it| it.clients > 0).map(|it| it.work).sum::<Duration>();
+    let work = work.max(Duration::from_nanos(1));
     let large = zones.iter().filter(|it| it.clients as usize >= LANES_MIN * config.lane_connections);
     let rank = |it: &Crowd| {
         let share = it.work.div_duration_f64(work).max(f64::from(it.clients) / clients);

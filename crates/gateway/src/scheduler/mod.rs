@@ -13,6 +13,7 @@
 
 mod call_rate;
 mod crowds;
+mod demand;
 mod state;
 mod sweep;
 
@@ -239,6 +240,8 @@ pub struct Scheduler {
     /// An identity's account outlives its connections.
     identities: Ledger<Key>,
     zones: Ledger<ShardId>,
+    /// The part of each zone's account that its feed has caused.
+    mirrors: Ledger<ShardId>,
     pub tick: Tick,
     /// The share of a core above which an identity is heavy.
     heavy_share: f64,
@@ -263,6 +266,7 @@ impl Scheduler {
             shares,
             identities,
             zones,
+            mirrors: Ledger::default(),
             tick,
             heavy_share,
             calls,
@@ -476,11 +480,6 @@ impl Scheduler {
     /// How much of each second the thread has lately been at work, and how much work it has counted in each.
     pub fn busy_and_counted(&self, now: Moment) -> [Duration; 2] {
         [self.busy, self.counted].map(|meter| Duration::from_secs_f64(meter.usage(now).share()))
-    }
-
-    /// One zone's part of the counted work.
-    pub fn work_of(&self, now: Moment, zone: ShardId) -> Duration {
-        Duration::from_secs_f64(self.zones.usage(now, zone).share())
     }
 
     /// The work that a connection's turn in a sweep may do.

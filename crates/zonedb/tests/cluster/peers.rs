@@ -127,7 +127,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
             clients: 1,
             logins_waiting: 0,
             mirrors: 1,
-            crowds: vec![zonedb_format::map::Crowd { zone: shard, clients: 1, work: Default::default() }],
+            crowds: vec![zonedb_format::map::Crowd { zone: shard, clients: 1, ..Default::default() }],
         }),
         Message::Order { ticket: round, order: Order::Status },
         Message::Order { ticket: round, order: Order::Directory(DirectoryOrder::Overview) },

@@ -5,6 +5,8 @@
 mod borders;
 
 use super::Regions;
+use super::loads::Loads;
+use super::mirrors::around;
 use crate::curve;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::Share;
@@ -24,6 +26,7 @@ type Region = BTreeMap<ShardId, f64>;
 pub struct Territory {
     grid: Grid,
     zone_loads: Vec<f64>,
+    mirror_loads: Vec<f64>,
     mean: f64,
     /// The load above which a zone may be split.
     crowded: f64,
@@ -36,7 +39,7 @@ pub struct Territory {
 
 impl Territory {
     /// Each gateway that serves is to have clients in proportion to its speed.
-    pub fn new(grid: Grid, owners: &Regions, speeds: &BTreeMap<GatewayId, f64>, crowds: &[f64]) -> Self {
+    pub fn new(grid: Grid, owners: &Regions, speeds: &BTreeMap<GatewayId, f64>, loads: &Loads) -> Self {
         let mut regions: BTreeMap<_, _> = speeds.keys().map(|id| (*id, Region::new())).collect();
         for (zone, shares) in owners {
             parts(shares)
@@ -47,11 +50,21 @@ impl Territory {
         // A region amid those of its dead process's other threads would have no neighbour to take it.
         let processes = gone.chunk_by(|(a, _), (b, _)| a.process() == b.process());
         let orphans = processes.map(|threads| joined(threads.iter().map(|(_, region)| region))).collect();
-        let zone_loads: Vec<_> = crowds.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
-        let mean = zone_loads.iter().sum::<f64>() / speeds.len() as f64;
+        let zone_loads: Vec<_> = loads.clients.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
+        let mirrors: f64 = regions.values().map(|region| mirror_load(grid, &loads.mirrors, region)).sum();
+        let mean = (zone_loads.iter().sum::<f64>() + mirrors) / speeds.len() as f64;
         let mean_speed = speeds.values().sum::<f64>() / speeds.len() as f64;
         let handicaps = speeds.iter().map(|(id, speed)| (*id, mean * (1.0 - speed / mean_speed))).collect();
-        Self { grid, zone_loads, mean, crowded: CROWDED * mean, regions, handicaps, orphans }
+        Self {
+            grid,
+            zone_loads,
+            mirror_loads: loads.mirrors.clone(),
+            mean,
+            crowded: CROWDED * mean,
+            regions,
+            handicaps,
+            orphans,
+        }
     }
 
     pub fn mean(&self) -> f64 {
@@ -196,7 +209,7 @@ impl Territory {
     }
 
     fn load_on(&self, gateway: GatewayId, region: &Region) -> f64 {
-        self.load(region) + self.handicaps[&gateway]
+        self.load(region) + mirror_load(self.grid, &self.mirror_loads, region) + self.handicaps[&gateway]
     }
 
     pub fn regions(&self) -> Regions {
@@ -217,4 +230,9 @@ fn joined<'a>(regions: impl Iterator<Item = &'a Region>) -> Region {
     let mut all = Region::new();
     regions.flatten().for_each(|(zone, part)| *all.entry(*zone).or_default() += part);
     all
+}
+
+fn mirror_load(grid: Grid, mirror_loads: &[f64], region: &Region) -> f64 {
+    let mirrored = BTreeSet::from_iter(region.keys().flat_map(|zone| around(grid, *zone)));
+    mirrored.into_iter().map(|zone| mirror_loads[usize::from(zone.0)]).sum()
 }
