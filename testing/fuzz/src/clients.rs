@@ -17,6 +17,7 @@ use zonedb_protocol::websocket::{self, Opcode, Sender};
 use zonedb_protocol::{ClientMessage, Subscription, SubscriptionId};
 use zonedb_server::gateway::{SignIn, SignInArgs};
 use zonedb_server::secrets::parse_toml;
+use zonedb_server::sockets::forwarding;
 use zonedb_server::sockets::{proxy, request};
 use zonedb_views::Limits;
 use zonedb_views::plan::{Plan, Planner};
@@ -51,7 +52,9 @@ fn http_head(input: &[u8]) -> bool {
     let is_upgraded = |address: [u8; 4]| {
         let listed = vec!["https://listed.example".into()];
         let origins = request::Origins::new(listed, (address, 80).into(), "ws://own.example");
-        matches!(request::parse(input, &origins), Some(request::Request::WebSocket { .. }))
+        let proxies = forwarding::Proxies(Vec::from_iter(forwarding::network("10.0.0.0/8")));
+        let parsed = request::parse(input, &origins, &proxies, address.into());
+        matches!(parsed, Some((request::Request::WebSocket { .. }, _)))
     };
     is_upgraded([127, 0, 0, 1]) & is_upgraded([10, 0, 0, 1])
 }

@@ -6,6 +6,8 @@ mod console;
 mod files;
 
 use crate::access::Access;
+use crate::sockets::Visitor;
+use axum::Extension;
 use axum::extract::Path;
 use axum::http::HeaderMap;
 use axum::http::header::HOST;
@@ -52,8 +54,10 @@ impl Page {
     /// `no_page` is the answer at `/` if there is no page.
     fn routes_or(self, url: &str, no_page: impl IntoResponse + Clone + Send + Sync + 'static) -> Router {
         // Behind a load balancer, or on 0.0.0.0, only the request says how a browser reaches this server.
-        let scheme = if url.starts_with("wss:") { "wss" } else { "ws" };
-        let gateways = move |headers: HeaderMap| async move {
+        let has_tls = url.starts_with("wss:");
+        let gateways = move |visitor: Option<Extension<Visitor>>, headers: HeaderMap| async move {
+            let is_secure = visitor.and_then(|visitor| visitor.is_secure).unwrap_or(has_tls);
+            let scheme = if is_secure { "wss" } else { "ws" };
             let host = headers.get(HOST).and_then(|host| host.to_str().ok());
             let own =
                 host.filter(|_| self.page_gateways.is_empty()).map(|host| vec![format!("{scheme}://{host}")]);

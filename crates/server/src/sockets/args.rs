@@ -1,8 +1,9 @@
 //! The flags of a process that takes clients.
 
-use super::is_loopback;
+use super::{forwarding, is_loopback};
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
+use ipnet::IpNet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -41,6 +42,9 @@ pub struct Args {
     /// Require a PROXY header, version 1 or 2, and believe it. Only the load balancer may be able to reach --listen.
     #[arg(long, env = "ZONEDB_PROXY_PROTOCOL")]
     pub(super) proxy_protocol: bool,
+    /// The addresses or networks of balancers that end HTTP. Their X-Forwarded-For and X-Forwarded-Proto are believed, and nobody else's.
+    #[arg(long, env = "ZONEDB_TRUSTED_PROXY", value_delimiter = ',', value_name = "ADDRESS[/BITS]", value_parser = forwarding::network)]
+    pub(super) trusted_proxy: Vec<IpNet>,
     // It lets several edges on one machine share a port, and so serve more clients than one process may have open
     // files. It is off because a process that was started by mistake would then take clients instead of failing. Turn
     // it on when `ulimit -n` is what limits an edge, and never for gateways that redirect. Its gain was not measured.
@@ -61,7 +65,8 @@ impl Args {
     pub fn public_address(&self) -> Result<Option<String>> {
         let address = self.address()?;
         let is_local = |url: &String| url.parse().is_ok_and(|url: Uri| url.host().is_some_and(is_loopback));
-        Ok(match self.proxy_protocol || !address.ip().is_loopback() {
+        let is_proxied = self.proxy_protocol || !self.trusted_proxy.is_empty();
+        Ok(match is_proxied || !address.ip().is_loopback() {
             true => Some(address.to_string()),
             false => self.url.clone().filter(|url| !is_local(url)),
         })

@@ -1,8 +1,9 @@
 //! Requests that are not for a WebSocket. Each gets a task and one answer from an `axum` router.
 
-use super::Transport;
+use super::{Transport, Visitor};
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use std::io::{self, Cursor, ErrorKind};
@@ -15,14 +16,17 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 const BUFFER_BYTES: usize = super::request::REQUEST_BYTES_MAX;
 
 /// Answers one request. `start` is what has already been read of it.
-pub async fn serve(router: Router, stream: Stream, start: Vec<u8>) {
+pub async fn serve(router: Router, visitor: Visitor, stream: Stream, start: Vec<u8>) {
     let (reader, writer) = tokio::io::split(stream);
     let stream = TokioIo::new(tokio::io::join(Cursor::new(start).chain(reader), writer));
+    let routes = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(visitor);
+        routes.call(request)
+    });
     // Without keep-alive, because a later request on this socket could not become a WebSocket.
-    let served = http1::Builder::new()
-        .keep_alive(false)
-        .max_buf_size(BUFFER_BYTES)
-        .serve_connection(stream, TowerToHyperService::new(router));
+    let served =
+        http1::Builder::new().keep_alive(false).max_buf_size(BUFFER_BYTES).serve_connection(stream, service);
     let _ = served.await;
 }
 

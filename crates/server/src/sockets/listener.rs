@@ -1,6 +1,7 @@
 //! Everything between a TCP accept and an open WebSocket, on threads of a lower priority than the workers.
 
 use super::Args;
+use super::forwarding::Proxies;
 use super::inlet::{self, Inlet};
 use super::opening::Opener;
 use super::request::Origins;
@@ -82,6 +83,7 @@ impl Listener {
             Limits { connections: args.address_connections, connections_a_second: args.address_rate };
         let opener = Opener {
             proxy_protocol: args.proxy_protocol,
+            proxies: Proxies(args.trusted_proxy),
             tls,
             origins: Origins::new(args.allow_origin, address, &url),
             router: routes(&url),

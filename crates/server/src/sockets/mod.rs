@@ -10,6 +10,7 @@
 //! For each connection the inputs are a `Hello`, then any others, then one `Gone`.
 
 mod args;
+pub mod forwarding;
 mod health_checks;
 mod http;
 mod inlet;
@@ -31,6 +32,7 @@ mod transport;
 mod writing;
 
 pub use args::Args;
+pub use forwarding::Visitor;
 pub use health_checks::serve_health_checks;
 pub use inlet::Inlet;
 pub use listener::{Listener, ListenerCounts};

@@ -1,5 +1,6 @@
 //! One connection's way from a TCP accept to a worker thread, or to the answer to its HTTP request.
 
+use super::forwarding::{Proxies, Visitor};
 use super::http::{self, Stream};
 use super::inlet::{Arrival, Worker};
 use super::request::{self, Origins, Request};
@@ -30,6 +31,7 @@ const BYTES_A_READ: usize = 2048;
 /// What all connections that are not yet WebSockets share.
 pub struct Opener {
     pub proxy_protocol: bool,
+    pub proxies: Proxies,
     pub tls: Option<Arc<ServerConfig>>,
     pub origins: Origins,
     pub router: Router,
@@ -47,14 +49,18 @@ impl Opener {
         if self.proxy_protocol {
             address = self.as_handshake(address, proxy::read_header(&mut socket)).await?.unwrap_or(address);
         }
-        let (address, network) = (address.to_canonical(), Network::of(address));
-        let source = self.sources.admit(Instant::now(), network).ok_or(ErrorKind::QuotaExceeded)?;
+        let peer = address.to_canonical();
+        let mut source = self.admit(peer)?;
         let handshake = async {
             socket.readable().await?;
             source.start().await;
-            source.in_turns(self.read_request(socket)).await
+            source.in_turns(self.read_request(socket, peer)).await
         };
-        let (mut stream, mut bytes, request) = self.as_handshake(address, handshake).await?;
+        let (mut stream, mut bytes, (request, visitor)) = self.as_handshake(peer, handshake).await?;
+        let address = visitor.address;
+        if address != peer {
+            source = self.admit(address)?;
+        }
         match request {
             Request::WebSocket { response, subprotocol, length } => {
                 let (transport, early_bytes) = (stream.into_transport(), bytes.split_off(length));
@@ -62,8 +68,8 @@ impl Opener {
                 Ok(())
             }
             Request::Http => {
-                let served = source.in_turns(http::serve(self.router.clone(), stream, bytes));
-                let place = self.requests.enter(network, REQUESTS_MAX);
+                let served = source.in_turns(http::serve(self.router.clone(), visitor, stream, bytes));
+                let place = self.requests.enter(Network::of(address), REQUESTS_MAX);
                 Ok(timeout(REQUEST_LIMIT, place.hold(served)).await?.ok_or(ErrorKind::QuotaExceeded)?)
             }
             Request::Refused { response } => {
@@ -71,6 +77,11 @@ impl Opener {
                 Err(io::Error::new(ErrorKind::InvalidData, "its HTTP request was refused"))
             }
         }
+    }
+
+    fn admit(&self, address: IpAddr) -> io::Result<Source> {
+        let admit = if self.proxies.has(address) { Sources::admit_proxy } else { Sources::admit };
+        Ok(admit(&self.sources, Instant::now(), Network::of(address)).ok_or(ErrorKind::QuotaExceeded)?)
     }
 
     /// Runs `work` within the bounds on the number of handshakes and on their time.
@@ -84,7 +95,11 @@ impl Opener {
         timeout(PATIENCE, place.hold(work)).await?.ok_or(ErrorKind::QuotaExceeded)?
     }
 
-    async fn read_request(&self, socket: TcpStream) -> io::Result<(Stream, Vec<u8>, Request)> {
+    async fn read_request(
+        &self,
+        socket: TcpStream,
+        peer: IpAddr,
+    ) -> io::Result<(Stream, Vec<u8>, (Request, Visitor))> {
         // When handshakes queue up, clients give up and dial again. Work for those would keep the queue long.
         let has_left =
             self.tls.is_some() && socket.ready(tokio::io::Interest::READABLE).await?.is_read_closed();
@@ -98,7 +113,7 @@ impl Opener {
             if stream.read_buf(&mut bytes).await? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            if let Some(request) = request::parse(&bytes, &self.origins) {
+            if let Some(request) = request::parse(&bytes, &self.origins, &self.proxies, peer) {
                 return Ok((stream, bytes, request));
             }
         }
@@ -140,6 +155,7 @@ mod tests {
         };
         let opener = Opener {
             proxy_protocol: false,
+            proxies: Proxies::default(),
             tls: None,
             origins: Origins::new(Vec::new(), address, &format!("ws://{address}")),
             router: Router::new().fallback(answer),

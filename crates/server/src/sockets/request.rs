@@ -1,5 +1,6 @@
 //! What a socket's first HTTP request asks for, and whether the page that made it may ask.
 
+use super::forwarding::{Proxies, Visitor};
 use axum::http::Uri;
 use std::net::{IpAddr, SocketAddr};
 use zonedb_protocol::{Subprotocol, websocket};
@@ -23,15 +24,19 @@ pub enum Request {
 }
 
 /// Returns `None` while the request's headers are incomplete.
-pub fn parse(bytes: &[u8], origins: &Origins) -> Option<Request> {
+pub fn parse(bytes: &[u8], origins: &Origins, proxies: &Proxies, peer: IpAddr) -> Option<(Request, Visitor)> {
     let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
     let mut request = httparse::Request::new(&mut headers);
-    match request.parse(bytes) {
-        Ok(httparse::Status::Complete(length)) => Some(classify(&request, length, origins)),
-        Ok(_) if bytes.len() < REQUEST_BYTES_MAX => None,
-        Ok(_) => Some(refuse("431 Request Header Fields Too Large", "the request's head is over 32 KiB")),
-        Err(_) => Some(refuse("400 Bad Request", "this is not an HTTP request")),
-    }
+    let refusal = match request.parse(bytes) {
+        Ok(httparse::Status::Complete(length)) => match proxies.visitor(peer, request.headers) {
+            Ok(visitor) => return Some((classify(&request, length, origins), visitor)),
+            Err(why) => refuse("400 Bad Request", why),
+        },
+        Ok(_) if bytes.len() < REQUEST_BYTES_MAX => return None,
+        Ok(_) => refuse("431 Request Header Fields Too Large", "the request's head is over 32 KiB"),
+        Err(_) => refuse("400 Bad Request", "this is not an HTTP request"),
+    };
+    Some((refusal, Visitor { address: peer, is_secure: None }))
 }
 
 fn classify(request: &httparse::Request, length: usize, origins: &Origins) -> Request {
@@ -122,8 +127,10 @@ mod tests {
         let origins = origins(&[], "127.0.0.1:7420", "ws://127.0.0.1:7420");
         let unfinished =
             |bytes| format!("POST / HTTP/1.1\r\nAuthorization: Bearer {}\r\n", "a".repeat(bytes));
-        assert_eq!(parse(unfinished(24 << 10).as_bytes(), &origins), None);
-        assert!(matches!(parse(unfinished(32 << 10).as_bytes(), &origins), Some(Request::Refused { .. })));
+        let read =
+            |head: String| parse(head.as_bytes(), &origins, &Proxies::default(), [127, 0, 0, 1].into());
+        assert_eq!(read(unfinished(24 << 10)), None);
+        assert!(matches!(read(unfinished(32 << 10)), Some((Request::Refused { .. }, _))));
     }
 
     #[test]

@@ -107,10 +107,19 @@ impl Sources {
 
     /// Returns `None` if one more connection would break a limit.
     pub fn admit(&self, now: Instant, network: Network) -> Option<Source> {
+        self.admit_within(self.limits, now, network)
+    }
+
+    /// A trusted proxy has no limits. Each of its clients is admitted once the proxy has named it.
+    pub fn admit_proxy(&self, now: Instant, network: Network) -> Option<Source> {
+        self.admit_within(Limits { connections: Some(0), connections_a_second: Some(0) }, now, network)
+    }
+
+    fn admit_within(&self, limits: Limits, now: Instant, network: Network) -> Option<Source> {
         let limit = |set: Option<u32>, default| {
             set.or(network.is_public().then_some(default)).filter(|&limit| limit > 0)
         };
-        let rate = limit(self.limits.connections_a_second, CONNECTIONS_A_SECOND).map(|count| Rate {
+        let rate = limit(limits.connections_a_second, CONNECTIONS_A_SECOND).map(|count| Rate {
             interval: Duration::from_secs(1) / count,
             burst: count.saturating_mul(BURST_SECONDS),
         });
@@ -122,7 +131,7 @@ impl Sources {
         let turns = || Turns { steps: Semaphore::new(self.threads), starts: Mutex::default() };
         let new = || (Source(Arc::new(turns())), Bucket::default());
         let (source, bucket) = table.entries.entry(network).or_insert_with(new);
-        let admitted = limit(self.limits.connections, CONNECTIONS)
+        let admitted = limit(limits.connections, CONNECTIONS)
             .is_none_or(|most| source.connections() < most as usize)
             && rate.is_none_or(|rate| bucket.take(now, rate));
         admitted.then(|| Source(source.0.clone()))

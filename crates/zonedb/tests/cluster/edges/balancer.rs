@@ -7,7 +7,8 @@ use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -21,11 +22,13 @@ struct Haproxy {
 }
 
 impl Haproxy {
-    fn start(cluster: &Cluster) -> Self {
+    /// `example` counts the manual's examples from 1.
+    fn start(cluster: &Cluster, example: usize) -> Self {
         let (port, path) = (Port::reserve(), cluster.folder().join("haproxy.cfg"));
-        let example = MANUAL.split_once("```haproxy\n").unwrap().1.split_once("```").unwrap().0;
+        let example = MANUAL.split("```haproxy\n").nth(example).unwrap().split_once("```").unwrap().0;
         let mut config = example.replace("bind :443", &format!("bind {}", port.address));
         config = config.replace("maxconn 9000", "maxconn 100");
+        config = config.replace("/etc/haproxy/play.pem", cluster.folder().join("play.pem").to_str().unwrap());
         for (edge, number) in cluster.edges.iter().zip(1..) {
             let own = format!("{} port {}", edge.address, edge.http.port());
             config = config.replace(&format!("10.0.1.{number}:7420"), &own);
@@ -33,7 +36,7 @@ impl Haproxy {
         std::fs::write(&path, config).unwrap();
         let mut command = Command::new("haproxy");
         command.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default()));
-        let child = command.arg("-db").arg("-f").arg(path).stdin(Stdio::null()).spawn();
+        let child = command.args(["-db", "-n", "100"]).arg("-f").arg(path).stdin(Stdio::null()).spawn();
         Self { port, child: child.expect("HAProxy is installed, as ./test would do") }
     }
 }
@@ -50,6 +53,8 @@ fn issue_certificate(cluster: &Cluster) -> Arc<ClientConfig> {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     std::fs::write(cluster.folder().join("chain.pem"), identity.cert.pem()).unwrap();
     std::fs::write(cluster.folder().join("key.pem"), identity.signing_key.serialize_pem()).unwrap();
+    let both = identity.cert.pem() + &identity.signing_key.serialize_pem();
+    std::fs::write(cluster.folder().join("play.pem"), both).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
     let builder = ClientConfig::builder_with_provider(zonedb_server::sockets::crypto_provider());
@@ -117,7 +122,7 @@ async fn a_player_keeps_one_tls_connection_across_regions_and_failures_and_resum
         edge.start();
     }
     until_edges_use(&stage, 3).await;
-    let haproxy = Haproxy::start(&stage);
+    let haproxy = Haproxy::start(&stage, 1);
     let balancer = haproxy.port.address;
     until_served(balancer, &first_tls).await;
 
@@ -186,5 +191,49 @@ async fn a_player_keeps_one_tls_connection_across_regions_and_failures_and_resum
     walk_to_gateway(&stage, &both, &mut at, 2).await;
     player.sees_at(sight, &friend, at).await;
     drop(talk);
+    stage.finish().await;
+}
+
+/// Asks the balancer where to connect, from a loopback address of its own. Returns the whole response.
+async fn ask_from(host: u8, balancer: SocketAddr, tls: &Arc<ClientConfig>, claim: &str) -> Option<String> {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 7, host], 0).into()).unwrap();
+    let socket = socket.connect(balancer).await.ok()?;
+    let mut stream = TlsConnector::from(tls.clone()).connect(balancer.ip().into(), socket).await.ok()?;
+    let head = format!("Host: play.example.com\r\nConnection: close\r\nX-Forwarded-For: {claim}");
+    stream
+        .write_all(format!("GET /zonedb/gateways.json HTTP/1.1\r\n{head}\r\n\r\n").as_bytes())
+        .await
+        .ok()?;
+    let mut response = String::new();
+    _ = stream.read_to_string(&mut response).await;
+    response.starts_with("HTTP/1.1 200").then_some(response)
+}
+
+#[tokio::test]
+async fn behind_a_balancer_that_ends_http_each_player_has_its_own_address_and_cannot_choose_it() {
+    let mut stage = Stage::with(shape(1, 2)).await;
+    let tls = issue_certificate(&stage);
+    for edge in &mut stage.edges {
+        edge.kill();
+        edge.set("--trusted-proxy", "127.0.0.1");
+        edge.set("--address-rate", 1);
+        edge.start();
+    }
+    until_edges_use(&stage, 1).await;
+    let haproxy = Haproxy::start(&stage, 2);
+    let balancer = haproxy.port.address;
+    let page = eventually("the balancer to answer", async || ask_from(1, balancer, &tls, "::1").await).await;
+    assert!(page.contains(r#"["wss://play.example.com"]"#), "{page}");
+
+    // Each of the two edges gives an address 20 connections at once, and then one a second.
+    for host in 2..200 {
+        assert!(ask_from(host, balancer, &tls, "198.51.100.1").await.is_some(), "player {host} was refused");
+    }
+    let (start, mut answered) = (std::time::Instant::now(), 0);
+    for claim in 0..200 {
+        answered += u64::from(ask_from(200, balancer, &tls, &format!("198.51.100.{claim}")).await.is_some());
+    }
+    assert!((20..=42 + 2 * start.elapsed().as_secs()).contains(&answered), "{answered} were answered");
     stage.finish().await;
 }
