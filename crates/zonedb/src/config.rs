@@ -23,6 +23,8 @@ pub const DEV_CONFIG: &str = "config.toml";
 const SERVERS: [&str; 4] = ["dev", "node", "gateway", "edge"];
 /// These verbs sign a JWT for `--as`.
 const PLAYERS: [&str; 2] = ["call", "subscribe"];
+/// This flag takes tables, so a table of that name is not a verb's.
+const PROVIDER: &str = "jwt-provider";
 
 pub fn parse<Cli: Parser>(words: Vec<OsString>) -> Result<Cli> {
     let mut command = Cli::command();
@@ -90,12 +92,14 @@ fn file(matches: &ArgMatches) -> Option<(PathBuf, Vec<String>)> {
 
 /// `verbs` leads from `command` to the verb that is being run. It is `None` if that verb is not under `command`.
 pub fn with_defaults(mut command: Command, table: &Table, verbs: Option<&[String]>) -> Result<Command> {
-    for (key, value) in table.iter().filter(|(_, value)| !value.is_table()) {
+    let (sections, flags): (Vec<_>, Vec<_>) =
+        table.iter().partition(|(key, value)| value.is_table() && *key != PROVIDER);
+    for (key, value) in flags {
         ensure!(key != "config", "a config file cannot name another");
         let known = set_default(&mut command, key, &texts(key, value)?, verbs)?;
         ensure!(known, "`{key}` is not a flag of `{}`: see its --help", command.get_name());
     }
-    for (key, table) in table.iter().filter_map(|(key, value)| Some((key, value.as_table()?))) {
+    for (key, table) in sections.into_iter().filter_map(|(key, value)| Some((key, value.as_table()?))) {
         let verb = command.find_subcommand_mut(key).with_context(|| format!("`{key}` is not a verb"))?;
         *verb = with_defaults(std::mem::take(verb), table, below(verbs, key))?;
     }
@@ -110,6 +114,7 @@ fn below<'a>(verbs: Option<&'a [String]>, verb: &str) -> Option<&'a [String]> {
 fn texts(key: &str, value: &Value) -> Result<Vec<String>> {
     let text = |value: &Value| match value {
         Value::String(text) => Ok(text.clone()),
+        Value::Table(_) if key == PROVIDER => Ok(value.to_string()),
         Value::Array(_) | Value::Table(_) => bail!("the list `{key}` may hold only strings and numbers"),
         other => Ok(other.to_string()),
     };
@@ -192,4 +197,26 @@ fn a_key_gives_way_to_a_flag_that_conflicts_with_it() {
     assert_eq!(has(at, "--from-folders a", "at"), Some(false));
     assert_eq!(has("from-folders = ['b']", "--from a", "from_folders"), Some(false));
     assert_eq!(has(&format!("{at}\nbefore-publish = 2"), "--from a", "at"), None);
+}
+
+#[test]
+fn each_table_of_a_provider_is_one_value() {
+    let count = |text: &str| {
+        let command = <crate::Cli as clap::CommandFactory>::command();
+        let command = with_defaults(command, &text.parse().unwrap(), Some(&["gateway".into()])).unwrap();
+        let given = command
+            .try_get_matches_from(["zonedb", "gateway", "--join", "a:1"])
+            .map_err(|it| it.to_string())?;
+        Ok::<_, String>(given.subcommand().unwrap().1.get_raw("jwt_provider").unwrap().len())
+    };
+    let guide = include_str!("../../../docs/guides/sign-in.md").split("```toml\n");
+    let example =
+        guide.filter_map(|it| it.split("```").next()).find(|it| it.starts_with("[[gateway.jwt-provider]]"));
+    assert_eq!(count(example.unwrap()), Ok(3));
+    assert_eq!(count("[gateway.jwt-provider]\nkey-set = 'https://a'\naudience = ['a', 'b']"), Ok(1));
+    assert!(
+        count("[[gateway.jwt-provider]]\nkeyset = 'https://a'")
+            .unwrap_err()
+            .contains("unknown field `keyset`")
+    );
 }

@@ -1,23 +1,23 @@
 //! Checks JWTs. A token's header picks among our keys, but never how a key is used: a public key is
 //! not tried as a shared secret, and nothing unsigned is taken.
 
-use super::key_set::KeySet;
 use super::keys::{KeyId, Keys};
-use super::provided_keys::{ProvidedKey, TENANT};
+use super::providers::Provider;
+use super::rules::Rules;
 use super::subjects::{account_fingerprint, plain_issuer};
 use super::{Args, unauthorized};
 use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
 use serde::Deserialize;
 use serde_json::{Map, Number, Value};
 use std::time::Duration;
 use zonedb_format::registry::Account;
 use zonedb_gateway::OPERATOR_CLAIM;
 use zonedb_model::{Timestamp, access};
-use zonedb_protocol::Error;
+use zonedb_protocol::{Error, ErrorCode};
 
 /// For clocks that disagree.
 const LEEWAY_SECONDS: f64 = 30.0;
@@ -25,9 +25,9 @@ const LEEWAY_SECONDS: f64 = 30.0;
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
 
 pub struct Verifier {
-    key_set: Option<KeySet>,
-    audiences: Vec<String>,
-    issuers: Vec<String>,
+    /// The rules for tokens that the gateway's own keys verify.
+    own: Rules,
+    providers: Vec<Provider>,
     /// Each issuer that has the same users as another, with that other.
     aliases: Vec<(String, String)>,
 }
@@ -39,14 +39,15 @@ pub struct Claims {
     exp: Number,
     nbf: Option<Number>,
     #[serde(flatten)]
-    others: Map<String, Value>,
+    pub others: Map<String, Value>,
 }
 
 /// A token that is good in all but its times, which `Validity` judges.
 pub struct Verified {
     pub claims: Claims,
-    /// The key that has verified it: one of the gateway's own, or of the provider's key set.
+    /// The key that has verified it: one of the gateway's own, or a provider's.
     pub key: KeyId,
+    pub roles: Vec<String>,
     pub account: Option<Account>,
 }
 
@@ -72,9 +73,8 @@ impl Validity {
 }
 
 impl Claims {
-    /// What the game may learn. `roles_claim` is the one that the operator has named, if any.
-    pub fn for_game(&self, roles_claim: Option<&str>) -> Result<access::Claims, Error> {
-        let roles = super::roles::read(&self.others, roles_claim).map_err(unauthorized)?;
+    /// What the game may learn.
+    pub fn for_game(&self, roles: Vec<String>) -> Result<access::Claims, Error> {
         let others = self.others.iter().map(|(name, value)| (name.clone(), value.to_string()));
         let mut values = Vec::from_iter(others);
         values.push(("sub".into(), Value::from(self.sub.as_str()).to_string()));
@@ -101,15 +101,6 @@ impl Claims {
 
 impl Verifier {
     pub fn new(args: &Args) -> Result<Self> {
-        ensure!(
-            args.jwt_key_set.is_none() || !args.jwt_audience.is_empty() || !args.jwt_issuer.is_empty(),
-            "--jwt-key-set needs --jwt-audience, or the provider's tokens for any other app would do. If its tokens \
-             have no `aud` and are all for your game, give --jwt-issuer instead"
-        );
-        ensure!(
-            args.jwt_key_set_trust.is_none() || args.jwt_key_set.is_some(),
-            "--jwt-key-set-trust needs --jwt-key-set"
-        );
         let aliases = args.jwt_issuer_alias.clone();
         for (alias, issuer) in &aliases {
             let named =
@@ -119,14 +110,18 @@ impl Verifier {
                 "--jwt-issuer-alias {alias}={issuer} is ambiguous: give each alias once, for an issuer that is no alias"
             );
         }
-        let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
-        let key_set = args.jwt_key_set.clone().map(follow).transpose()?;
-        Ok(Self { key_set, audiences: args.jwt_audience.clone(), issuers: args.jwt_issuer.clone(), aliases })
+        Ok(Self { own: Rules::of_flags(args), providers: Provider::all(args)?, aliases })
     }
 
-    /// How often the provider's key set has been fetched, and the keys that it listed the last time.
+    /// How often the providers' key sets have been fetched, and the keys that they listed the last time.
     pub fn provided_keys(&self) -> (u64, Vec<KeyId>) {
-        self.key_set.as_ref().map(KeySet::listed).unwrap_or_default()
+        let (fetches, keys): (Vec<_>, Vec<_>) = self.providers.iter().map(Provider::listed).unzip();
+        (fetches.iter().sum(), keys.concat())
+    }
+
+    /// Whether there are providers, and none of their keys is known yet.
+    pub fn awaits_providers(&self) -> bool {
+        !self.providers.is_empty() && self.providers.iter().all(Provider::is_awaited)
     }
 
     pub fn verify(&self, token: &str, keys: &Keys) -> Result<Verified, Error> {
@@ -138,75 +133,75 @@ impl Verifier {
         })?;
         let shared = matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512);
         let own = if shared { &keys.jwt_secrets } else { &keys.jwt_public_keys };
-        let (key_set, kid) = (self.key_set.as_ref().filter(|_| !shared), header.kid.as_deref());
-        let provided = key_set.map(|key_set| key_set.candidates(kid)).unwrap_or_default();
-        let candidates = (own.iter().map(|(id, key)| (*id, key, None)))
-            .chain(provided.iter().map(|it| (it.id, &it.key, Some(it))));
-        for (id, key, provided) in candidates {
+        for (id, key) in own {
             if let Some(claims) = decode(token, header.alg, key)? {
-                self.check_audience(&claims)?;
                 // An operator who acts as a player is no issuer's user, and so claims no key for one.
                 let is_operators = shared && claims.others.get(OPERATOR_CLAIM) == Some(&Value::Bool(true));
-                let account = self.check_issuer(&claims, provided)?.filter(|_| !is_operators);
-                return Ok(Verified { claims, key: id, account });
+                let issuer = self.own.check(&claims.others, None)?.filter(|_| !is_operators);
+                return self.accept(claims, *id, issuer, &self.own);
             }
         }
-        if let Some((key_set, kid)) = key_set.zip(kid)
-            && unverified_time_of_issue(token).is_some_and(|issued| key_set.may_be_listed_soon(kid, issued))
-        {
+        if shared || self.providers.is_empty() {
+            return Err(unauthorized(match own.is_empty() {
+                true => format!("this gateway has no key for {:?} JWTs", header.alg),
+                false => "the JWT has a wrong signature".into(),
+            }));
+        }
+        let stated = unverified_claims(token).unwrap_or_default();
+        let mut refusal: Option<Error> = None;
+        for provider in self.providers.iter().filter(|provider| provider.may_have_issued(&stated)) {
+            match self.verify_by(provider, token, &header, &stated) {
+                Ok(verified) => return Ok(verified),
+                // While any provider may yet turn out to have the key, the client should try again.
+                Err(error) => {
+                    refusal = refusal.filter(|it| it.code == ErrorCode::Unavailable).or(Some(error))
+                }
+            }
+        }
+        let named = stated.get("iss").unwrap_or(&Value::Null).to_string();
+        Err(refusal.unwrap_or_else(|| {
+            unauthorized(format!(
+                "the JWT is from another issuer: its `iss` is {named:.200}, which no provider has"
+            ))
+        }))
+    }
+
+    fn verify_by(
+        &self,
+        provider: &Provider,
+        token: &str,
+        header: &Header,
+        stated: &Map<String, Value>,
+    ) -> Result<Verified, Error> {
+        let kid = header.kid.as_deref();
+        let candidates = provider.candidates(kid);
+        for provided in &candidates {
+            if let Some(claims) = decode(token, header.alg, &provided.key)? {
+                let issuer = provider.rules.check(&claims.others, Some(provided))?;
+                return self.accept(claims, provided.id, issuer, &provider.rules);
+            }
+        }
+        let Some(key_set) = provider.key_set() else {
+            return Err(unauthorized("the JWT has a wrong signature"));
+        };
+        let issued = stated.get("iat").and_then(Value::as_f64);
+        if kid.zip(issued).is_some_and(|(kid, issued)| key_set.may_be_listed_soon(kid, issued)) {
             return Err(key_set.await_listing());
         }
-        Err(match key_set {
-            // A provider may put a new key under an old name. Then only the token stands for that key.
-            Some(key_set) => key_set.refuse_unknown(if provided.is_empty() { kid } else { Some(token) }),
-            None if own.is_empty() => {
-                unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))
-            }
-            None => unauthorized("the JWT has a wrong signature"),
-        })
+        // A provider may put a new key under an old name. Then only the token stands for that key.
+        Err(key_set.refuse_unknown(if candidates.is_empty() { kid } else { Some(token) }))
     }
 
-    /// A token without `aud` is for the app that it was issued to, which Cognito names in `client_id` and others in `azp`.
-    fn check_audience(&self, claims: &Claims) -> Result<(), Error> {
-        let app = ["client_id", "azp"].iter().find_map(|name| claims.others.get(*name));
-        let audience = claims.others.get("aud").filter(|audience| !audience.is_null());
-        match audience.or(app.filter(|_| !self.audiences.is_empty())) {
-            None if self.audiences.is_empty() => Ok(()),
-            None => Err(unauthorized("the JWT has no `aud`, `client_id` or `azp` to match --jwt-audience")),
-            Some(audience) if names_any(audience, &self.audiences) => Ok(()),
-            Some(audience) => {
-                Err(unauthorized(format!("the JWT is for another audience: {audience} is no --jwt-audience")))
-            }
-        }
-    }
-
-    /// The operator's choice of issuers overrides the one that the key's provider has named. Returns the account, unless
-    /// no issuer is asked for and the key is the operator's own, which may speak for any player.
-    fn check_issuer(
+    fn accept(
         &self,
-        claims: &Claims,
-        provided: Option<&ProvidedKey>,
-    ) -> Result<Option<Account>, Error> {
-        let named = claims.others.get("iss").unwrap_or(&Value::Null);
-        let account =
-            |issuer| Account { fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub) };
-        let allowed = match (&self.issuers[..], provided) {
-            ([], None) => return Ok(None),
-            ([], Some(ProvidedKey { issuer: None, .. })) => {
-                return Ok(named.as_str().map(account));
-            }
-            ([], Some(key)) => key.issuer.as_slice(),
-            (issuers, _) => issuers,
-        };
-        let tenant = claims.others.get("tid").and_then(Value::as_str).unwrap_or(TENANT);
-        let issuers = Vec::from_iter(allowed.iter().map(|issuer| issuer.replace(TENANT, tenant)));
-        let Some(issuer) = issuers.iter().find(|issuer| names_any(named, std::slice::from_ref(issuer)))
-        else {
-            return Err(unauthorized(format!(
-                "the JWT is from another issuer: its `iss` is {named}, and --jwt-issuer is {issuers:?}"
-            )));
-        };
-        Ok(Some(account(issuer)))
+        claims: Claims,
+        key: KeyId,
+        issuer: Option<String>,
+        rules: &Rules,
+    ) -> Result<Verified, Error> {
+        let account = issuer
+            .map(|issuer| Account { fingerprint: account_fingerprint(self.unaliased(&issuer), &claims.sub) });
+        Ok(Verified { roles: rules.roles(&claims.others)?, claims, key, account })
     }
 
     /// The name under which the registry knows an issuer's accounts.
@@ -216,20 +211,9 @@ impl Verifier {
     }
 }
 
-/// Whether a claim, which is a string or a list of strings, has one of `wanted`.
-fn names_any(claim: &Value, wanted: &[String]) -> bool {
-    let names = claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice);
-    names.iter().all(Value::is_string) && names.iter().any(|name| wanted.iter().any(|other| name == other))
-}
-
-/// What a token gives as its `iat`, whoever has signed it.
-fn unverified_time_of_issue(token: &str) -> Option<f64> {
-    #[derive(Deserialize)]
-    struct Issued {
-        iat: f64,
-    }
-    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
-    serde_json::from_slice(&claims).ok().map(|Issued { iat }| iat)
+/// What a token claims, whoever has signed it.
+fn unverified_claims(token: &str) -> Option<Map<String, Value>> {
+    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
 }
 
 /// Checks the signature. Returns `None` if this key has not signed the token.

@@ -41,6 +41,8 @@ struct Fetched {
     at: Instant,
     /// Which of the attempts to fetch them this was, from 1.
     number: u64,
+    /// The issuer that the discovery document names.
+    issuer: Option<String>,
     keys: Vec<ProvidedKey>,
     /// The names of these keys, and of all that were listed before.
     names: HashSet<String>,
@@ -77,6 +79,11 @@ impl KeySet {
     pub fn listed(&self) -> (u64, Vec<KeyId>) {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
         fetched.as_ref().map(|it| (it.number, it.keys.iter().map(|key| key.id).collect())).unwrap_or_default()
+    }
+
+    /// The issuer that the provider has named, if it has been reached and has named one.
+    pub fn issuer(&self) -> Option<String> {
+        self.fetched.lock().expect("no holder of this lock panics").as_ref()?.issuer.clone()
     }
 
     /// The keys that a JWT with this `kid` may be signed with. Either side may leave the name out.
@@ -151,6 +158,7 @@ fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     Ok(Fetched {
         at: Instant::now(),
         number,
+        issuer,
         names: keys.iter().filter_map(|key| key.kid.clone()).collect(),
         keys,
     })
@@ -194,7 +202,7 @@ mod tests {
         let end = || {
             let (at, number) = (Instant::now() + REFRESH_EVERY, set.begun.load(SeqCst));
             *set.fetched.lock().unwrap() =
-                Some(Fetched { at, number, keys: Vec::new(), names: HashSet::new() });
+                Some(Fetched { at, number, issuer: None, keys: Vec::new(), names: HashSet::new() });
         };
         let refusal = |id: &str| set.refuse_unknown(Some(id)).code;
         begin();

@@ -12,7 +12,11 @@ mod keys;
 pub mod provided_keys;
 #[cfg(test)]
 mod provider_tests;
+mod providers;
 mod roles;
+mod rules;
+#[cfg(test)]
+mod several_providers_tests;
 mod subjects;
 
 pub use jwt::Validity;
@@ -63,9 +67,9 @@ pub struct Args {
     /// Take JWTs that this RSA, ECDSA or Ed25519 public key in PEM verifies.
     #[arg(long, env = "ZONEDB_JWT_PUBLIC_KEY", value_name = "FILE")]
     jwt_public_key: Option<PathBuf>,
-    /// Take an OIDC provider's JWTs: the URL of its key set, or of its /.well-known/openid-configuration.
+    /// Take an OIDC provider's JWTs: the URL of its key set, or of its /.well-known/openid-configuration. It may be repeated.
     #[arg(long, env = "ZONEDB_JWT_KEY_SET", value_name = "URL")]
-    jwt_key_set: Option<String>,
+    jwt_key_set: Vec<String>,
     /// Certificates in PEM to trust for that URL, in place of the web's usual authorities.
     #[arg(long, env = "ZONEDB_JWT_KEY_SET_TRUST", value_name = "FILE")]
     jwt_key_set_trust: Option<PathBuf>,
@@ -82,6 +86,10 @@ pub struct Args {
     /// roles or Zitadel's map of roles is refused [default: roles, if it is one of those].
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", value_name = "NAME", value_parser = roles::claim_name)]
     jwt_roles_claim: Option<String>,
+    /// A provider with settings of its own, such as { key-set = "URL", audience = "APP", roles-claim = "roles" }. It may also have an
+    /// `issuer`, a `key-set-trust`, or a `public-key` in place of the key set. It may be repeated.
+    #[arg(long, env = "ZONEDB_JWT_PROVIDER", value_name = "TABLE", value_parser = providers::settings)]
+    jwt_provider: Vec<providers::Settings>,
     /// One more connection of an identity closes its oldest. A guest has at most 4.
     #[arg(long, env = "ZONEDB_CONNECTIONS_EACH", default_value_t = 32, value_name = "COUNT")]
     connections_each: usize,
@@ -120,7 +128,8 @@ impl Args {
 
     /// A JWT secret alone is no provider, since operators and a game's own services use one beside guests.
     fn takes_guests(&self, keys: &Keys) -> bool {
-        let has_provider = self.jwt_key_set.is_some()
+        let has_provider = !self.jwt_key_set.is_empty()
+            || !self.jwt_provider.is_empty()
             || !keys.jwt_public_keys.is_empty()
             || !self.jwt_audience.is_empty()
             || !self.jwt_issuer.is_empty();
@@ -263,12 +272,8 @@ impl Shared {
 
     /// Who a JWT names, when it may be used, and which key has verified it.
     fn identify(&self, jwt: &str) -> Result<(Admitted, Validity, KeyId), Error> {
-        let Verified { claims, key, account } = self.verifier.verify(jwt, &self.keys())?;
-        Ok((
-            Admitted { account, ..named_by(&claims, self.args.jwt_roles_claim.as_deref())? },
-            claims.validity(),
-            key,
-        ))
+        let Verified { claims, key, roles, account } = self.verifier.verify(jwt, &self.keys())?;
+        Ok((Admitted { account, ..named_by(&claims, roles)? }, claims.validity(), key))
     }
 
     fn recorded(&self) -> MutexGuard<'_, Option<u32>> {
@@ -328,10 +333,9 @@ impl SignIn {
         Authenticator(self.shared.clone())
     }
 
-    /// Whether it takes no guests, and has never fetched its provider's keys.
+    /// Whether it takes no guests, and has never fetched any provider's keys.
     pub fn awaits_provider(&self) -> bool {
-        let Shared { args, takes_guests, verifier, .. } = &*self.shared;
-        !takes_guests && args.jwt_key_set.is_some() && verifier.provided_keys().0 == 0
+        !self.shared.takes_guests && self.shared.verifier.awaits_providers()
     }
 
     /// Makes the first worker's.
@@ -540,11 +544,11 @@ pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) ->
     claims.entry("exp").or_insert(u32::MAX.into());
     let claims: jwt::Claims = serde_json::from_value(claims.into())
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
-    named_by(&claims, None)
+    named_by(&claims, roles::read(&claims.others, None).map_err(unauthorized)?)
 }
 
-fn named_by(claims: &jwt::Claims, roles_claim: Option<&str>) -> Result<Admitted, Error> {
-    let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game(roles_claim)?.into());
+fn named_by(claims: &jwt::Claims, roles: Vec<String>) -> Result<Admitted, Error> {
+    let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game(roles)?.into());
     Ok(Admitted {
         caller,
         claimant,

@@ -24,7 +24,7 @@ fn key_set(key: &KeyPair, spell: impl Fn(&[u8]) -> String) -> Value {
     json!({ "keys": [others, { "kty": "EC", "crv": "P-256", "kid": "k", "x": x, "y": y }] })
 }
 
-fn plainly(key: &KeyPair) -> Value {
+pub fn plainly(key: &KeyPair) -> Value {
     key_set(key, |bytes| BASE64_URL_SAFE_NO_PAD.encode(bytes))
 }
 
