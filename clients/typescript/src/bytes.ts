@@ -1,5 +1,7 @@
 // The primitives of the binary protocol, which are postcard's. Integers are exact up to 2^53.
 
+import { decodeText, encodeText } from "./platform.js";
+
 export class Malformed extends Error {
   constructor() {
     super("a message is malformed");
@@ -8,9 +10,6 @@ export class Malformed extends Error {
 
 /** How deep a type, a scope or an operand may contain itself. The servers have the same limit. */
 const NESTING_LIMIT = 512;
-
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-const encoder = new TextEncoder();
 
 export class Reader {
   private at = 0;
@@ -50,7 +49,7 @@ export class Reader {
   bool = (): boolean => this.byte() !== 0;
   i32 = (): number => this.view.getInt32(this.skip(4), true);
   f64 = (): number => this.view.getFloat64(this.skip(8), true);
-  text = (): string => decoder.decode(this.bytes());
+  text = (): string => decodeText(this.bytes());
 
   varint = (): number => {
     for (let value = 0, scale = 1; scale < 2 ** 70; scale *= 128) {
@@ -151,7 +150,7 @@ export class Writer {
   }
 
   text(text: string): this {
-    return this.bytes(encoder.encode(text));
+    return this.bytes(encodeText(text));
   }
 
   list<T>(items: readonly T[], write: (item: T) => unknown): this {

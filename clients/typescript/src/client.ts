@@ -5,7 +5,9 @@ import { Driver, type WebSocketClass } from "./driver.js";
 import { Emitter } from "./emitter.js";
 import { type Change, type Config, DEFAULTS, type Event } from "./events.js";
 import { type Answer, type Frontier, type Grid, Refusal, type Reset } from "./messages.js";
+import { newSession } from "./platform.js";
 import type { Schema, Signature } from "./schema.js";
+import type { GuestStorage } from "./storage.js";
 import type { Saved } from "./stream.js";
 import { Subscription } from "./subscription.js";
 import { type Key, packArguments } from "./values.js";
@@ -19,8 +21,8 @@ export interface Game {
 export interface Options extends Partial<Omit<Config, "credential" | "session" | "random">> {
   /** A JWT, or a function that gives a fresh one for each connection. Without it the player is a guest. */
   token?: string | (() => string | Promise<string>);
-  /** Where a guest's identity is kept. By default `localStorage`, so all tabs are one player. `sessionStorage` makes each a player. */
-  storage?: Pick<Storage, "getItem" | "setItem"> | null;
+  /** Where a guest's identity is kept. By default `localStorage`, so all tabs are one player. `sessionStorage` makes each a player. It may give promises. */
+  storage?: GuestStorage | null;
   /** Listens to `"queued"` from the start, since `connect` resolves only once the client has been let in. */
   onQueued?: (place: number) => void;
   /** Needed before Node 22, which has none of its own. */
@@ -93,12 +95,10 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     if (!config.gateways.length) throw new TypeError("a client needs the address of a gateway");
     if (onQueued) this.on("queued", onQueued);
     const given = Object.entries(config).filter(([, value]) => value !== undefined);
-    const [high, low] = crypto.getRandomValues(new Uint32Array(2));
-    const session = (high >>> 11) * 2 ** 32 + low || 1;
     this.core = new Core({
       ...DEFAULTS,
       ...(Object.fromEntries(given) as typeof config),
-      session,
+      session: newSession(),
       credential: typeof token === "string" ? token : "",
     });
     this.driver = new Driver(this.core, WebSocket, typeof token === "function" ? token : undefined, (event) =>

@@ -9,6 +9,7 @@ import {
   type Section,
   type ServerMessage,
 } from "./messages.js";
+import { encodeText } from "./platform.js";
 
 const NEXT_CALL = 5;
 const [NEXT_FRAME, SEALED, SECTIONS_MAX] = [0x20, 0x10, 0x0f];
@@ -27,8 +28,7 @@ export class Encoder {
     if (message.type !== "call") return encode(message);
     const [{ number, name, args, settledBelow, born }, last] = [message, this.last];
     this.last = { number, name, born };
-    if (name !== last?.name)
-      this.isNameShort = new TextEncoder().encode(name).length <= REPEATED_NAME_BYTES_MAX;
+    if (name !== last?.name) this.isNameShort = encodeText(name).length <= REPEATED_NAME_BYTES_MAX;
     if (!last || number !== last.number + 1 || born < last.born || !name) return encode(message);
     return new Writer()
       .varint(NEXT_CALL)

@@ -14,7 +14,7 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   const guests = new Guests(options.storage);
   const asGuest = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
   const asStoredGuest = async () => {
-    for (let credential; (credential = guests.next());) {
+    for (let credential; (credential = await guests.next());) {
       // A world is sent only a credential that it has proved to be its own. One that it refuses is another world's, and is kept.
       const client = await asGuest(credential).catch((error) => {
         if (error.code !== "unauthorized") throw error;
@@ -24,9 +24,10 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
     return undefined;
   };
 
-  const kept = (client: Client<G>) => {
+  const kept = async (client: Client<G>) => {
+    client.on("credential", (renewed) => guests.keep(renewed));
     try {
-      guests.keep(client.credential);
+      await guests.keep(client.credential);
     } catch (error) {
       client.close();
       throw error;
@@ -36,7 +37,7 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   const asNewGuest = async () => {
     const client = await asGuest();
     // Two tabs that open together both find no guest. The later one takes the other's, or it would displace that.
-    if (!guests.hasUntried()) return kept(client);
+    if (!(await guests.hasUntried())) return kept(client);
     const theirs = await asStoredGuest().catch((error) => {
       client.close();
       throw error;
@@ -46,14 +47,12 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   };
 
   const stored = await asStoredGuest();
-  const client = stored ? kept(stored) : await guests.inTurn(asNewGuest);
-  client.on("credential", (renewed) => guests.keep(renewed));
-  return client;
+  return stored ? kept(stored) : guests.inTurn(asNewGuest);
 }
 
 async function gatewaysOfThisPage(): Promise<string[]> {
   const ask = async (path: string) => {
-    const response = globalThis.window && (await fetch(path));
+    const response = globalThis.location && (await fetch(path));
     return response?.ok && (await response.json().catch(() => undefined));
   };
   // A proxy may serve the page under a prefix.

@@ -1,8 +1,8 @@
 // A guest's stored credentials, one for each world that was visited.
 
-import type { Options } from "./client.js";
+import { cannotKeep, defaultStorage, type GuestStorage, inTurn, type Soon, then } from "./storage.js";
 
-type Store = NonNullable<Options["storage"]>;
+type Store = GuestStorage | null | undefined;
 
 /** The key of the credentials, with spaces between them, in the order in which they are offered. */
 const GUESTS = "zonedb.guests";
@@ -11,33 +11,32 @@ const FIRST_GUEST = "zonedb.guest";
 
 /** Each method reads the storage afresh, because another tab may have added a guest. */
 export class Guests {
-  private readonly lasting: Store | null | undefined;
+  private readonly lasting: Store;
   /** Earlier clients kept a guest for each tab. Such a tab goes on as that guest, who is now kept for the browser too. */
-  private readonly ofTab: Store | undefined;
+  private readonly ofTab: Store;
   private readonly tried = new Set<string>();
   /** The credential that was offered last, unless none was left. */
   private offered: string | undefined;
   /** The credential that was kept last. */
   private kept: string | undefined;
 
-  constructor(storage: Options["storage"]) {
-    this.lasting = storage === undefined ? globalThis.window?.localStorage : storage;
+  constructor(storage: Store) {
+    this.lasting = storage === undefined ? defaultStorage() : storage;
     this.ofTab = storage === undefined ? globalThis.window?.sessionStorage : undefined;
   }
 
-  /** Runs `task` while no other tab that shares the storage runs its own. A page on plain HTTP has no locks. */
+  /** Runs `task` while no other tab that shares the storage runs its own. */
   inTurn<T>(task: () => Promise<T>): Promise<T> {
-    const locks = this.lasting && globalThis.window?.navigator.locks;
-    return locks ? (locks.request(GUESTS, task) as Promise<T>) : task();
+    return this.lasting ? inTurn(this.lasting, GUESTS, task) : task();
   }
 
-  hasUntried(): boolean {
-    return this.untried() !== undefined;
+  async hasUntried(): Promise<boolean> {
+    return (await this.untried()) !== undefined;
   }
 
   /** The next credential to offer. */
-  next(): string | undefined {
-    this.offered = this.untried();
+  async next(): Promise<string | undefined> {
+    this.offered = await this.untried();
     if (this.offered) this.tried.add(this.offered);
     return this.offered;
   }
@@ -46,32 +45,43 @@ export class Guests {
    * Keeps a credential that a world has accepted or issued. A renewed one goes before the one that it replaces. A new guest
    * goes last, because a refusal of an earlier one may pass. A tab's own guest does not displace the browser's.
    */
-  keep(credential: string): void {
-    const isOfTab = this.offered !== undefined && read(this.ofTab).includes(this.offered);
-    const home = isOfTab ? this.ofTab : this.lasting;
-    const stored = read(home);
+  async keep(credential: string): Promise<void> {
     const replaced = this.kept ?? this.offered;
-    stored.splice(replaced ? Math.max(0, stored.indexOf(replaced)) : stored.length, 0, credential);
-    write(home, stored);
     this.kept = credential;
-    if (isOfTab) write(this.lasting, [...read(this.lasting), ...read(this.ofTab)]);
+    const added = (stored: string[]) => {
+      stored.splice(replaced ? Math.max(0, stored.indexOf(replaced)) : stored.length, 0, credential);
+      return stored;
+    };
+    const store = (ofTab: string[], lasting: string[]) => {
+      if (this.offered === undefined || !ofTab.includes(this.offered))
+        return write(this.lasting, added(lasting));
+      write(this.ofTab, added(ofTab));
+      return write(this.lasting, [...lasting, ...ofTab]);
+    };
+    await this.withStored(store);
   }
 
-  private untried(): string | undefined {
-    return [...read(this.ofTab), ...read(this.lasting)].find((credential) => !this.tried.has(credential));
+  private untried(): Promise<string | undefined> {
+    return this.withStored((ofTab, lasting) => [...ofTab, ...lasting].find((it) => !this.tried.has(it)));
+  }
+
+  /** A storage that cannot be read is an error too, since a new guest would displace the one that it may hold. */
+  private async withStored<T>(act: (ofTab: string[], lasting: string[]) => Soon<T>): Promise<T> {
+    try {
+      return await then(read(this.ofTab), (ofTab) =>
+        then(read(this.lasting), (lasting) => act(ofTab, lasting)),
+      );
+    } catch (cause) {
+      throw cannotKeep(cause);
+    }
   }
 }
 
-function read(store: Store | null | undefined): string[] {
-  return [GUESTS, FIRST_GUEST].flatMap((key) => store?.getItem(key)?.split(" ") ?? []).filter(Boolean);
+function read(store: Store): Soon<string[]> {
+  const item = (key: string) => then(store?.getItem(key), (text) => text?.split(" ").filter(Boolean) ?? []);
+  return then(item(GUESTS), (guests) => then(item(FIRST_GUEST), (first) => [...guests, ...first]));
 }
 
-function write(store: Store | null | undefined, credentials: string[]): void {
-  try {
-    store?.setItem(GUESTS, [...new Set(credentials)].join(" "));
-  } catch (cause) {
-    throw new Error(`cannot keep this guest: ${cause} (pass \`storage: null\` to play without keeping it)`, {
-      cause,
-    });
-  }
+function write(store: Store, credentials: string[]): unknown {
+  return store?.setItem(GUESTS, [...new Set(credentials)].join(" "));
 }

@@ -1,6 +1,7 @@
 // Sorts rows as a gateway does for a query's `.orderBy()`.
 
 import type { Row } from "./events.js";
+import { encodeText } from "./platform.js";
 import type { Table } from "./schema.js";
 
 /** A string is ordered by this many bytes of its UTF-8. */
@@ -20,7 +21,7 @@ export function sortRows(rows: Iterable<Row>, { keyName, order }: Sorting): Row[
 }
 
 function sortValue(value: unknown): SortValue {
-  if (typeof value === "string") return new TextEncoder().encode(value).subarray(0, ORDERED_TEXT_BYTES);
+  if (typeof value === "string") return encodeText(value).subarray(0, ORDERED_TEXT_BYTES);
   return typeof value === "number" ? value : null;
 }
 

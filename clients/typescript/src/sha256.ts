@@ -1,5 +1,7 @@
 // SHA-256, by FIPS 180-4. A browser's own is asynchronous, and pages on plain HTTP lack it.
 
+import { encodeText } from "./platform.js";
+
 const PRIMES: number[] = [];
 for (let n = 2; PRIMES.length < 64; n++) if (PRIMES.every((prime) => n % prime)) PRIMES.push(n);
 
@@ -12,7 +14,7 @@ const rotate = (word: number, bits: number) => (word >>> bits) | (word << (32 - 
 
 /** The hash of a text's UTF-8, in hexadecimal. */
 export function sha256(text: string): string {
-  const bytes = new TextEncoder().encode(text);
+  const bytes = encodeText(text);
   const padded = new Uint8Array(Math.ceil((bytes.length + 9) / 64) * 64);
   const view = new DataView(padded.buffer);
   padded.set(bytes);

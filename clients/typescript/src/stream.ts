@@ -12,6 +12,7 @@ import {
   type Request,
   type Token,
 } from "./messages.js";
+import { clone } from "./platform.js";
 import type { Renumber } from "./renumber.js";
 import { applySection, Names, shownBy, tableIn, Violation } from "./rows.js";
 import type { Sorting } from "./order.js";
@@ -157,7 +158,7 @@ export class Stream {
   save(): Saved {
     const held = this.entries.filter((entry) => entry.result && !this.isOutdated);
     return {
-      entries: structuredClone(held.map(({ request, result, sortings }) => ({ request, result, sortings }))),
+      entries: clone(held.map(({ request, result, sortings }) => ({ request, result, sortings }))),
       history: this.history,
       caller: this.caller,
       frontier: this.frontier,
@@ -177,7 +178,7 @@ export class Stream {
     }
     [this.frontier, this.floors, this.seal] = [saved.frontier, new Map(saved.floors), saved.seal];
     this.caller ??= saved.caller;
-    for (const { request, result, sortings } of structuredClone(saved.entries)) {
+    for (const { request, result, sortings } of clone(saved.entries)) {
       if (!this.entry(request.id)) this.entries.push({ request, intent: "unwanted" });
       const entry = this.entry(request.id)!;
       [entry.result, entry.sortings] = [result, sortings];

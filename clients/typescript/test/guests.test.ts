@@ -1,6 +1,8 @@
 // Which guest a tab of real Chromium is, when the page gives `connect` no options.
 
 import assert from "node:assert/strict";
+import { readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { Dev, until } from "./dev.js";
@@ -103,6 +105,31 @@ test("in a browser", async (t) => {
     });
     await assert.rejects(play(tab), /cannot keep this guest: QuotaExceededError/);
     assert.equal(await tab.evaluate(async () => (await connect({ storage: null })).state), "live");
+  });
+
+  await inNewBrowser("a worker keeps its guest, and finds its gateways", async (tab) => {
+    const source = `import { connect } from "/zonedb/index.js";
+      Promise.all([connect(), connect()]).then((all) => postMessage(all.map((db) => db.me)), (error) => postMessage(String(error)));`;
+    const index = readdirSync(dev.folder, { recursive: true, encoding: "utf8" }).find((it) =>
+      it.endsWith("index.html"),
+    );
+    writeFileSync(join(dev.folder, index!, "../worker.js"), source);
+    const inWorker = () =>
+      tab.evaluate(() => {
+        const worker = new Worker("/worker.js", { type: "module" });
+        return new Promise(
+          (resolve) => (worker.onmessage = ({ data }) => (worker.terminate(), resolve(data))),
+        );
+      });
+    const [me, other] = (await inWorker()) as number[];
+    assert.deepEqual([typeof me, other, await inWorker()], ["number", me, [me, me]]);
+  });
+
+  await inNewBrowser("a blocked storage is an error that says what to do", async (tab) => {
+    await tab.evaluate(
+      `void Object.defineProperty(window, "localStorage", { get() { throw new DOMException("denied", "SecurityError") } })`,
+    );
+    await assert.rejects(play(tab), /cannot keep this guest: SecurityError.*storage: null/);
   });
   assert.deepEqual(dev.pageErrors, []);
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, lstatSync, mkdirSync, readdirSync, rmSync } from "node:fs";
+import { cpSync, lstatSync, mkdirSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
@@ -13,6 +13,28 @@ import { Dev, screenshot, until } from "./dev.js";
 function npm(dev: Dev, ...args: string[]): void {
   const quietly = ["--no-audit", "--no-fund", "--prefer-offline", "--loglevel=error"];
   execFileSync("npm", [...args, ...quietly], { cwd: dev.folder, stdio: "inherit" });
+}
+
+/** Both packages load from CommonJS without Node's help with ES modules, as in Jest, and have types under each resolution. */
+function loadsEverywhere(dev: Dev): void {
+  const run = (program: string, ...args: string[]) =>
+    execFileSync(program, args, { cwd: dev.folder, stdio: "inherit" });
+  const plainly = process.features.require_module ? ["--no-experimental-require-module"] : [];
+  run(process.execPath, ...plainly, "-e", `require("zonedb-client").connect.name; require("zonedb-react")`);
+  const source = `import { connect } from "zonedb-client"; import * as hooks from "zonedb-react";
+    // @ts-expect-error
+    connect({ gateways: 7 }), hooks;`;
+  for (const [file, module, resolution] of [
+    ["use.ts", "commonjs", "node10"],
+    ["use.cts", "node16", "node16"],
+    ["use.mts", "node16", "node16"],
+    ["use.ts", "esnext", "bundler"],
+  ]) {
+    writeFileSync(join(dev.folder, file), source);
+    const flags = `--noEmit --strict --target es2022 --types react --module ${module} --moduleResolution ${resolution}`;
+    run(resolve("node_modules/.bin/tsc"), ...flags.split(" "), file);
+    rmSync(join(dev.folder, file));
+  }
 }
 
 /** Moves the pointer in one tab, and waits until the other draws a firefly there. */
@@ -44,6 +66,7 @@ test("the template, built from the packed packages, shows one tab's move in anot
     rmSync(join(dev.folder, ".zonedb", name), { recursive: true });
   }
   npm(dev, "run", "build");
+  loadsEverywhere(dev);
 
   await dev.start();
   const tabs = [await dev.tab(dev.links.open), await dev.tab(dev.links.open)];
