@@ -3,6 +3,7 @@
 mod backup;
 pub mod config;
 mod dev;
+mod environment;
 pub mod operate;
 mod play;
 mod project;
@@ -150,6 +151,11 @@ fn take_rehearsed_role() {
 fn run() -> anyhow::Result<()> {
     #[cfg(debug_assertions)]
     take_rehearsed_role();
+    // A misspelt variable may be why the flags are refused, so this comes first.
+    let names = std::env::vars_os().map(|(name, _)| name.to_string_lossy().into_owned());
+    for warning in environment::warnings(&<Cli as clap::CommandFactory>::command(), names) {
+        eprintln!("warning: {warning}");
+    }
     let cli: Cli = config::parse(std::env::args_os().collect())?;
     // A game's tests must repeat from run to run, and no player reaches them.
     if !matches!(cli.verb, Verb::Test(_)) {

@@ -128,7 +128,7 @@ impl Dialect {
         })?;
         let mut sheet = Sheet {
             records: Records::new(Box::new(Cursor::new(start.clone()).chain(input)), delimiter),
-            numbers: Numbers::new(self.decimal, self.exact_digits),
+            numbers: Numbers::new(self.decimal, self.exact_digits, delimiter),
             headings: Vec::new(),
             is_spaced: false,
             first_row: None,
@@ -166,7 +166,7 @@ impl Dialect {
                 "it reads as UTF-8 too, with other letters: leave out --encoding, or save it with a byte-order mark"
             );
         }
-        let mut numbers = Numbers::new(self.decimal, self.exact_digits);
+        let mut numbers = Numbers::new(self.decimal, self.exact_digits, delimiter);
         for record in records::lenient(&start[..], delimiter).into_byte_records().skip(index + 1) {
             // A fault is reported when its row is read.
             sheet.number_cells(&record?).for_each(|(column, text)| _ = numbers.read_integer(text, column));
@@ -396,6 +396,9 @@ fn read_cell(
         _ if text.starts_with(['[', '{']) => {
             let invalid = |why| format!("`{}` is not valid: {why} in {text:.80}", target.path.join("."));
             Some(json::read_unambiguous(text).map_err(invalid)?)
+        }
+        Type::Enum(choices) => {
+            header::named(&choices.variants, text, |it| &it.name).map(|it| it.name.as_str().into())
         }
         _ => None,
     };

@@ -19,6 +19,8 @@ pub struct Numbers {
     given: Option<Mark>,
     /// The mark of the first number that can be read in only one way.
     seen: Option<Mark>,
+    /// Commas separate the file's cells, which a locale with a decimal comma avoids.
+    has_commas: bool,
     /// The user has said that no integer has been rounded.
     is_exact: bool,
     /// The columns in which an integer has more digits than a spreadsheet would have kept.
@@ -26,8 +28,8 @@ pub struct Numbers {
 }
 
 impl Numbers {
-    pub fn new(given: Option<Mark>, is_exact: bool) -> Self {
-        Self { given, seen: None, is_exact, exact_columns: BTreeSet::new() }
+    pub fn new(given: Option<Mark>, is_exact: bool, delimiter: u8) -> Self {
+        Self { given, seen: None, has_commas: delimiter == b',', is_exact, exact_columns: BTreeSet::new() }
     }
 
     /// Returns `None` if the text is no number.
@@ -52,7 +54,7 @@ impl Numbers {
 
     /// The same for a cell in a column of integers or keys, which has this index.
     pub fn read_integer(&mut self, text: &str, column: usize) -> Result<Option<Number>, &'static str> {
-        let number = self.read(text)?;
+        let number = self.thousands(text).map_or_else(|| self.read(text), |number| Ok(Some(number)))?;
         if number.is_some() && text.contains(['e', 'E']) {
             return Err("may have been rounded by the spreadsheet: format the column as text");
         }
@@ -70,6 +72,18 @@ impl Numbers {
             );
         }
         Ok(number)
+    }
+
+    /// An integer such as `2,500`, if the file shows that its mark is not the decimal one.
+    fn thousands(&self, text: &str) -> Option<Number> {
+        let (point, comma) = (parse(text, Mark::Point)?, parse(text, Mark::Comma)?);
+        let is_whole = |number: &Number| number.as_f64().is_some_and(|it| it.fract() == 0.0);
+        match (self.given, self.seen) {
+            (None, Some(Mark::Point)) if text.contains(',') => Some(point),
+            (None, Some(Mark::Comma)) if text.contains('.') => Some(comma),
+            (None, None) if self.has_commas && text.contains(',') && !is_whole(&comma) => Some(point),
+            _ => None,
+        }
     }
 }
 

@@ -48,14 +48,14 @@ fn a_sheet_gives_the_rows_of_its_json_however_it_was_saved() {
 
 #[test]
 fn each_fault_has_its_line_its_column_and_its_value() {
-    let file = b"Mobs\r\n\r\nid;at.x;at.y;name;hitPoints;boss\r\n1;1;1;\"a\r\nb\";-1;maybe;\r\n\r\n2;1;1;c;1.000;;\r\n\
+    let file = b"Mobs\r\n\r\nid;at.x;at.y;name;hitPoints;boss\r\n1;1;1;\"a\r\nb\";-1;maybe;\r\n\r\n2;1;1.000;c;;;\r\n\
         1,23457E+14;1;1;d;;;\r\n4;1.5;1;e;;;\r\n5;1;1;Zo\xeb;;;\r\n6;1;1;f;1;no;7\r\n7;1;1;g;2,5;;\r\n8;1;1;\"h\r\n9;1;1;i";
     let faults = [
         (
             4,
             "`hitPoints` is not valid: -1 is not an integer from 0 to 4294967295; `boss` is not valid: \"maybe\"",
         ),
-        (7, "`hitPoints` is not valid: 1.000 may have a fraction or thousands"),
+        (7, "`at.y` is not valid: 1.000 may have a fraction or thousands"),
         (8, "`id` is not valid: 1,23457E+14 may have been rounded"),
         (9, "`at.x` is not valid: 1.5 has another decimal mark"),
         (10, "it is not UTF-8"),
@@ -234,4 +234,39 @@ fn no_file_with_one_slip_is_read_as_fewer_rows() {
     check(&shared, &file);
     assert_eq!(shared(&file.replacen("},{", ",", 1)), None);
     assert_eq!(lines(r#"{"table":"ware","row":{"id":1,"name":"a","id":2}}"#), None);
+}
+
+#[test]
+fn thousands_in_an_integer_are_read_where_the_file_leaves_no_doubt() {
+    let row = |delimiter, x: &str, points: &str| {
+        let file = format!("at.x|at.y|name|hitPoints\n{x}|1|a|\"{points}\"").replace('|', delimiter);
+        read(&Dialect::default(), file).remove(0).1
+    };
+    for (delimiter, x, points, plain) in
+        [(",", "1", "2,500", "2500"), ("\t", "1.5", "2,000", "2000"), (";", "1,5", "2.500", "2500")]
+    {
+        assert_eq!(row(delimiter, x, points), row(delimiter, x, plain));
+    }
+    for (delimiter, points) in [(",", "2,000"), (",", "2.500"), (";", "2,500"), (";", "2.500")] {
+        assert!(row(delimiter, "1", points).contains("may have a fraction or thousands"), "{points}");
+    }
+    assert!(row(";", "1,5", "2,500").contains("2.5 is not an integer"));
+}
+
+#[test]
+fn an_enums_name_may_have_another_letter_case_unless_two_would_fit() {
+    let game = r#"import { shared, t } from "zonedb";
+        export const ware = shared({ id: t.key(), rarity: t.enum("common", "veryRare", "ore", "Ore") });"#;
+    let schema = &zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
+    let row = |name: &str| {
+        let file = format!("id,rarity\n1,{name}");
+        let mut rows = Dialect::default().rows(file.as_bytes(), schema, &schema.tables[0]).unwrap();
+        rows.next().unwrap().1.map(|row| format!("{row:?}"))
+    };
+    assert_eq!(
+        [row("COMMON").unwrap(), row("Very rare").unwrap()],
+        [row("common").unwrap(), row("veryRare").unwrap()]
+    );
+    assert_ne!(row("Ore").unwrap(), row("ore").unwrap());
+    assert!(row("ORE").unwrap_err().contains("ORE"));
 }
