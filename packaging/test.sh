@@ -38,6 +38,12 @@ check_links "$work"/zonedb-*-linux
 readelf --sections "$work"/zonedb-*-linux/zonedb >"$work/sections"
 ! grep -q '\.symtab\|\.debug_info' "$work/sections" || fail "the binary is not stripped"
 
+echo "Checking the files for Kubernetes."
+"$here/../testing/lint/install"
+tools=$here/../testing/lint/.venv/bin
+"$tools/hadolint" "$work"/zonedb-*-linux/kubernetes/Containerfile
+"$tools/python" "$here/tests/pods.py" "$work"/zonedb-*-linux
+
 echo "Installing the Debian package."
 # The root has this machine's list of packages, so that dpkg checks the dependencies, and none of their files.
 mkdir -p "$root"/var/lib/dpkg/{info,updates} "$root/etc"

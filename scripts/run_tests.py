@@ -165,7 +165,7 @@ def test_everything() -> int:
     audit = start(Step("audit", ["testing/audit/run", "--short", DEBUG.parent], True, variables=audit_ports))
     start(Step("C#", ["clients/csharp/test.sh", DEBUG], True), tools["csharp"])
     # Both steps compile the TypeScript client, in the same folder.
-    start(Step("packaging", ["packaging/test.sh", DEBUG], True), tools["packaging"], typescript)
+    start(Step("packaging", ["packaging/test.sh", DEBUG], True), tools["packaging"], tools["lint"], typescript)
     start(Step("tests of the audit", ["testing/audit/.venv/bin/python", "-B", "testing/audit/tests.py"]), audit)
     start(Step("short audit", ["testing/audit/short", RELEASE], True, variables={"PROBE_PORT": SHORT_AUDIT_PORT}), release)
     known_bugs: list[str | Path] = ["testing/known-bugs/run", "--binary", RELEASE]
