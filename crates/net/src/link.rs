@@ -47,6 +47,8 @@ pub(crate) struct Link {
     pub dialled: Option<String>,
     /// Where the connection came from, if the other end made it.
     pub accepted: Option<SocketAddr>,
+    /// When its handshake ended.
+    pub opened: Option<Instant>,
     inbox: Inbox,
     round_trip: RoundTrip,
     waker: Waker,
@@ -75,6 +77,7 @@ impl Link {
             listed: false,
             dialled: None,
             accepted: None,
+            opened: None,
             inbox: Inbox::default(),
             round_trip: RoundTrip::default(),
             waker,

@@ -4,7 +4,8 @@
 //! and decoded straight from the buffer that was read. Only handshakes are tasks of their own.
 //!
 //! Bytes that a socket has taken are never sent again, which is why no message comes twice. The newest
-//! connection from a peer becomes the way to it, since the peer may have given up on any older one.
+//! connection from a peer becomes the way to it, since the peer may have given up on any older one. Two nodes that
+//! dial each other at once settle on one of their two connections.
 
 mod foreign;
 mod versions;
@@ -37,6 +38,8 @@ const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);
 /// More connections than this that have yet to prove themselves are closed at once.
 const STRANGERS_MAX: usize = 2048;
+/// Two connections that open within this time of each other were dialled at once.
+const CROSSED_WITHIN: Duration = Duration::from_secs(1);
 const SCRATCH_BYTES: usize = 256 << 10;
 
 #[derive(Debug, PartialEq)]
@@ -362,7 +365,7 @@ impl Net {
         // It may as well have been woken for having room to write.
         list(&mut self.to_write, id, link);
         let (peer, deaf) = (link.peer, self.faults.is_deaf_to(link.peer));
-        let mut announced = None;
+        let (mut announced, earlier_events) = (None, events.len());
         let deliver = |message| match message {
             Message::ClusterVersion(history, version) => announced = Some((history, version)),
             message => events.extend((!deaf).then(|| Event::Message(peer, message))),
@@ -374,7 +377,10 @@ impl Net {
                     self.receiving.insert(peer);
                 }
                 // Both ends may have dialled, and the other link have gone.
-                self.routes.entry(peer).or_insert(id);
+                let route = *self.routes.entry(peer).or_insert(id);
+                if route != id && events.len() > earlier_events && self.should_uncross(route, id) {
+                    self.routes.insert(peer, id);
+                }
                 more
             }
             Err(error) => {
@@ -386,6 +392,19 @@ impl Net {
             self.on_announcement(id, history, version);
         }
         has_more
+    }
+
+    /// Whether to leave `route` for `used`, on which the peer has just spoken. Two nodes that dial each other at once would each
+    /// send on the other's connection, where every packet needs a second one to acknowledge it. The lower id gives way.
+    fn should_uncross(&self, route: LinkId, used: LinkId) -> bool {
+        let (route, used) = (&self.links[&route], &self.links[&used]);
+        let is_lower =
+            matches!((self.identity.config.me, used.peer), (Peer::Node(me), Peer::Node(it)) if me < it);
+        let apart = route.opened.zip(used.opened).map(|(one, other)| one.max(other) - one.min(other));
+        is_lower
+            && route.accepted.is_some()
+            && used.dialled.is_some()
+            && apart.is_some_and(|it| it < CROSSED_WITHIN)
     }
 
     fn queue(&mut self, to: Peer, encode: impl FnOnce(&mut Vec<u8>)) {
@@ -556,6 +575,7 @@ impl Net {
         let link = self.links.get_mut(&id).expect("a link outlasts its handshake");
         (link.peer, link.history, link.stream) = (greeted.peer, greeted.history, Some(greeted.stream));
         (link.proved, link.versions) = (greeted.proved, Some(greeted.versions));
+        link.opened = Some(Instant::now().into_std());
         // The cluster's version may have risen since the handshake began.
         let queued = std::mem::take(&mut link.outbox);
         versions::announce(&self.identity, link);

@@ -150,6 +150,24 @@ async fn two_nodes_that_dial_each_other_at_once_lose_and_double_nothing() {
 }
 
 #[tokio::test]
+async fn two_nodes_that_dial_each_other_at_once_settle_on_one_connection() {
+    let ((mut one, address_of_one), (mut two, address_of_two)) =
+        (node(config(ONE)).await, node(config(TWO)).await);
+    let ((to_one, dialled_by_two), (to_two, dialled_by_one)) =
+        (eavesdrop(address_of_one).await, eavesdrop(address_of_two).await);
+    one.set_address(NodeId(2), &to_two);
+    two.set_address(NodeId(1), &to_one);
+    for message in std::iter::repeat_n(numbered(0), 20).chain([Message::Replication(vec![5; 9000].into())]) {
+        one.send(TWO, &message);
+        two.send(ONE, &message);
+        let (_, at_two) = hear(1, &mut one, &mut two).await;
+        hear(1 - at_two.len(), &mut two, &mut one).await;
+    }
+    let has_large = [dialled_by_one, dialled_by_two].map(|sent| sent.lock().unwrap().len() > 9000);
+    assert_eq!(has_large, [true, false]);
+}
+
+#[tokio::test]
 async fn a_new_message_brings_its_version_and_old_peers_are_shut_out_before_it_is_delivered() {
     play_in_thread(Some(NEXT));
     let (mut one, address) = node(config(ONE)).await;

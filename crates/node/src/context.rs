@@ -8,6 +8,7 @@ use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
 use crate::peers::Peers;
 use crate::quota_violations::QuotaViolations;
+use crate::rounds::Rounds;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
@@ -119,8 +120,9 @@ pub struct NodeContext {
     pub quota_violations: QuotaViolations,
     pub budgets: Budgets,
     pub backfills: Backfills,
-    /// Writers keep their batches open until then.
-    pub seal_at: Moment,
+    pub rounds: Rounds,
+    /// Writers keep their batches open until a poll in which this is set.
+    pub is_round_due: bool,
     /// The node says that it is busy until then.
     pub busy_until: Moment,
     /// The groups that have a checkpoint with the driver.
@@ -170,7 +172,8 @@ impl NodeContext {
             quota_violations: QuotaViolations::default(),
             budgets: Budgets::default(),
             backfills: Backfills::default(),
-            seal_at: now,
+            rounds: Rounds::default(),
+            is_round_due: false,
             busy_until: now,
             checkpointing: FastSet::default(),
             fetching: FastSet::default(),

@@ -30,6 +30,7 @@ mod quota_violations;
 mod replica;
 mod replicas;
 mod retention;
+mod rounds;
 pub mod salvage;
 mod scheduler;
 mod search;

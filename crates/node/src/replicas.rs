@@ -15,11 +15,25 @@ const BACKFILL_WAIT: Duration = Duration::from_millis(2);
 struct Hosted {
     replica: Replica,
     touched: bool,
+    /// It is in `awaiting_round`.
+    awaits_round: bool,
     /// Its entry in `alarms`.
     alarm: Option<Moment>,
 }
 
 impl Hosted {
+    fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) {
+        if !std::mem::replace(&mut self.touched, true) {
+            touched.push(group);
+        }
+    }
+
+    fn await_round(&mut self, group: GroupId, awaiting: &mut Vec<GroupId>) {
+        if !std::mem::replace(&mut self.awaits_round, true) {
+            awaiting.push(group);
+        }
+    }
+
     /// An alarm that is too early does no harm, and leaving it is cheaper than moving it.
     fn wake_by(&mut self, at: Moment, group: GroupId, alarms: &mut BTreeSet<(Moment, GroupId)>) {
         if self.alarm.is_none_or(|alarm| at < alarm) {
@@ -33,12 +47,14 @@ impl Hosted {
 pub struct Replicas {
     hosted: FastMap<GroupId, Box<Hosted>>,
     touched: Vec<GroupId>,
+    awaiting_round: Vec<GroupId>,
     alarms: BTreeSet<(Moment, GroupId)>,
 }
 
 impl Replicas {
     pub fn insert(&mut self, group: GroupId, replica: Replica) {
-        self.hosted.insert(group, Box::new(Hosted { replica, touched: true, alarm: None }));
+        self.hosted
+            .insert(group, Box::new(Hosted { replica, touched: true, awaits_round: false, alarm: None }));
         self.touched.push(group);
     }
 
@@ -60,28 +76,39 @@ impl Replicas {
     /// The replica will be advanced at the next poll.
     pub fn touch(&mut self, group: GroupId) -> Option<&mut Replica> {
         let hosted = self.hosted.get_mut(&group)?;
-        if !std::mem::replace(&mut hosted.touched, true) {
-            self.touched.push(group);
-        }
+        hosted.touch(group, &mut self.touched);
         Some(&mut hosted.replica)
     }
 
-    /// The replica will be advanced at `at`, or before.
-    pub fn touch_by(&mut self, group: GroupId, at: Moment, now: Moment) -> Option<&mut Replica> {
-        if at <= now {
-            return self.touch(group);
-        }
+    /// The replica will be advanced at the next round, or before.
+    pub fn touch_at_round(&mut self, group: GroupId) -> Option<&mut Replica> {
         let hosted = self.hosted.get_mut(&group)?;
-        hosted.wake_by(at, group, &mut self.alarms);
+        hosted.await_round(group, &mut self.awaiting_round);
         Some(&mut hosted.replica)
+    }
+
+    pub fn awaits_round(&self) -> bool {
+        !self.awaiting_round.is_empty()
+    }
+
+    /// Those that wait for a round will be advanced at this poll.
+    pub fn begin_round(&mut self) {
+        for group in self.awaiting_round.drain(..) {
+            if let Some(hosted) = self.hosted.get_mut(&group) {
+                hosted.awaits_round = false;
+                hosted.touch(group, &mut self.touched);
+            }
+        }
     }
 
     /// Gives a replica an input. Most are steps on the way to a commit, after which advancing would find nothing.
     pub fn give(&mut self, group: GroupId, now: Moment, input: impl FnOnce(&mut Replica)) {
         if let Some(hosted) = self.hosted.get_mut(&group) {
             input(&mut hosted.replica);
-            let at = hosted.replica.advance_by(now);
-            self.touch_by(group, at, now);
+            match hosted.replica.advance_by(now) {
+                at if at <= now => hosted.touch(group, &mut self.touched),
+                at => hosted.wake_by(at, group, &mut self.alarms),
+            }
         }
     }
 
@@ -202,6 +229,9 @@ impl Replicas {
             let Some(hosted) = self.hosted.get_mut(&group) else { continue };
             hosted.touched = false;
             let at = hosted.replica.advance(node);
+            if hosted.replica.has_open_batch() {
+                hosted.await_round(group, &mut self.awaiting_round);
+            }
             hosted.wake_by(at, group, &mut self.alarms);
         }
     }

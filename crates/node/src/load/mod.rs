@@ -189,6 +189,7 @@ fn measure_pace(driver: &mut impl Driver, now: Moment) {
     if driver.parts().1.meter.is_due(now) {
         let processor = driver.processor_time().unwrap_or_default();
         let (node, load) = driver.parts();
+        load.pace.note_commits(node.commit_times());
         node.set_pace(load.meter.read(now, processor, &load.backlog_timer.waits));
     }
 }

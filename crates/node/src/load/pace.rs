@@ -6,14 +6,16 @@
 
 use std::ops::Range;
 use std::time::Duration;
-use zonedb_model::Moment;
+use zonedb_model::{Moment, Spans};
 
 /// A round is this long on a full core.
 const ROUND_MAX: Duration = Duration::from_millis(12);
-/// A node is idle for this long in a round, unless it has few peers and time to spare. See journal/quiet-worlds.md.
+/// A node is idle for at least this long in a round, unless it has time to spare. See journal/quiet-worlds.md.
 const USUAL_IDLE: Duration = Duration::from_micros(1500);
 /// A round costs a write to each peer, and machines run out of packets before their cores are full.
-const IDLE_A_PEER: Duration = Duration::from_micros(125);
+const IDLE_A_PEER: Duration = Duration::from_micros(250);
+/// A node's partners and the jurors that it asks are no more than this, however large the cluster.
+const PEERS_A_ROUND_MAX: usize = 12;
 /// Between these values of busyness, the time to spare comes to an end.
 const CROWDED: Range<f32> = 0.5..0.75;
 /// Busyness is an average over about this long.
@@ -31,6 +33,9 @@ pub struct Pace {
     pub peers: usize,
     /// The share of the time that the loop has lately spent in turns.
     busyness: f32,
+    /// The mean time of the latest commits, and the count and sum of all.
+    commit_time: Duration,
+    commits: (u64, Duration),
     last_turn_ended: Moment,
     /// When the turns so far would have ended, had they been evenly spaced.
     earned_at: Moment,
@@ -38,15 +43,25 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(shortest_round: Duration) -> Self {
-        Self { shortest_round, peers: 0, busyness: 0.0, last_turn_ended: Moment(0), earned_at: Moment(0) }
+        let (peers, busyness, commit_time, commits, last_turn_ended, earned_at) = Default::default();
+        Self { shortest_round, peers, busyness, commit_time, commits, last_turn_ended, earned_at }
+    }
+
+    /// Takes the times of all the node's commits so far.
+    pub fn note_commits(&mut self, all: &Spans) {
+        let (count, sum) = std::mem::replace(&mut self.commits, (all.count(), all.sum()));
+        self.commit_time =
+            all.sum().saturating_sub(sum).div_f64(all.count().saturating_sub(count).max(1) as f64);
     }
 
     /// As long as it takes the node to have been idle for a while. Longer rounds make a call cheaper, so this
     /// settles where the node has time to spare, if there is such a place.
     pub fn round(&self) -> Duration {
         let crowding = (self.busyness - CROWDED.start) / (CROWDED.end - CROWDED.start);
-        let idle = USUAL_IDLE.mul_f32(crowding.max(0.0)).max(IDLE_A_PEER * self.peers as u32);
-        let round = idle.min(USUAL_IDLE).max(self.shortest_round).div_f32((1.0 - self.busyness).max(0.01));
+        let for_peers = IDLE_A_PEER * self.peers.min(PEERS_A_ROUND_MAX) as u32;
+        let idle = USUAL_IDLE.mul_f32(crowding.clamp(0.0, 1.0)).max(for_peers).max(self.shortest_round);
+        // A call waits for half a round and for about two commits, so a shorter round than a commit would save it little.
+        let round = idle.div_f32((1.0 - self.busyness).max(0.01)).max(self.commit_time);
         round.min(ROUND_MAX.max(self.shortest_round * 2))
     }
 
@@ -96,7 +111,17 @@ mod tests {
     #[test]
     fn a_round_is_the_shortest_only_among_few_peers() {
         let round = |peers| Pace { peers, ..Pace::new(SHORTEST / 2) }.round().as_micros();
-        assert_eq!([2, 8, 12, 100].map(round), [500, 1000, 1500, 1500]);
+        assert_eq!([2, 8, 12, 100].map(round), [500, 2000, 3000, 3000]);
+    }
+
+    #[test]
+    fn a_round_is_no_shorter_than_the_latest_commits() {
+        let (mut pace, mut commits) = (Pace::new(SHORTEST), Spans::default());
+        for (commit_ms, count, round_ms) in [(7, 50, 7), (3, 5, 3), (900, 1, 12), (0, 0, 1)] {
+            commits.record(Duration::from_millis(commit_ms), count);
+            pace.note_commits(&commits);
+            assert_eq!(pace.round().as_secs_f64().mul_add(1e3, 0.5) as u64, round_ms);
+        }
     }
 
     #[test]

@@ -38,7 +38,7 @@ use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::logic::LoadLogic;
 use zonedb_model::usage::Cost;
 use zonedb_model::{
-    FastMap, FastSet, GatewayId, Moment, Position, ShardId, Timestamp, codec, prefetch, rare,
+    FastMap, FastSet, GatewayId, Moment, Position, ShardId, Spans, Timestamp, codec, prefetch, rare,
 };
 use zonedb_shard::Rows;
 
@@ -81,7 +81,6 @@ pub struct Node {
     audience: FastMap<GatewayId, Moment>,
     /// The ends of connections that other nodes have relayed.
     closings: Undated<Presence>,
-    round: Duration,
     /// Whether it has no time for more players. Gateways are told, and keep newcomers waiting if most nodes say so.
     pub(crate) is_full: bool,
     last_poll: Moment,
@@ -120,7 +119,6 @@ impl Node {
             slowness: grey::Slowness::default(),
             audience: FastMap::default(),
             closings: Undated::default(),
-            round: Duration::from_millis(1),
             is_full: false,
             last_poll: now,
             last_tick: now,
@@ -181,6 +179,11 @@ impl Node {
         }
     }
 
+    /// How long its entries have taken to commit.
+    pub(crate) fn commit_times(&self) -> &Spans {
+        &self.context.metrics.commit_time
+    }
+
     pub(crate) fn time(&mut self) -> &mut Time {
         &mut self.context.time
     }
@@ -204,9 +207,9 @@ impl Node {
         self.decline(from, request, Decline::Overloaded);
     }
 
-    /// A node proposes for all its writers together, and no more often than this. So a lone call is proposed at once.
+    /// A node proposes for all its writers together, about once in this time at most. So a lone call is proposed at once.
     pub fn set_round(&mut self, round: Duration) {
-        self.round = round;
+        self.context.rounds.set_length(round);
         self.context.time.set_round(round);
     }
 
@@ -360,6 +363,13 @@ impl Node {
         self.take_closings();
 
         let entries = self.context.metrics.entries;
+        if self.context.time.take_round_echo() {
+            self.context.rounds.on_echoed();
+        }
+        self.context.is_round_due = now >= self.context.rounds.due_at(&self.context.time);
+        if self.context.is_round_due {
+            self.replicas.begin_round();
+        }
         self.route_loopback();
         self.replicas.advance(&mut self.context);
         // A commit in one shard may have posted envelopes to another on this node.
@@ -369,13 +379,15 @@ impl Node {
         let extract_at = self.replicas.follow_shared_tables(&mut self.context);
         self.replicas.advance(&mut self.context);
         if self.context.metrics.entries > entries {
-            self.context.seal_at = now + self.round;
+            self.context.rounds.on_proposed(now);
         }
 
         self.context.game.iter_mut().for_each(|game| game.scheduler.end_poll());
         self.flush();
         let ask_at = self.context.time.ask_at();
-        let alarms = [self.replicas.next_alarm(), backfill_at, extract_at, ask_at].into_iter().flatten();
+        let round_at = self.replicas.awaits_round().then(|| self.context.rounds.due_at(&self.context.time));
+        let alarms =
+            [self.replicas.next_alarm(), backfill_at, extract_at, ask_at, round_at].into_iter().flatten();
         let due = alarms.fold(self.tick_at.min(watch_at), Moment::min);
         if self.context.loopback.is_empty() && !self.needs_poll() { due.max(now) } else { now }
     }

@@ -111,7 +111,7 @@ impl Node {
         self.context.metrics.requests += 1;
         let in_time = self.context.check_arrival(request);
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
-        let taken = match self.replicas.touch_by(group, self.context.seal_at, self.context.now) {
+        let taken = match self.replicas.touch_at_round(group) {
             Some(replica) => in_time.and_then(|()| {
                 if let Ask::Close(_, stamp) = request.ask {
                     replica.feeds.hasten(from, stamp);

@@ -24,8 +24,10 @@ const LEADERLESS_MAX: Duration = Duration::from_millis(600);
 /// Transactions with nothing in them that the reader asked for go at these times, which are the same for all of a
 /// node's feeds, so that they share a packet.
 const NO_NEWS_EVERY: Duration = Duration::from_millis(50);
-/// No player waits for auditors and operators. Where a replica has several, they are sent batches only this often.
+/// No player waits for auditors and operators. They are sent batches only this often if a replica has several, or if the
+/// node's rounds are long, which shows that it has packets to save.
 const AUDITORS_EVERY: Duration = Duration::from_millis(100);
+const LONG_ROUND: Duration = Duration::from_millis(4);
 /// Each reader costs a socket write, so a replica that has many sends to them less often, and more at once.
 const UNPACED_FEEDS: usize = 16;
 const PAUSE_PER_FEED: Duration = Duration::from_micros(100);
@@ -151,9 +153,10 @@ impl Feeds {
         }
         let (feeds, effects) = (&mut self.open, node.effects.len());
         let (upto, mut digests) = (last_to_feed(log, applied), Digests::default());
-        let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
+        let holds_auditors =
+            node.rounds.length() >= LONG_ROUND || feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
         let pump = |feed: &mut Feed| {
-            let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
+            let held = if holds_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
             held.or_else(|| {
                 feed.send_batches(node, log, (upto, game_version), usize::MAX, &mut digests);
                 feed.due()

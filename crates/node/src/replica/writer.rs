@@ -137,15 +137,19 @@ impl Replica {
         }
     }
 
+    /// Whether it has run transactions that it has yet to propose.
+    pub fn has_open_batch(&self) -> bool {
+        self.writer
+            .as_ref()
+            .zip(self.shard())
+            .is_some_and(|(writer, shard)| shard.position() != writer.sealed)
+    }
+
     /// Runs what is due, and proposes what has been run. Returns when there is more to do.
     pub(super) fn write(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let sealed = self.writer.as_ref()?.sealed;
         let timers = self.writing()?.run_due(node);
-        if self.machine.shard().position() == sealed {
+        if !self.has_open_batch() || !node.is_round_due && !self.is_handing_over() {
             return timers;
-        }
-        if node.now < node.seal_at && !self.is_handing_over() {
-            return Some(timers.map_or(node.seal_at, |at| at.min(node.seal_at)));
         }
         while let Some(batch) = self.machine.shard().seal() {
             node.metrics.transactions += u64::from(batch.count);

@@ -214,26 +214,44 @@ impl Time {
 
     /// When [`Self::ask_for_echoes`] has something to do.
     pub fn ask_at(&self) -> Option<Moment> {
-        let ask_at = self.echoes.ask_at(self.wanted).map(|at| at.max(self.panel.paused_until()));
+        let ask_at = self.echoes.ask_at(self.wanted).filter(|_| self.panel.gathered > 0);
+        let ask_at = ask_at.map(|at| at.max(self.panel.paused_until()));
         ask_at.into_iter().chain(self.panel.late_at()).min()
     }
 
     /// Names the nodes to ask for an echo now, if a request has come since the last ask, or those who were asked are late.
     pub fn ask_for_echoes(&mut self, ask: impl FnMut(NodeId)) {
         let mut panel = std::mem::take(&mut self.panel);
-        if panel.review(self.now, |serial| self.is_echoed(serial), |serial| self.winners(serial)) {
+        let is_late = panel.review(self.now, |serial| self.is_echoed(serial), |serial| self.winners(serial));
+        self.panel = panel;
+        if is_late {
             self.want_echo();
         }
-        if panel.paused_until() <= self.now
-            && self.echoes.ask(self.now, self.wanted)
-            && !self.is_echoed(self.wanted)
-        {
-            match panel.ask(self.now, self.wanted) {
+        // Other packets may have brought the echo, and a world with one clock needs none.
+        if self.panel.gathered == 0 || self.is_echoed(self.wanted) {
+            self.panel.gathered = 0;
+            return;
+        }
+        if self.panel.paused_until() <= self.now && self.echoes.ask(self.now, self.wanted) {
+            self.panel.gathered = 0;
+            match self.panel.ask(self.now, self.wanted) {
                 Some(members) => members.iter().copied().for_each(ask),
                 None => self.witnesses().filter(|node| !self.echoes.is_silent(*node)).for_each(ask),
             }
         }
+    }
+
+    /// Whether requests wait for the echo of a round.
+    pub fn awaits_round_echo(&self) -> bool {
+        self.panel.awaits_round_echo()
+    }
+
+    /// Returns whether such an echo has come since this was last called.
+    pub fn take_round_echo(&mut self) -> bool {
+        let mut panel = std::mem::take(&mut self.panel);
+        let has_come = panel.take_round_echo(|serial| self.is_echoed(serial));
         self.panel = panel;
+        has_come
     }
 
     /// Says how long calls now gather before they are proposed.
@@ -414,6 +432,7 @@ impl Time {
     #[inline]
     fn want_echo(&mut self) -> Serial {
         self.wanted = self.echoes.next_serial(self.now);
+        self.panel.gathered += 1;
         self.wanted
     }
 

@@ -3,7 +3,7 @@
 //!
 //! A node with a large jury holds a *race* now and then, in which it asks all. The first quorum to answer is its *panel*,
 //! which alone is asked until the next race. A panel that answers late causes a race at once, and so loses its slow member.
-//! A node whose rounds are long asks less often, and adds *spares* from the other machines, so it waits for no straggler.
+//! A node asks once a round, unless many requests gather sooner. If its rounds are long it adds *spares* from the other machines, so it waits for no straggler.
 //! `journal/echoes-from-a-quorum.md` has the measurements.
 
 use super::echoes::Serial;
@@ -17,8 +17,8 @@ use zonedb_model::{Moment, NodeId, rare};
 const PAUSE_A_MEMBER: Duration = Duration::from_micros(250);
 /// A spare is asked only if the pause is this long for each node, so spares bring the asks to 2,000 a second at most.
 const PAUSE_WITH_SPARES: Duration = Duration::from_micros(500);
-/// Asking more often would only make calls wait for their round instead.
-const ASKS_A_ROUND: u32 = 2;
+/// So many requests for each node of the quorum are worth an ask within a round, since that costs little beside them.
+const REQUESTS_A_MEMBER: usize = 32;
 /// Serials count milliseconds. So asking this many nodes for each serial is within that rate, and takes no panel.
 const ALL_ASKED_MAX: usize = 4;
 /// A member that has become only a little slower than another node is replaced this soon.
@@ -35,6 +35,11 @@ pub struct Panel {
     quorum: usize,
     witnesses: usize,
     asked_at: Moment,
+    /// When it last asked for a round's echo, and the headers of all such asks that are unanswered.
+    round_began: Moment,
+    round_serials: VecDeque<Serial>,
+    /// The requests that have come since the last ask.
+    pub gathered: usize,
 }
 
 #[derive(Default)]
@@ -68,7 +73,25 @@ impl Panel {
 
     /// The earliest time for the next ask.
     pub fn paused_until(&self) -> Moment {
-        self.asked_at + self.pause()
+        let is_urgent =
+            matches!(self.state, State::Late) || self.gathered >= REQUESTS_A_MEMBER * self.quorum.max(1);
+        (self.asked_at + self.pause()).max(if is_urgent {
+            self.asked_at
+        } else {
+            self.round_began + self.round
+        })
+    }
+
+    /// Whether it has asked for a round's echo that has yet to come, or will ask for one.
+    pub fn awaits_round_echo(&self) -> bool {
+        self.gathered > 0 || !self.round_serials.is_empty()
+    }
+
+    /// Returns whether a round's echo has come since this was last called.
+    pub fn take_round_echo(&mut self, is_echoed: impl Fn(Serial) -> bool) -> bool {
+        let awaited = self.round_serials.len();
+        while self.round_serials.pop_front_if(|serial| is_echoed(*serial)).is_some() {}
+        self.round_serials.len() < awaited
     }
 
     fn pause(&self) -> Duration {
@@ -78,7 +101,7 @@ impl Panel {
             State::Racing { was_late: true, .. } => self.witnesses,
             _ => self.quorum,
         };
-        (PAUSE_A_MEMBER * asked as u32).max(self.round / ASKS_A_ROUND)
+        PAUSE_A_MEMBER * asked as u32
     }
 
     /// When the panel is late, unless it has answered by then.
@@ -118,12 +141,16 @@ impl Panel {
 
     /// Notes that the echo of this header is asked for now. Returns whom to ask, or `None` for the whole jury.
     pub fn ask(&mut self, now: Moment, serial: Serial) -> Option<&[NodeId]> {
+        if now >= self.round_began + self.round {
+            self.round_began = now;
+            self.round_serials.push_back(serial);
+        }
         if self.quorum == 0 {
             self.state = State::Vacant;
             return None;
         }
         self.asked_at = now;
-        let affordable = self.pause().div_duration_f32(PAUSE_WITH_SPARES) as usize;
+        let affordable = self.pause().max(self.round).div_duration_f32(PAUSE_WITH_SPARES) as usize;
         match self.state {
             State::Chosen { until, .. } if now < until => {}
             State::Racing { .. } => {}
@@ -132,8 +159,11 @@ impl Panel {
             }
         }
         let State::Chosen { members, patience, awaited, .. } = &mut self.state else { return None };
-        awaited.push_back((serial, now + *patience));
-        Some(&members[..affordable.max(self.quorum).min(members.len())])
+        let count = affordable.max(self.quorum).min(members.len());
+        // Spares cover for a member that has failed, and a race would seldom be quicker on a network that is only noisy.
+        let grace = if count > self.quorum { self.round } else { Duration::ZERO };
+        awaited.push_back((serial, now + *patience + grace));
+        Some(&members[..count])
     }
 }
 

@@ -821,6 +821,24 @@ fn time_to_run_call(rig: &mut Rig, host: usize) -> Option<Duration> {
     (rig.metrics(host).declined == before.declined).then_some(rig.now - start)
 }
 
+#[test]
+fn calls_gather_for_their_echo_and_are_then_proposed_without_a_second_wait() {
+    let (mut rig, writer) = queueing(Rig::new(Shape { columns: 1, ..Shape::default() }));
+    rig.hosts[writer].load = Some(LoadControl::new(ms(10)));
+    let before = rig.metrics(writer);
+    for _ in 0..1000 {
+        let request = call_of(rig.now.0, true_time(&rig));
+        rig.hosts[writer].inbox.push((GATEWAY, Message::Request(request)));
+        rig.run(ms(1));
+    }
+    let after = rig.metrics(writer);
+    let (entries, answers) = (after.entries - before.entries, after.answers - before.answers);
+    let to_commit = (after.commit_time.sum() - before.commit_time.sum()) / entries as u32;
+    let to_answer = (after.answer_time.sum() - before.answer_time.sum()) / answers as u32;
+    assert!(answers > 950 && entries <= 105, "{answers} answers in {entries} entries");
+    assert!(to_answer < to_commit + ms(2), "{to_answer:?} to an answer, and {to_commit:?} to a commit");
+}
+
 /// Bug leads-7. The gateway was paused too, so no ping tells of the pause.
 #[test]
 fn a_paused_machine_runs_no_call_that_reaches_it_as_it_wakes() {

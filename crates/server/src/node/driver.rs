@@ -182,7 +182,9 @@ impl Driver {
             }
             let now = self.clock.now();
             self.timings.turns += now - began;
-            if let Some(rest) = self.load.rest_after(began, now, next) {
+            // Reading the turn's input was work too.
+            let woke = Moment(began.0.saturating_sub(self.net.take_reading_time().as_micros() as u64));
+            if let Some(rest) = self.load.rest_after(woke, now, next) {
                 // Asleep in tokio, the thread would still be woken by every packet.
                 std::thread::sleep(rest);
             }

@@ -4,11 +4,12 @@
 //! off the watchdog too. [`zonedb_node::load::watchdog`] has the rule, which the simulator shares.
 
 use crate::clock::Clock;
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use zonedb_format::Message;
 use zonedb_model::Moment;
 use zonedb_net::{Event, Net};
@@ -19,7 +20,10 @@ use zonedb_storage::threads;
 const SLICE: Duration = Duration::from_micros(100);
 
 /// A node's links, shared between its loop and its watchdog. The watchdog ends when this is dropped.
-pub struct WatchedNet(Arc<Shared>);
+pub struct WatchedNet {
+    shared: Arc<Shared>,
+    reading_time: Cell<Duration>,
+}
 
 struct Shared {
     net: Mutex<Net>,
@@ -35,27 +39,38 @@ impl WatchedNet {
             Arc::new(Shared { net: net.into(), turn_began: clock.now().0.into(), heartbeats: 0.into() });
         let (weak, loop_time) = (Arc::downgrade(&shared), zonedb_script::clock_of_this_thread());
         std::thread::Builder::new().name("watchdog".into()).spawn(move || watch(&weak, clock, loop_time))?;
-        Ok(Self(shared))
+        Ok(Self { shared, reading_time: Cell::default() })
     }
 
     /// The watchdog can send nothing until the guard is dropped, so never hold it while the core works.
     pub fn lock(&self) -> MutexGuard<'_, Net> {
-        self.0.lock()
+        self.shared.lock()
     }
 
     /// Tells the watchdog that the loop is making progress.
     pub fn begin_turn(&self, now: Moment) {
-        self.0.turn_began.store(now.0, Ordering::Relaxed);
+        self.shared.turn_began.store(now.0, Ordering::Relaxed);
     }
 
     /// How many times the watchdog has sent heartbeats.
     pub fn heartbeats(&self) -> u64 {
-        self.0.heartbeats.load(Ordering::Relaxed)
+        self.shared.heartbeats.load(Ordering::Relaxed)
     }
 
     /// [`Net::receive`], without holding the lock while it waits. That method is cancel safe, so each poll may begin anew.
     pub async fn receive(&self, events: &mut Vec<Event>) {
-        poll_fn(|cx| pin!(self.lock().receive(events)).poll(cx)).await;
+        poll_fn(|cx| {
+            let began = Instant::now();
+            let polled = pin!(self.lock().receive(events)).poll(cx);
+            self.reading_time.set(self.reading_time.get() + began.elapsed());
+            polled
+        })
+        .await;
+    }
+
+    /// How long `receive` has worked since this was last called.
+    pub fn take_reading_time(&self) -> Duration {
+        self.reading_time.take()
     }
 }
 
