@@ -8,6 +8,7 @@
 //! This crate does no I/O, and knows nothing of Raft or of what a shard holds.
 
 mod capacity;
+mod change_log;
 mod curve;
 mod founding;
 mod news;

@@ -2,6 +2,7 @@
 //!
 //! One proposal is under way at a time, and each is planned on the map that it will follow.
 
+use crate::change_log::ChangeLog;
 use crate::news::{Health, News, SILENT_AFTER};
 use crate::orders::{self, Verdict};
 use crate::placement::Placer;
@@ -65,6 +66,7 @@ pub struct Planner {
     placer: Placer,
     surveyor: Surveyor,
     finalizing: Finalizing,
+    change_log: ChangeLog,
     orders: Vec<OpenOrder>,
     /// The version that was last proposed, and when to give up on it.
     proposed: (u64, Moment),
@@ -108,6 +110,7 @@ impl Planner {
             placer: Placer::default(),
             surveyor: Surveyor::default(),
             finalizing: Finalizing::default(),
+            change_log: ChangeLog::default(),
             orders: Vec::new(),
             proposed: (0, now),
             listing_version: 0,
@@ -238,6 +241,9 @@ impl Planner {
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
+            let weights =
+                map.nodes.keys().filter_map(|it| Some((*it, Weight::of_part(self.placer.weight(*it)?))));
+            self.change_log.note(self.surveyor.capacities(), weights);
         }
         // A second proposal of one version settles the first, even if it is empty: just one of them is applied.
         if !edits.is_empty() || self.has_unsettled_proposal(map) && !self.orders.is_empty() {

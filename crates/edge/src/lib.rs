@@ -29,7 +29,7 @@ mod waits;
 
 pub use connections::{ConnectionIndex, ConnectionTable};
 pub use dismissal::{Dismissal, Payer, Places};
-pub use edge::{Client, Config, Edge, Effect, Metrics};
+pub use edge::{Client, Config, Edge, Effect, Metrics, MoveReason};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, LEAST_CLIENTS, Limits};
 pub use link::Admission;

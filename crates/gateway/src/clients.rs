@@ -109,7 +109,7 @@ impl Clients {
     }
 
     /// It leaves the parked connections out of the cache.
-    fn read_each<T>(
+    pub fn read_each<T>(
         &self,
         of_parked: impl Fn(&Parked) -> T,
         of_other: impl Fn(&Connection) -> T,

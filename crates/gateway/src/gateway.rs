@@ -3,6 +3,7 @@
 mod groups;
 mod prefetching;
 mod serving;
+mod starvation;
 
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;

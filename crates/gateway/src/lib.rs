@@ -46,6 +46,6 @@ pub use door::OPERATOR_CLAIM;
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use feeds::{Distance, HISTORY_BYTES_A_THREAD, HistoryBudget};
 pub use gateway::Gateway;
-pub use metrics::Metrics;
+pub use metrics::{Metrics, REFUSAL_REASONS};
 pub use rates::IdentityRates;
 pub use service_calls::ServiceCall;

@@ -3,6 +3,14 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 use zonedb_model::Spans;
+use zonedb_protocol::{Answer, ErrorCode};
+
+/// What a call is told if the gateway, and not the call's shard, is overloaded.
+pub(crate) const GATEWAY_OVERLOADED: &str = "this gateway has too much to do";
+
+/// The names of the counts in [`Metrics::refusals_by_reason`].
+pub const REFUSAL_REASONS: [&str; 5] =
+    ["gateway_overloaded", "shard_overloaded", "unavailable", "limit", "other"];
 
 #[derive(Clone, Debug, Default)]
 pub struct Metrics {
@@ -22,6 +30,7 @@ pub struct Metrics {
     // Since the start.
     pub calls: u64,
     pub refusals: u64,
+    pub refusals_by_reason: [u64; REFUSAL_REASONS.len()],
     /// From taking a call to answering it.
     pub answer_time: Spans,
     pub answers: u64,
@@ -54,14 +63,32 @@ pub struct Metrics {
     pub heavy_work_nanos: u64,
 }
 
+impl Metrics {
+    /// Counts the answer if it is a refusal.
+    #[inline]
+    pub(crate) fn count_refusal(&mut self, answer: &Answer) {
+        let Answer::Refused(error) = answer else { return };
+        let reason = match error.code {
+            ErrorCode::Overloaded if error.message == GATEWAY_OVERLOADED => 0,
+            ErrorCode::Overloaded => 1,
+            ErrorCode::Unavailable => 2,
+            ErrorCode::Limit => 3,
+            _ => 4,
+        };
+        self.refusals += 1;
+        self.refusals_by_reason[reason] += 1;
+    }
+}
+
 impl AddAssign<&Self> for Metrics {
     /// Adds another thread's figures. The tick becomes the longer of the two.
     fn add_assign(&mut self, other: &Self) {
         // The pattern has no `..`, so that a new field cannot be forgotten.
         macro_rules! add {
             ($($field:ident),*) => {
-                let Self { tick, mirrors_at, $($field),* } = other;
+                let Self { tick, mirrors_at, refusals_by_reason, $($field),* } = other;
                 self.mirrors_at.iter_mut().zip(mirrors_at).for_each(|(sum, more)| *sum += more);
+                self.refusals_by_reason.iter_mut().zip(refusals_by_reason).for_each(|(sum, more)| *sum += more);
                 self.tick = self.tick.max(*tick);
                 $(self.$field += $field;)*
             };

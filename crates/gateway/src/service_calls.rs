@@ -136,7 +136,7 @@ impl ServiceCalls {
 
     pub fn answer(&mut self, cx: &mut Context, ticket: u32, answer: Answer) {
         cx.metrics.calls += 1;
-        cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
+        cx.metrics.count_refusal(&answer);
         self.answers.push((ticket, answer));
     }
 }

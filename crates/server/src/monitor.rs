@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
 use prometheus::core::Collector;
-use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, TextEncoder, proto};
+use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder, proto};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -29,6 +29,7 @@ struct State {
     readiness_said_at: Option<Instant>,
     metrics_read_at: Option<Instant>,
     counters: HashMap<String, IntCounter>,
+    labelled_counters: HashMap<&'static str, IntCounterVec>,
     gauges: HashMap<&'static str, Gauge>,
     labelled_gauges: HashMap<&'static str, GaugeVec>,
     histograms: BTreeMap<&'static str, (&'static str, Spans)>,
@@ -47,6 +48,23 @@ impl Monitor {
         let new = || self.register(IntCounter::new(format!("zonedb_{name}"), help));
         let counter = state.counters.entry(name.to_owned()).or_insert_with(new);
         counter.inc_by(total.saturating_sub(counter.get()));
+    }
+
+    /// Publishes the totals of a counter that has labels. Each series has a value for each of `labels`.
+    pub fn labelled_counters<const N: usize>(
+        &self,
+        name: &'static str,
+        help: &str,
+        labels: [&str; N],
+        series: impl Iterator<Item = ([String; N], u64)>,
+    ) {
+        let mut state = self.state();
+        let new = || self.register(IntCounterVec::new(Opts::new(format!("zonedb_{name}"), help), &labels));
+        let counters = state.labelled_counters.entry(name).or_insert_with(new);
+        for (values, total) in series {
+            let counter = counters.with_label_values(&values.each_ref().map(String::as_str));
+            counter.inc_by(total.saturating_sub(counter.get()));
+        }
     }
 
     pub fn gauge(&self, name: &'static str, help: &str, value: f64) {
@@ -105,10 +123,12 @@ impl Monitor {
     }
 
     pub fn text(&self) -> String {
-        self.state().metrics_read_at = Some(Instant::now());
+        // The lock keeps a gauge with labels from being read while its series are replaced.
+        let mut state = self.state();
+        state.metrics_read_at = Some(Instant::now());
         let mut families = self.registry.gather();
-        families
-            .extend(self.state().histograms.iter().map(|(name, (help, spans))| family(name, help, spans)));
+        families.extend(state.histograms.iter().map(|(name, (help, spans))| family(name, help, spans)));
+        drop(state);
         TextEncoder::new().encode_to_string(&families).expect("metrics can be written to memory")
     }
 

@@ -143,12 +143,36 @@ impl Usage {
     }
 }
 
-/// How long each of a process's threads has run or waited for a core, by its id.
-pub fn thread_demands(pid: u32) -> std::collections::BTreeMap<u32, Duration> {
+/// How a thread has spent its time since it started, in seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadTimes {
+    /// The process's first thread is called `main`.
+    pub name: String,
+    /// These two are sampled at the kernel's ticks, and add up to about `running`, which is exact.
+    pub user: f64,
+    pub kernel: f64,
+    pub running: f64,
+    /// It could have run, and waited for a core.
+    pub runnable: f64,
+}
+
+/// A process's threads, by their ids.
+pub fn thread_times(pid: u32) -> std::collections::BTreeMap<u32, ThreadTimes> {
     let of_thread = |thread: std::fs::DirEntry| {
-        let times = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
-        let nanos = times.split(' ').take(2).map(|it| it.parse::<u64>().ok()).sum::<Option<_>>()?;
-        Some((thread.file_name().to_str()?.parse().ok()?, Duration::from_nanos(nanos)))
+        let read = |file| std::fs::read_to_string(thread.path().join(file)).ok();
+        let (id, stat, schedstat) =
+            (thread.file_name().to_str()?.parse().ok()?, read("stat")?, read("schedstat")?);
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let field = |text: &str, index| text.split_whitespace().nth(index)?.parse::<f64>().ok();
+        let ticks_a_second = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
+        let times = ThreadTimes {
+            name: if id == pid { "main" } else { name }.to_owned(),
+            user: field(fields, 11)? / ticks_a_second,
+            kernel: field(fields, 12)? / ticks_a_second,
+            running: field(&schedstat, 0)? / 1e9,
+            runnable: field(&schedstat, 1)? / 1e9,
+        };
+        Some((id, times))
     };
     std::fs::read_dir(format!("/proc/{pid}/task"))
         .into_iter()

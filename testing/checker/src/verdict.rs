@@ -9,6 +9,8 @@ use zonedb_protocol::At;
 
 /// How many violations of each promise are spelt out. The rest are only counted.
 const KEPT_FOR_EACH_PROMISE: usize = 10;
+/// Further words are details, such as a row's cells.
+const WORDS_OF_A_KIND: usize = 14;
 
 #[rustfmt::skip]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +44,15 @@ impl Promise {
 }
 
 impl Violation {
+    /// Its promise and its text, in which each word that has a digit is replaced.
+    pub fn kind(&self) -> String {
+        let words = self
+            .what
+            .split(' ')
+            .map(|word| if word.contains(|it: char| it.is_ascii_digit()) { "N" } else { word });
+        format!("{:?}: {}", self.promise, Vec::from_iter(words.take(WORDS_OF_A_KIND)).join(" "))
+    }
+
     pub(crate) fn row(self, row: RowId) -> Self {
         Self { row: Some(row), ..self }
     }
@@ -135,6 +146,8 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
     /// How often each promise was broken.
     pub broken: BTreeMap<Promise, u64>,
+    /// The same by [`Violation::kind`].
+    pub kinds: BTreeMap<String, u64>,
     pub counts: Counts,
     pub gold: Stock,
     pub items: Stock,
@@ -150,6 +163,9 @@ impl Verdict {
         other.violations.into_iter().for_each(|violation| self.keep(violation));
         for (promise, times) in other.broken {
             *self.broken.entry(promise).or_default() += times;
+        }
+        for (kind, times) in other.kinds {
+            *self.kinds.entry(kind).or_default() += times;
         }
         self.counts.add(other.counts);
         self.gold.add(other.gold);
@@ -168,6 +184,7 @@ impl Verdict {
     /// For a violation that was found elsewhere, such as by a client itself.
     pub fn add(&mut self, violation: Violation) {
         *self.broken.entry(violation.promise).or_default() += 1;
+        *self.kinds.entry(violation.kind()).or_default() += 1;
         self.keep(violation);
     }
 

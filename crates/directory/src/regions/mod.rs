@@ -125,12 +125,16 @@ impl Surveyor {
         *least_total = if is_busy { territory.total() } else { least_total.min(territory.total()) };
         let has_few_clients = territory.mean() <= SLACK_CLIENTS;
         if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_new_capacity) {
+            let before = territory.clone();
             territory.cut();
+            log_plan("first cut", &before, &territory);
             return Some(territory);
         }
         if territory.has_orphans() {
             rare!("a gone gateway's zones spread");
+            let before = territory.clone();
             territory.adopt_orphans();
+            log_plan("orphans adopted", &before, &territory);
             let evened = is_uneven(&territory, TOO_BUSY).then(|| even_out(&territory, least_total));
             return evened.flatten().or(Some(territory));
         }
@@ -158,17 +162,27 @@ fn even_out(territory: &Territory, least_total: &mut f64) -> Option<Territory> {
     let (mut shifted, mut cut) = (territory.clone(), territory.clone());
     shifted.shift_borders(EVEN_ENOUGH);
     cut.cut();
-    let evened = if territory.total() > OUTGROWN * *least_total
+    let (kind, evened) = if territory.total() > OUTGROWN * *least_total
         || is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
         || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
     {
         rare!("regions cut afresh");
         *least_total = cut.total();
-        cut
+        ("fresh cut", cut)
     } else {
         rare!("region borders shifted");
-        shifted
+        ("borders shifted", shifted)
     };
     let ((new_least, new_most), gain) = (evened.extremes(), WORTH_IT * territory.mean());
-    (new_most < most - gain || new_least > least + gain && new_most < most + gain).then_some(evened)
+    (new_most < most - gain || new_least > least + gain && new_most < most + gain)
+        .then_some(evened)
+        .inspect(|evened| log_plan(kind, territory, evened))
+}
+
+/// Loads are in clients of average cost.
+fn log_plan(kind: &str, before: &Territory, after: &Territory) {
+    let [moved, of, busiest_before, busiest_after] =
+        [after.moved_from(before), after.total(), before.extremes().1, after.extremes().1]
+            .map(|it| it as u64);
+    tracing::info!(kind, moved, of, busiest_before, busiest_after, "planned the gateways' regions");
 }

@@ -1,10 +1,13 @@
 //! The edge's inputs, and the order in which it does its work.
 
 mod logins;
+mod move_reason;
 mod moves;
 mod rebalancing;
 mod storm;
 mod table;
+
+pub use move_reason::MoveReason;
 
 use crate::gateways::Gateways;
 use crate::limits::{
@@ -91,6 +94,8 @@ pub struct Metrics {
     pub hand_overs: u64,
     /// The clients that it has moved because their gateway or its channel failed.
     pub failovers: u64,
+    /// The same two together, by [`MoveReason`].
+    pub moves: [u64; MoveReason::ALL.len()],
     /// The clients that it has sent to another URL.
     pub redirects: u64,
     /// The clients in its queue of logins.
@@ -275,11 +280,11 @@ impl Edge {
                         gateway.note_confirmations(now);
                         self.turns.offer(id, &gateway.channel);
                     }
-                    Err(_) => self.restart_channels(&[id], true),
+                    Err(_) => self.restart_channels(&[id], MoveReason::PacketLost),
                 }
             }
             EdgeMessage::Reset(channel) if self.gateways.of_channel(channel).is_some() => {
-                self.restart_channels(&[channel.gateway], true);
+                self.restart_channels(&[channel.gateway], MoveReason::PacketLost);
             }
             EdgeMessage::Discovered(_, list) => self.gateways.on_list(list, &mut self.effects),
             EdgeMessage::Alive(_, process) => self.gateways.on_alive(process),
@@ -293,7 +298,7 @@ impl Edge {
         self.now = now;
         let threads: Vec<_> =
             self.gateways.iter().map(|(id, _)| id).filter(|id| id.process() == process).collect();
-        self.restart_channels(&threads, false);
+        self.restart_channels(&threads, MoveReason::LinkDown);
     }
 
     /// The driver has been at work for this long. Gateways send fewer and larger frames to an edge that is busy.
@@ -379,7 +384,7 @@ impl Edge {
             }
             records.drain(..).for_each(|record| self.on_record(id, record));
             if is_malformed {
-                self.restart_channels(&[id], false);
+                self.restart_channels(&[id], MoveReason::LinkDown);
             }
         }
         self.records = records;
@@ -577,7 +582,7 @@ impl Edge {
         }
         if has_gateway {
             self.checks_without_gateway = 0;
-            self.restart_channels(&self.gateways.given_up(), false);
+            self.restart_channels(&self.gateways.given_up(), MoveReason::GivenUp);
             return self.attach_detached();
         }
         self.checks_without_gateway = self.checks_without_gateway.saturating_add(1);

@@ -4,6 +4,7 @@
 //! one if there is one. Each gateway also names a client's standby beforehand, so a failover takes one hop.
 
 use super::Edge;
+use super::MoveReason;
 use super::table::Slot;
 use crate::Dismissal;
 use crate::gateways::Gateway;
@@ -127,7 +128,7 @@ impl Edge {
             match is_due.then(|| self.pick_last_chance(slot, id)).flatten() {
                 Some(other) => {
                     rare!("edge: a client is moved off a gateway that has not welcomed it");
-                    self.metrics.failovers += 1;
+                    self.metrics.count_moves(MoveReason::Unwelcomed, 1);
                     self.leave_unwelcomed(slot);
                     let may_delay = self.gateways.get(id).is_some_and(|gateway| gateway.may_delay);
                     let session = self.sessions.get(slot).expect("it was attached");
@@ -277,7 +278,7 @@ impl Edge {
                 }
                 Some(_) => {
                     rare!("edge: a client is moved to the gateway of its region");
-                    self.metrics.hand_overs += 1;
+                    self.metrics.count_moves(MoveReason::Region, 1);
                     self.attach(slot, to, true);
                 }
                 None => self.attach_anywhere(slot),
@@ -299,7 +300,7 @@ impl Edge {
                 match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {
                     Some(other) => {
                         rare!("edge: a client is moved off a gateway that cannot serve it");
-                        self.metrics.hand_overs += 1;
+                        self.metrics.count_moves(MoveReason::Declined, 1);
                         self.attach(slot, other, false);
                     }
                     None => self.close(slot, ServerMessage::Goodbye(error)),
@@ -308,8 +309,9 @@ impl Edge {
         }
     }
 
-    /// Starts these gateways' channels again, and resumes their clients: there if `is_alive`, and otherwise elsewhere.
-    pub(super) fn restart_channels(&mut self, ids: &[GatewayId], is_alive: bool) {
+    /// Starts these gateways' channels again, and resumes their clients: there after a lost packet, and otherwise elsewhere.
+    pub(super) fn restart_channels(&mut self, ids: &[GatewayId], reason: MoveReason) {
+        let is_alive = reason == MoveReason::PacketLost;
         let mut moved = Vec::new();
         let has_clients = self.gateways.iter().any(|(id, gateway)| gateway.clients > 0 && ids.contains(&id));
         for slot in self.sessions.slots().take_while(|_| has_clients) {
@@ -320,7 +322,7 @@ impl Edge {
         }
         ids.iter().for_each(|id| self.gateways.restart(*id, is_alive));
         self.gateways.announce_usable();
-        self.metrics.failovers += moved.len() as u64;
+        self.metrics.count_moves(reason, moved.len() as u64);
         for (slot, id) in moved {
             if is_alive && self.gateways.get(id).is_some_and(|gateway| gateway.is_usable()) {
                 rare!("edge: a client is resumed after a packet was lost");

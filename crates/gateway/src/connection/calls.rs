@@ -271,7 +271,7 @@ impl Connection {
         if let Some((shard, position)) = answer.position() {
             self.stream.note_answer(shard, position);
         }
-        cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
+        cx.metrics.count_refusal(&answer);
         let may_wait = match &answer {
             // In a flood most answers are these, and a write for each would take the time that frames need. Other
             // refusals have a deadline (C8).
@@ -382,7 +382,7 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
 }
 
 fn overloaded() -> Error {
-    Error::new(ErrorCode::Overloaded, "this gateway has too much to do")
+    Error::new(ErrorCode::Overloaded, crate::metrics::GATEWAY_OVERLOADED)
 }
 
 fn limit_error(limit: Limit) -> Error {

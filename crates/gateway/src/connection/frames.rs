@@ -91,7 +91,7 @@ pub struct Pace {
     /// From a snapshot or an obstacle until the client has caught up with what happened meanwhile.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
-    waiting: Option<(ShardId, Moment, Option<Position>)>,
+    pub waiting: Option<(ShardId, Moment, Option<Position>)>,
     /// That shard, if the wait is for a row transfer that set out for it, or for its migration. The shard's progress then ends nothing.
     awaited_rows_in: Option<ShardId>,
     /// The zones that it last wanted to close their time.

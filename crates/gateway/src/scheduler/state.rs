@@ -2,7 +2,7 @@
 
 /// A connection's state. Its place in a queue, or among those who wait for its edge, may outlast the state that led to it.
 /// So those places are noted apart, in its [`Standing`](super::Standing).
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum State {
     /// The connection has its turns in the sweep.
     #[default]
@@ -20,7 +20,7 @@ pub enum State {
 }
 
 /// What holds up a connection's frames.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Blocker {
     Socket,
     /// The client's edge, or the link to it.

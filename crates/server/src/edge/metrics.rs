@@ -55,6 +55,8 @@ impl Metrics {
         sockets.publish(&self.monitor, "edge", &listener);
         stages.publish(&self.monitor);
         network.publish(&self.monitor);
+        let moves = zonedb_edge::MoveReason::ALL.map(|why| ([why.name().to_owned()], threads().map(|it| it.core.moves[why as usize]).sum()));
+        self.monitor.labelled_counters("edge_moves_total", "Hand-overs and failovers together", ["reason"], moves.into_iter());
         self.monitor.spans("edge_turn_seconds", "Turns of a thread's loop, which all else waits for", &turns);
         for (name, help, value) in [
             ("edge_threads", "Threads that serve clients", self.threads.len() as u64),

@@ -36,6 +36,8 @@ use zonedb_protocol::guests::Challenge;
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A stream that has gone this long without its news is logged. The thread looks for such streams three times as often.
+const STARVED_AFTER: Duration = Duration::from_secs(30);
 /// The thread's own edge may write to sockets for as long as the rest of the turn took, and for at least this long.
 const EDGE_SHARE: Duration = Duration::from_millis(3);
 /// Packets go to the hub at least this long before it writes. The runtime's timers can be this late.
@@ -59,6 +61,7 @@ pub struct Driver {
     recorder: Recorder,
     clock: Clock,
     next_check: Moment,
+    next_starvation_check: Moment,
     exit: Exit,
 }
 
@@ -88,6 +91,7 @@ impl Driver {
             figures,
             recorder,
             next_check,
+            next_starvation_check: next_check,
             exit,
         }
     }
@@ -262,12 +266,29 @@ impl Driver {
         self.edges.tell(id, ServerMessage::Goodbye(error));
     }
 
+    fn log_starvation(&mut self, now: Moment) {
+        if now < self.next_starvation_check {
+            return;
+        }
+        self.next_starvation_check = now + STARVED_AFTER / 3;
+        if let Some((streams, wait, state)) = self.core.starved_streams(now, STARVED_AFTER) {
+            let (thread, round) = (self.id.thread_index(), self.figures.core.tick);
+            tracing::warn!(
+                thread,
+                streams,
+                ?round,
+                "streams are starved, and one has waited {wait:?}: {state}"
+            );
+        }
+    }
+
     fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
         self.edges.set_time(now, self.core.time(now));
         if let Some(shard) = self.core.diverged_shard() {
             self.hub.send(Up::Diverged(shard));
         }
+        self.log_starvation(now);
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
         self.core.set_signing_secrets(&self.sign_in.signing_ids());

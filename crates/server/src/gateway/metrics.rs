@@ -5,7 +5,7 @@ use crate::edge::stages::Stages;
 use crate::monitor::Monitor;
 use crate::sockets::{Counts, Listener};
 use std::time::Duration;
-use zonedb_gateway::Distance;
+use zonedb_gateway::{Distance, REFUSAL_REASONS};
 use zonedb_model::{Moment, Spans};
 use zonedb_net::Traffic;
 
@@ -61,6 +61,43 @@ impl Metrics {
         self.threads[thread] = (now, figures);
     }
 
+    /// Threads have regions of their own, so one can be overloaded while the process's sums look well.
+    #[rustfmt::skip]
+    fn publish_threads(&self) {
+        type Figure<T> = (&'static str, &'static str, fn(&Figures) -> T);
+        let threads = || self.threads.iter().enumerate().map(|(index, (_, figures))| (index.to_string(), figures));
+        let gauges: [Figure<f64>; 3] = [
+            ("gateway_thread_clients", "Each thread's clients", |it| it.core.connections as f64),
+            ("gateway_thread_round_seconds", "The present time between a client's frames", |it| it.core.tick.as_secs_f64()),
+            ("gateway_thread_full", "1 while it has no room for newcomers", |it| it.core.full_threads as f64),
+        ];
+        let counters: [Figure<u64>; 9] = [
+            ("gateway_thread_busy_microseconds_total", "Each thread's time in turns", |it| it.turns.sum().as_micros() as u64),
+            ("gateway_thread_work_microseconds_total", "The estimated time of its work", |it| it.core.work_nanos / 1000),
+            ("gateway_thread_calls_total", "Calls taken", |it| it.core.calls),
+            ("gateway_thread_frames_total", "Frames made", |it| it.core.frames),
+            ("gateway_thread_frame_wait_microseconds_total", "The waits of those frames' oldest changes", |it| it.core.frame_wait.sum().as_micros() as u64),
+            ("gateway_thread_resets_total", "Streams that were cut", |it| it.core.resets),
+            ("gateway_thread_resumes_total", "Streams that went on from a token", |it| it.core.resumes),
+            ("gateway_thread_hand_overs_total", "Clients handed to another thread", |it| it.core.redirects),
+            ("gateway_thread_mirrored_transactions_total", "Transactions taken from feeds", |it| it.core.mirrored_txns),
+        ];
+        for (name, help, value) in gauges {
+            self.monitor.labelled_gauges(name, help, ["thread"], threads().map(|(thread, it)| ([thread], value(it))));
+        }
+        for (name, help, total) in counters {
+            self.monitor.labelled_counters(name, help, ["thread"], threads().map(|(thread, it)| ([thread], total(it))));
+        }
+        let mirrors = threads().flat_map(|(thread, it)| {
+            Distance::ALL.map(|at| ([thread.clone(), at.name().to_owned()], it.core.mirrors_at[at as usize] as f64))
+        });
+        self.monitor.labelled_gauges("gateway_thread_mirrors", "Each thread's mirrors, by where their zones lie", ["thread", "distance"], mirrors);
+        let refusals = threads().flat_map(|(thread, it)| {
+            REFUSAL_REASONS.into_iter().zip(it.core.refusals_by_reason).map(move |(reason, total)| ([thread.clone(), reason.to_owned()], total))
+        });
+        self.monitor.labelled_counters("gateway_thread_refusals_total", "Calls refused", ["thread", "reason"], refusals);
+    }
+
     #[rustfmt::skip]
     pub fn publish(&self, now: Moment, net: Traffic, edge_links: &Network, shared_feeds: usize) {
         let all = self.threads.iter().fold(Figures::default(), |all, (_, figures)| all.plus(figures));
@@ -73,6 +110,7 @@ impl Metrics {
         edge_links.publish(&self.monitor);
         let mirrors = Distance::ALL.into_iter().map(|it| ([it.name().to_owned()], core.mirrors_at[it as usize] as f64));
         self.monitor.labelled_gauges("gateway_mirrors_by_distance", "Mirrors, by where their zones lie from their threads' regions", ["distance"], mirrors);
+        self.publish_threads();
         let edges = edge_links.net.traffic();
         for (name, help, spans) in [
             ("gateway_answer_seconds", "From taking a call to answering it", &core.answer_time),

@@ -136,7 +136,7 @@ impl Shared<'_> {
     }
 
     fn violation(&mut self, violation: Violation) {
-        self.tally.incident(format!("a bot found {:?} broken", violation.promise));
+        self.tally.incident(format!("a bot found broken {}", violation.kind()));
         if self.tally.violations.len() < VIOLATIONS_KEPT {
             self.tally.violations.push(violation);
         }

@@ -179,7 +179,7 @@ impl Bot<'_> {
     }
 
     fn report(&self, promise: Promise, row: Option<RowId>, what: String, shared: &mut Shared) {
-        let (client, positions) = (Some(self.diary.member.key), self.noted.iter().collect());
+        let (client, positions) = (Some(self.diary.member.key), self.core.frontier().iter().collect());
         shared.violation(checker::Violation { promise, client, row, positions, what });
     }
 
@@ -190,8 +190,10 @@ impl Bot<'_> {
             self.diary.subscribes.extend(waiting.map(|asked| (asked, None)));
             if !self.has_reached(due) {
                 let (connected, ready) = (self.core.is_connected(), self.core.is_ready());
-                let what =
-                    format!("its stream never caught up (connected: {connected}, has every result: {ready})");
+                let silence = now - self.last_heard;
+                let what = format!(
+                    "its stream never caught up (connected: {connected}, has every result: {ready}), last heard {silence:?} before"
+                );
                 self.report(Promise::L1, None, what, shared);
             }
         }

@@ -192,7 +192,10 @@ pub fn judge(recording: &Recording, lookup: Option<&Lookup>) -> Result<Outcome> 
     let observers: Vec<_> =
         clients.filter(|client| lookup.is_some() && client.detail > Detail::Calls).collect();
     let deeds = &history.deeds_seen_by(&observers, |caller| callers.diary(caller).is_some());
+    // The bots keep only a few of theirs, and count them all among their incidents.
+    let kinds = verdict.kinds.clone();
     recording.tally.violations.iter().for_each(|violation| verdict.add(violation.clone()));
+    verdict.kinds = kinds;
     if record.setting.late_after.is_none() {
         crate::part::overload::cuts(&recording.footprints).for_each(|violation| verdict.add(violation));
     }

@@ -1,8 +1,9 @@
 //! The processor time, memory and disk that each process used, sampled as it runs.
 
 use super::histograms::{Histogram, Histograms};
+use super::series::Series;
 use crate::cluster::Instance;
-use crate::host::{self, Usage};
+use crate::host::{self, ThreadTimes, Usage};
 use crate::trade::Trade;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,12 +22,16 @@ pub struct Footprint {
     pub peak_memory_bytes: u64,
     /// Of a server's own metrics, from the warm-up's end to the calls' end.
     readings: Vec<Reading>,
-    /// What its histograms gained in that time.
-    pub stages: Histograms,
+    /// What its histograms gained before each of those readings.
+    stages: Vec<(f64, Histograms)>,
+    /// All its other metrics.
+    pub series: Series,
+    /// Its threads by their ids, once a second.
+    threads: Vec<(f64, BTreeMap<u32, ThreadTimes>)>,
     #[serde(skip)]
     last_histograms: Histograms,
     #[serde(skip)]
-    last_demands: BTreeMap<u32, Duration>,
+    last_threads: BTreeMap<u32, ThreadTimes>,
     samples: Vec<Sample>,
     last: Option<(u32, Duration)>,
 }
@@ -156,7 +161,9 @@ impl Footprint {
             stages,
             last_histograms,
             samples,
-            last_demands: BTreeMap::new(),
+            series: Series::default(),
+            threads: Vec::new(),
+            last_threads: BTreeMap::new(),
             last: None,
         }
     }
@@ -170,13 +177,46 @@ impl Footprint {
     pub fn read_metrics(&mut self, at: f64, pid: u32, page: &str) {
         let earlier = std::mem::replace(&mut self.last_histograms, Histogram::parse_all(page));
         if self.readings.last().is_some_and(|last| last.pid == pid) {
-            for (histograms, times) in [(&self.last_histograms, 1.0), (&earlier, -1.0)] {
-                for (name, histogram) in histograms {
-                    self.stages.entry(name.clone()).or_default().add(histogram, times);
-                }
+            let mut gained = self.last_histograms.clone();
+            for (name, histogram) in earlier {
+                gained.entry(name).or_default().add(&histogram, -1.0);
             }
+            self.stages.push((at, gained));
         }
         self.readings.push(Reading::parse(at, pid, page));
+        self.series.push(at, pid, page);
+    }
+
+    /// What one of its histograms gained from the warm-up's end until that many seconds from time 0.
+    pub fn stage(&self, name: &str, until: f64) -> Histogram {
+        let mut all = Histogram::default();
+        let gains = self.stages.iter().filter(|(at, _)| *at <= until).filter_map(|(_, it)| it.get(name));
+        gains.for_each(|gained| all.add(gained, 1.0));
+        all
+    }
+
+    /// Its threads as they were last seen.
+    pub fn threads(&self) -> impl Iterator<Item = &ThreadTimes> {
+        self.last_threads.values()
+    }
+
+    /// The part of the time that each thread spent in each way. Threads that did not last the window are left out.
+    pub fn thread_shares(&self, window: &Range<f64>) -> Vec<ThreadTimes> {
+        let mut within = self.threads.iter().filter(|(at, _)| (window.start..=window.end).contains(at));
+        let Some(((start, first), (end, last))) = within.next().zip(within.next_back()) else {
+            return Vec::new();
+        };
+        let shares = last.iter().filter_map(|(id, last)| {
+            let (first, seconds) = (first.get(id)?, end - start);
+            Some(ThreadTimes {
+                name: last.name.clone(),
+                user: (last.user - first.user) / seconds,
+                kernel: (last.kernel - first.kernel) / seconds,
+                running: (last.running - first.running) / seconds,
+                runnable: (last.runnable - first.runnable) / seconds,
+            })
+        });
+        shares.collect()
     }
 
     /// The highest that one of its gauges was read at.
@@ -208,9 +248,14 @@ impl Footprint {
         let last = self.samples.last();
         let disk_bytes = data.filter(|_| last.is_none_or(|last| last.at < at.floor())).map(host::disk_bytes);
         let earlier =
-            std::mem::replace(&mut self.last_demands, pid.map(host::thread_demands).unwrap_or_default());
-        let growths = self.last_demands.iter().filter_map(|(id, total)| total.checked_sub(*earlier.get(id)?));
-        let demand = last.map_or(0.0, |last| last.demand) + growths.max().unwrap_or_default().as_secs_f64();
+            std::mem::replace(&mut self.last_threads, pid.map(host::thread_times).unwrap_or_default());
+        let demand = |it: &ThreadTimes| it.running + it.runnable;
+        let growths =
+            self.last_threads.iter().filter_map(|(id, it)| Some(demand(it) - demand(earlier.get(id)?)));
+        let demand = last.map_or(0.0, |last| last.demand) + growths.fold(0.0, f64::max);
+        if last.is_none_or(|last| last.at < at.floor()) {
+            self.threads.push((at, self.last_threads.clone()));
+        }
         let mut sample =
             Sample { at, cpu: last.map_or(0.0, |last| last.cpu), demand, memory_bytes: 0, disk_bytes };
         if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {

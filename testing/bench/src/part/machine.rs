@@ -35,6 +35,7 @@ pub struct MachineLoad {
     /// Those that carried any traffic.
     pub interfaces: Vec<InterfaceLoad>,
     pub busy_cores_by_second: Vec<f64>,
+    pub stolen_cores_by_second: Vec<f64>,
     /// On the interface that `network` gives.
     pub packets_sent_by_second: Vec<f64>,
 }
@@ -55,6 +56,14 @@ impl MachineLoad {
     pub fn network(&self) -> Option<&InterfaceLoad> {
         let packets = |it: &InterfaceLoad| it.packets_sent + it.packets_received;
         self.interfaces.iter().filter(|it| it.name != "lo").max_by(|a, b| packets(a).total_cmp(&packets(b)))
+    }
+
+    /// The time that was stolen for each second that its cores ran. The kernel does not say from which thread.
+    pub fn stolen_a_busy_second(&self, window: &std::ops::Range<f64>) -> f64 {
+        let sum = |series: &[f64]| {
+            series.iter().take(window.end.ceil() as usize).skip(window.start as usize).sum::<f64>()
+        };
+        sum(&self.stolen_cores_by_second) / sum(&self.busy_cores_by_second).max(f64::MIN_POSITIVE)
     }
 
     pub fn loopback(&self) -> Option<&InterfaceLoad> {
@@ -102,6 +111,7 @@ impl MachineWatch {
             retransmits_per_second: mean("retransmits"),
             interfaces: interfaces.filter(|it| it.packets_sent + it.packets_received > 0.0).collect(),
             busy_cores_by_second: by_second("busy"),
+            stolen_cores_by_second: by_second("stolen"),
             ..MachineLoad::default()
         };
         let network = load.network().map(|network| by_second(&format!("{} packets_sent", network.name)));

@@ -8,6 +8,7 @@ mod histograms;
 mod logs;
 mod machine;
 pub mod overload;
+mod series;
 mod servers;
 mod spool;
 

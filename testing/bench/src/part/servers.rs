@@ -1,6 +1,7 @@
 //! Watching the servers that run on this machine: what they use, what their own metrics say, and whether they live.
 
 use super::footprint::Footprint;
+use super::series::values_of;
 use crate::bots::trusting;
 use crate::certificate::SERVER_NAME;
 use crate::cluster::{Cluster, Instance};
@@ -8,6 +9,7 @@ use crate::plan::Plan;
 use anyhow::Result;
 use futures_util::future::join_all;
 use std::cell::RefCell;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,16 +17,18 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 /// A server that is paused or down has no reading.
-const PATIENCE: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_millis(500);
 const SECONDS_BETWEEN_READINGS: f64 = 5.0;
+/// One more reading comes this long before the first fault, and closes the calm window.
+const SECONDS_BEFORE_FAULT: f64 = 0.6;
 
 pub struct ServerWatch {
     instances: Vec<Instance>,
     /// For a gateway that takes clients with TLS, and so serves its metrics with TLS too.
     connector: Option<TlsConnector>,
-    /// Metrics are read from the warm-up's end until the calls' end. Both are seconds from time 0.
-    next_reading: Option<f64>,
-    last_reading: f64,
+    /// When the metrics have yet to be read, in seconds from time 0. The report takes only those after the warm-up.
+    readings_due: Vec<f64>,
+    warmup: f64,
     pub footprints: Vec<Footprint>,
     /// Servers that ended by themselves.
     pub deaths: Vec<String>,
@@ -40,8 +44,8 @@ impl ServerWatch {
             footprints: instances.iter().map(Footprint::of_server).collect(),
             instances,
             connector: config.map(|config| Arc::new(config).into()),
-            next_reading: Some(plan.workload.warmup),
-            last_reading: plan.workload.duration,
+            readings_due: reading_times(plan),
+            warmup: plan.workload.warmup,
             deaths: Vec::new(),
         })
     }
@@ -56,11 +60,9 @@ impl ServerWatch {
         for (footprint, server) in self.footprints.iter_mut().zip(&cluster.borrow().servers) {
             footprint.sample(at, server.pid(), server.data().as_deref());
         }
-        if self.next_reading.is_none_or(|next| at < next) {
+        if self.readings_due.extract_if(.., |due| *due <= at).count() == 0 {
             return;
         }
-        self.next_reading =
-            (at < self.last_reading).then(|| self.last_reading.min(at + SECONDS_BETWEEN_READINGS));
         let fetches =
             self.instances.iter().map(|instance| tokio::time::timeout(PATIENCE, self.fetch(instance)));
         let pages = join_all(fetches).await;
@@ -68,8 +70,11 @@ impl ServerWatch {
             self.footprints.iter_mut().zip(&cluster.borrow().servers).zip(pages)
         {
             if let (Ok(Ok(page)), Some(pid)) = (page, server.pid()) {
-                footprint.read_metrics(at, pid, &page);
-                // It is only an aid to whoever looks into a run afterwards.
+                if at >= self.warmup {
+                    footprint.read_metrics(at, pid, &page);
+                }
+                // These are only aids to whoever looks into a run afterwards.
+                let _ = append_reading(&server.file("series"), at, &page, footprint);
                 let _ = std::fs::write(server.file("metrics"), page);
             }
         }
@@ -83,6 +88,23 @@ impl ServerWatch {
             None => get_metrics(socket).await,
         }
     }
+}
+
+fn reading_times(plan: &Plan) -> Vec<f64> {
+    let (warmup, duration) = (plan.workload.warmup, plan.workload.duration);
+    let regular =
+        (0..).map(|index| warmup % SECONDS_BETWEEN_READINGS + f64::from(index) * SECONDS_BETWEEN_READINGS);
+    let first_fault =
+        plan.machine_firings().map(|(_, (at, _))| at.as_secs_f64() - SECONDS_BEFORE_FAULT).reduce(f64::min);
+    regular.take_while(|at| *at < duration).chain(first_fault).chain([duration]).collect()
+}
+
+/// Adds one line of JSON, with the server's metrics and its threads' times.
+fn append_reading(path: &Path, at: f64, page: &str, footprint: &Footprint) -> Result<()> {
+    let threads = Vec::from_iter(footprint.threads());
+    let line = serde_json::json!({ "at": at, "metrics": values_of(page), "threads": threads });
+    let mut file = std::fs::File::options().create(true).append(true).open(path)?;
+    Ok(std::io::Write::write_all(&mut file, format!("{line}\n").as_bytes())?)
 }
 
 async fn get_metrics(mut socket: impl AsyncRead + AsyncWrite + Unpin) -> Result<String> {

@@ -1,12 +1,15 @@
 //! What a run came to: as data here, which is also the JSON, and then as text and as a page.
 
+mod gateway_threads;
 mod gateways;
 mod html;
 mod machines;
 mod nodes;
+mod period;
 mod spans;
 mod stages;
 mod text;
+mod threads;
 
 use crate::bots::diary::{SLOT_US, Traffic};
 use crate::cli::Outputs;
@@ -20,9 +23,9 @@ use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;
 use machines::Stolen;
 use nodes::NodeRow;
+use period::Period;
 use serde::{Serialize, Serializer};
 use spans::Span;
-use stages::StageRow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use zonedb_checker::Counts;
@@ -58,7 +61,10 @@ pub struct Report {
     /// The processor time that each role has used for one second of one player.
     micros_per_player_second: BTreeMap<&'static str, f64>,
     expectations: Vec<Expectation>,
+    /// The first few of each promise.
     violations: Vec<String>,
+    /// How many the checker found of each kind. Those that bots found themselves are among the incidents.
+    violations_by_kind: BTreeMap<String, u64>,
     latencies: Vec<Spread>,
     /// The highest p99 of `view_ms` over any five seconds, and when they began.
     worst_five_seconds: Option<(usize, Amount)>,
@@ -68,7 +74,7 @@ pub struct Report {
     groups: Vec<GroupRow>,
     by_gateway: Vec<GatewayRow>,
     by_node: Vec<NodeRow>,
-    stages: Vec<StageRow>,
+    periods: Vec<Period>,
     processes: Vec<ProcessRow>,
     /// Every machine, unless the cluster was started by hand.
     hosts: Vec<MachineLoad>,
@@ -267,6 +273,7 @@ impl Report {
             players_per_server_core: outcome.players as f64 / f64::from(workload.cluster.machines),
             expectations,
             violations,
+            violations_by_kind: verdict.kinds,
             latencies: timed
                 .map(|((series, figure), _)| Spread::of(series.selection(), &figure.latencies))
                 .collect(),
@@ -276,7 +283,7 @@ impl Report {
             stolen: Stolen::of(&outcome.hosts),
             groups: group_rows(&plan, &outcome, &totals),
             totals,
-            stages: StageRow::all(&outcome.footprints),
+            periods: Period::all(&plan, &outcome),
             by_gateway: GatewayRow::all(&outcome.tally, &window),
             by_node: NodeRow::all(&outcome.footprints),
             micros_per_player_second: micros_per_player_second(&processes, outcome.players),
@@ -316,6 +323,13 @@ impl Report {
         }
         Ok(self.result)
     }
+}
+
+/// The median item, the one at the 90th percentile, and the highest.
+fn ranked<T: Clone>(mut items: Vec<T>, value: impl Fn(&T) -> f64) -> Option<[T; 3]> {
+    items.sort_by(|a, b| value(a).total_cmp(&value(b)));
+    let count = items.len();
+    (count > 0).then(|| [50, 90, 100].map(|percent| items[(count * percent).div_ceil(100) - 1].clone()))
 }
 
 fn value(series: &Expect, figure: &Figure) -> Amount {

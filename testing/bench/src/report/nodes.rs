@@ -43,7 +43,7 @@ impl NodeRow {
             gained: readings.growth(|it| it.elections_won)?,
             overloaded: readings.growth(|it| it.overloaded)?,
             busy: node.per_second(|it| it.turn_seconds)?,
-            wait_ms: 1000.0 * node.stages.get("request_queue").and_then(|it| it.mean()).unwrap_or(0.0),
+            wait_ms: 1000.0 * node.stage("request_queue", f64::INFINITY).mean().unwrap_or(0.0),
         })
     }
 

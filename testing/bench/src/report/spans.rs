@@ -48,9 +48,6 @@ impl From<Spell> for WorstZone {
 impl Span {
     pub(super) fn all(plan: &Plan, outcome: &Outcome) -> Vec<Self> {
         let workload = &plan.workload;
-        let first_fault = outcome.faults.iter().map(|fault| fault.from).reduce(f64::min);
-        let calm = first_fault.filter(|at| *at > workload.warmup).map(|at| ("before the faults", at));
-        let spans = calm.into_iter().chain([("the whole run", f64::INFINITY)]);
         let worst = |zones: &crate::measure::ByZone, until| {
             zones.worst(Duration::try_from_secs_f64(until).unwrap_or(Duration::MAX)).map(Into::into)
         };
@@ -61,7 +58,7 @@ impl Span {
             worst_zone_ack: worst(&outcome.sums.ack_by_zone, until),
             ..Self::of_servers(&outcome.footprints, outcome.players, until)
         };
-        spans.map(span).collect()
+        super::period::ends(plan, outcome).map(span).collect()
     }
 
     fn of_servers(footprints: &[Footprint], players: u64, until: f64) -> Self {

@@ -1,13 +1,13 @@
 //! Where a call's time goes, from the histograms in the servers' own metrics. Each stage is timed on one clock.
 
-use super::Amount;
+use super::{Amount, ranked};
 use crate::part::{Footprint, Histogram};
 use crate::trade::Trade::{self, Edge, Gateway, Node};
 use serde::Serialize;
 use std::fmt::{Formatter, Result};
 
 /// In the order in which a call meets them. An indented stage is part of the one above it. Each has its role and its metric.
-const STAGES: [(&str, Trade, &str); 26] = [
+const STAGES: [(&str, Trade, &str); 27] = [
     ("edge: call to answer", Edge, "edge_answer"),
     ("own edge: call to answer", Gateway, "edge_answer"),
     ("  edge: thread to hub", Edge, "hub_queue"),
@@ -28,6 +28,7 @@ const STAGES: [(&str, Trade, &str); 26] = [
     ("  edge: hub to thread", Edge, "worker_queue"),
     ("  edge: packet waits", Edge, "edge_packet_queue"),
     ("  own edge: packet waits", Gateway, "edge_packet_queue"),
+    ("gateway: run to feed, by two clocks", Gateway, "gateway_feed_lag"),
     ("gateway: oldest change to frame", Gateway, "gateway_delivery"),
     ("edge: frame waits", Edge, "edge_frame_queue"),
     ("own edge: frame waits", Gateway, "edge_frame_queue"),
@@ -44,33 +45,40 @@ pub(super) struct StageRow {
     p50: Amount,
     p99: Amount,
     p999: Amount,
-    /// The highest mean of any one server, and that server.
+    /// The means of the median server, of the one at the 90th percentile and of the worst, and that server.
+    median_mean: f64,
+    p90_mean: f64,
     worst_mean: f64,
     worst_server: String,
 }
 
 impl StageRow {
-    /// The stages that have samples.
-    pub(super) fn all(footprints: &[Footprint]) -> Vec<Self> {
+    /// The stages that have samples from the warm-up's end until that time.
+    pub(super) fn all(footprints: &[Footprint], until: f64) -> Vec<Self> {
         let rows = STAGES.into_iter().filter_map(|(what, role, metric)| {
-            let servers = footprints.iter().filter(|server| server.trade == role);
-            let each = servers.filter_map(|server| Some((server.stages.get(metric)?, &server.name)));
-            let mut all = Histogram::default();
-            each.clone().for_each(|(histogram, _)| all.add(histogram, 1.0));
-            let means = each.filter_map(|(histogram, name)| Some((histogram.mean()? * 1000.0, name.clone())));
-            let (worst_mean, worst_server) = means.max_by(|a, b| a.0.total_cmp(&b.0))?;
+            let (mut all, mut means) = (Histogram::default(), Vec::new());
+            for server in footprints.iter().filter(|server| server.trade == role) {
+                let histogram = server.stage(metric, until);
+                all.add(&histogram, 1.0);
+                means.extend(histogram.mean().map(|mean| (mean * 1000.0, &server.name)));
+            }
+            let [(median_mean, _), (p90_mean, _), (worst_mean, worst)] = ranked(means, |it| it.0)?;
             let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|at| Amount(Some(all.quantile(at) * 1000.0)));
-            Some(Self { what, mean: all.mean()? * 1000.0, p50, p99, p999, worst_mean, worst_server })
+            let (mean, worst_server) = (all.mean()? * 1000.0, worst.clone());
+            Some(Self { what, mean, p50, p99, p999, median_mean, p90_mean, worst_mean, worst_server })
         });
         rows.collect()
     }
 
-    pub(super) fn write_all(rows: &[Self], f: &mut Formatter) -> Result {
+    pub(super) fn write_all(rows: &[Self], when: &str, f: &mut Formatter) -> Result {
         if !rows.is_empty() {
-            writeln!(f, "\n{:<38}    mean     p50     p99   p99.9  highest mean", "stages, in milliseconds")?;
+            writeln!(f, "\nstages, in milliseconds, {when}")?;
+            writeln!(f, "{:<38}    mean     p50     p99   p99.9  servers' means: median, 90%, worst", "")?;
         }
-        rows.iter().try_for_each(|Self { what, mean, p50, p99, p999, worst_mean, worst_server }| {
-            writeln!(f, "| {what:<36} {mean:7.2} {p50:>7} {p99:>7} {p999:>7} {worst_mean:7.2} {worst_server}")
+        rows.iter().try_for_each(|row| {
+            let Self { what, mean, p50, p99, p999, median_mean, p90_mean, worst_mean, worst_server } = row;
+            write!(f, "| {what:<36} {mean:7.2} {p50:>7} {p99:>7} {p999:>7}  ")?;
+            writeln!(f, "{median_mean:7.2} {p90_mean:7.2} {worst_mean:7.2} {worst_server}")
         })
     }
 }

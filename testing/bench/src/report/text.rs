@@ -1,6 +1,6 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
-use super::{Amount, Expectation, GatewayRow, Grade, NodeRow, Report, Span, Spread, StageRow};
+use super::{Amount, Expectation, GatewayRow, Grade, NodeRow, Report, Span, Spread};
 use crate::trade::Trade;
 use std::fmt::{Display, Formatter, Result};
 
@@ -49,7 +49,7 @@ impl Display for Report {
         if let Some((start, p99)) = self.worst_five_seconds {
             writeln!(f, "the worst five seconds, from {start} s: view_ms p99 {p99}")?;
         }
-        StageRow::write_all(&self.stages, f)?;
+        self.periods.iter().try_for_each(|period| period.fmt(f))?;
         self.write_load(f)?;
         Span::write_all(&self.spans, f)?;
         self.write_processes(f)?;
@@ -63,6 +63,7 @@ impl Display for Report {
             .iter()
             .take(VIOLATIONS_SHOWN)
             .try_for_each(|violation| writeln!(f, "BROKEN {violation}"))?;
+        self.violations_by_kind.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>9} x {kind}"))?;
         f.write_str(&self.summary())
     }
 }

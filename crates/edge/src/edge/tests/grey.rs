@@ -150,7 +150,7 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     let id = GatewayId(slow as u64);
     rig.edge.gateways.get(id).unwrap().standing.must_be_left = true;
     rig.edge.gateways.get(id).unwrap().standing.is_avoided = true;
-    rig.edge.restart_channels(&rig.edge.gateways.given_up(), false);
+    rig.edge.restart_channels(&rig.edge.gateways.given_up(), crate::MoveReason::GivenUp);
     rig.run(Duration::from_millis(5));
     assert_eq!(rig.gateway_in_use(), 1 - slow);
     rig.hand_over(Err(unavailable("it lacks the newest game").into()));

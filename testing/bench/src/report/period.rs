@@ -1,0 +1,53 @@
+//! The servers' own account of one period of a run: the calm window before the first fault, or the whole run.
+
+use super::gateway_threads::GatewayThreads;
+use super::stages::StageRow;
+use super::threads::ThreadRow;
+use crate::measure::Outcome;
+use crate::plan::Plan;
+use serde::Serialize;
+use std::fmt::{Display, Formatter, Result};
+
+#[derive(Serialize)]
+pub(super) struct Period {
+    what: &'static str,
+    /// Seconds from time 0.
+    from: f64,
+    until: f64,
+    stages: Vec<StageRow>,
+    threads: Vec<ThreadRow>,
+    gateway_threads: GatewayThreads,
+}
+
+/// The name and the end of each period. All begin at the warm-up's end.
+pub(super) fn ends(plan: &Plan, outcome: &Outcome) -> impl Iterator<Item = (&'static str, f64)> {
+    let first_fault = outcome.faults.iter().map(|fault| fault.from).reduce(f64::min);
+    let calm = first_fault.filter(|at| *at > plan.workload.warmup).map(|at| ("before the faults", at));
+    calm.into_iter().chain([("the whole run", f64::INFINITY)])
+}
+
+impl Period {
+    pub(super) fn all(plan: &Plan, outcome: &Outcome) -> Vec<Self> {
+        let period = |(what, end): (_, f64)| {
+            let window = plan.workload.warmup..end.min(plan.workload.duration);
+            Self {
+                what,
+                from: window.start,
+                until: window.end,
+                stages: StageRow::all(&outcome.footprints, end),
+                threads: ThreadRow::all(&outcome.footprints, &outcome.hosts, &window),
+                gateway_threads: GatewayThreads::of(&outcome.footprints, end),
+            }
+        };
+        ends(plan, outcome).map(period).collect()
+    }
+}
+
+impl Display for Period {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let when = format!("{}, {:.0} to {:.0} s", self.what, self.from, self.until);
+        StageRow::write_all(&self.stages, &when, f)?;
+        ThreadRow::write_all(&self.threads, &when, f)?;
+        self.gateway_threads.write(&when, f)
+    }
+}
