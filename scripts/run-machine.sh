@@ -41,7 +41,7 @@ for log in "$folder"/*.log; do
     fi
 done
 find "$folder" -name '*.series' -exec gzip -f {} +
-rm -f "$folder"/*.{pid,out,pem}
+rm -f "$folder"/*.{pid,out,pem,marks}
 [[ -s $folder/report.txt ]] || rm "$folder/report.txt"
 [[ ! -e $folder/report.json ]] || gzip "$folder/report.json"
 echo "$code" >"$folder/exit-code"

@@ -821,6 +821,9 @@ impl Gateway {
         edges.set_openings(self.door.openings);
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
+        if let Some(services) = &self.services {
+            self.cx.marks.on_effects(self.cx.now, &self.cx.effects.0, &self.cx.frames, &services.feeds);
+        }
         for effect in &self.cx.effects.0 {
             if let Effect::Tell(id, _) | Effect::TellEncoded(id, _) = effect {
                 edges.prefetch(*id);
@@ -892,6 +895,10 @@ impl Gateway {
     /// The size of the frames that are being written.
     pub fn draft_bytes(&self) -> usize {
         self.draft_bytes
+    }
+
+    pub fn marks(&mut self) -> &mut crate::marks::Marks {
+        &mut self.cx.marks
     }
 
     pub fn metrics(&self) -> Metrics {

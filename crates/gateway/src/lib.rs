@@ -26,6 +26,7 @@ pub mod hub;
 mod key_claims;
 mod kicks;
 mod map_age;
+pub mod marks;
 mod metrics;
 mod presences;
 mod rates;

@@ -8,6 +8,7 @@ pub mod dev_processes;
 pub mod edge;
 pub mod gateway;
 pub mod logging;
+pub mod marks;
 mod memory;
 pub mod monitor;
 pub mod node;

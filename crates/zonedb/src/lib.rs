@@ -22,6 +22,8 @@ pub struct Cli {
     config: Option<PathBuf>,
     #[command(flatten)]
     logging: logging::Args,
+    #[command(flatten)]
+    marks: zonedb_server::marks::Args,
     #[command(subcommand)]
     verb: Verb,
 }
@@ -163,6 +165,7 @@ fn run() -> anyhow::Result<()> {
         assert!(is_seeded, "a hash table was used before it had a seed");
     }
     logging::start(&cli.logging)?;
+    zonedb_server::marks::start(&cli.marks)?;
     // One thread for a core and its sockets: a process is meant to have one processor.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(tokio::task::LocalSet::new().run_until(cli.verb.run()));

@@ -257,7 +257,8 @@ impl Connection {
         sent: RowsSent,
     ) {
         cx.metrics.answer_time += cx.now - began;
-        if let Ok(request::Answer::Done { shard, outcome, .. }) = &result {
+        if let Ok(request::Answer::Done { shard, position, outcome }) = &result {
+            cx.marks.on_answer(*shard, *position, began);
             self.stream.note_sent(*shard, sent, *outcome == Outcome::Pending);
         }
         if let Some(answer) = answer_to(result) {

@@ -97,6 +97,7 @@ impl Driver {
     }
 
     pub async fn run(mut self) -> Result<()> {
+        crate::marks::sample().inspect(|&sample| self.core.marks().start(sample.clone()));
         let mut events = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         while !self.exit.is_due(self.clock.now(), self.core.is_finished() && self.own_edge.core.is_finished())
@@ -252,6 +253,7 @@ impl Driver {
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {
                     self.hub.send(Up::Evict { worker, connection });
                 }
+                self.core.marks().on_connect(now, id, pass.admitted.caller, &hello);
                 self.core.on_connect(now, id, Admitted { edge, ..pass.admitted }, hello);
             }
             Err(error) => {
@@ -289,6 +291,7 @@ impl Driver {
             self.hub.send(Up::Diverged(shard));
         }
         self.log_starvation(now);
+        crate::marks::write_gateways(self.core.marks(), self.id.thread_index(), self.clock);
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
         self.core.set_signing_secrets(&self.sign_in.signing_ids());
@@ -334,6 +337,7 @@ impl turn::Driver for Driver {
             let Some(input) = self.edges.next_input() else { return };
             if let Input::Gone(id) = input {
                 self.sign_in.forget(id);
+                self.core.marks().on_gone(id);
             }
             match input {
                 Input::Hello(id, edge, address, hello) => self.on_hello(now, id, edge, address, *hello),

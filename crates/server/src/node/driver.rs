@@ -69,6 +69,7 @@ pub struct Driver {
     clock: Clock,
     monitor: Monitor,
     timings: metrics::Timings,
+    marks: crate::marks::NodeMarks,
     welcome: Welcome,
     load: LoadControl,
     /// The version of the map which the network was last given, whether the node held its id then, and whether its disk
@@ -150,6 +151,7 @@ impl Driver {
             clock,
             timings: metrics::Timings::default(),
             monitor,
+            marks: Default::default(),
             welcome: Welcome::default(),
             load: LoadControl::new(shortest_round),
             followed: (0, false, false),
@@ -179,6 +181,7 @@ impl Driver {
             }
             if self.clock.now() >= self.next_chores {
                 self.do_chores()?;
+                self.marks.write(began);
             }
             let now = self.clock.now();
             self.timings.turns += now - began;
@@ -318,7 +321,10 @@ impl Driver {
                 {
                     self.welcome.note_stranger(now, from)
                 }
-                Event::Message(from, message) => self.load.receive(&mut self.node, now, from, message),
+                Event::Message(from, message) => {
+                    self.marks.on_received(now, from, &message);
+                    self.load.receive(&mut self.node, now, from, message)
+                }
                 Event::Broken(peer @ Peer::Node(node)) if self.net.lock().check_absence(peer) => {
                     self.node.on_absent(now, node)
                 }
@@ -354,7 +360,10 @@ impl Driver {
                 Effect::Send(to @ (Peer::Node(_) | Peer::Seed(_) | Peer::Starting(_)), message) => {
                     net.send(to, &message)
                 }
-                Effect::Send(to, message) => self.load.hold(to, message),
+                Effect::Send(to, message) => {
+                    self.marks.on_sent(self.clock, to, &message);
+                    self.load.hold(to, message)
+                }
                 other => self.effects.push(other),
             }
         }

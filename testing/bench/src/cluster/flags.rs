@@ -12,6 +12,8 @@ use std::process::Command;
 
 /// How many addresses of nodes, or of gateways, a server is started with. It learns the rest from them.
 const SEEDS: usize = 8;
+/// Linux takes at most 128 KiB in one variable of the environment.
+const WATCHERS_MAX: usize = 12_000;
 /// These two are in the servers' working folder.
 pub const CERTIFICATE_FILE: &str = "certificate.pem";
 pub const KEY_FILE: &str = "key.pem";
@@ -119,6 +121,18 @@ impl<'a> Flags<'a> {
         }
         let flags = flags.into_iter().map(|(flag, value)| format!("--{flag}={value}"));
         [instance.trade.name(), "--testing"].map(str::to_owned).into_iter().chain(flags).collect()
+    }
+
+    /// What to mark. It is not among the flags, so that builds from before marks can still be measured.
+    pub fn environment(&self, instance: &Instance) -> Vec<(&'static str, String)> {
+        let groups = (0..self.plan.workload.groups.len()).filter(|_| instance.trade == Trade::Gateway);
+        let watchers = groups.flat_map(|group| self.plan.observer_keys(group)).take(WATCHERS_MAX);
+        let watchers = Vec::from_iter(watchers.map(|key| key.0.to_string())).join(",");
+        let settings = [
+            ("ZONEDB_MARKS_EVERY", self.plan.marks_every().to_string()),
+            ("ZONEDB_MARKS_WATCHERS", watchers),
+        ];
+        settings.into_iter().filter(|(_, value)| !value.is_empty()).collect()
     }
 
     /// Spread over the hosts, so that the loss of one leaves most of them.

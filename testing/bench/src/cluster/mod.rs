@@ -91,8 +91,14 @@ impl Cluster {
             }
             let data = (instance.trade == Trade::Node).then(|| site.data.join(&instance.name));
             let args = [&flags.of(instance, data.as_ref()), site.flags].concat();
-            let launch =
-                server::Launch { program: site.zonedb.into(), args, cores, folder: site.folder.into(), data };
+            let launch = server::Launch {
+                program: site.zonedb.into(),
+                args,
+                environment: flags.environment(instance),
+                cores,
+                folder: site.folder.into(),
+                data,
+            };
             servers.push(Server::start(instance.name.clone(), instance.address(), launch)?);
         }
         Ok(Self { topology, servers, secrets, certificate })

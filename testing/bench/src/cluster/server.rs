@@ -19,6 +19,7 @@ const STOP_LIMIT: Duration = Duration::from_secs(60);
 pub struct Launch {
     pub program: PathBuf,
     pub args: Vec<String>,
+    pub environment: Vec<(&'static str, String)>,
     pub cores: Vec<usize>,
     /// For its log, its output and its process id.
     pub folder: PathBuf,
@@ -187,6 +188,8 @@ impl Server {
             .args(&self.launch.args)
             .current_dir(&self.launch.folder)
             .env("NO_COLOR", "1")
+            .env("ZONEDB_MARKS_FILE", format!("{}.marks", self.name))
+            .envs(self.launch.environment.iter().cloned())
             .stdin(Stdio::piped());
         command.stdout(File::create(self.file("out"))?);
         command.stderr(OpenOptions::new().create(true).append(true).open(self.file("log"))?);

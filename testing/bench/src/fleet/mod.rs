@@ -247,7 +247,7 @@ impl Run<'_> {
             host::sleep_until(zero).await;
             while now() < zero + self.plan.duration() + CONVERGENCE {
                 machine.sample((now() - zero).as_secs_f64());
-                servers.sample(cluster, (now() - zero).as_secs_f64()).await;
+                servers.sample(cluster, zero).await;
                 sleep(TICK).await;
             }
             Ok(())

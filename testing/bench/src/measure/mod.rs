@@ -3,10 +3,12 @@
 //! Outcomes add up, so a run on one machine is a run of one part.
 
 mod diaries;
+mod sampled;
 mod series;
 mod views;
 mod zones;
 
+pub use sampled::SampledView;
 pub use series::{Figure, SLICE, all_series};
 pub use views::{Lookup, Sending, sendings_of};
 pub use zones::{ByZone, Spell};
@@ -82,6 +84,7 @@ pub struct Sums {
     pub ack_by_zone: ByZone,
     /// Changes that an observer was owed and that were not timed, since this part could not learn when their calls were scheduled.
     pub untimed: u64,
+    pub sampled_views: Vec<SampledView>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,7 +100,14 @@ impl Sums {
         let second = Second { view: Latencies::coarse(), ack: Latencies::coarse(), calls: 0, commits: 0 };
         let timeline = vec![second; plan.workload.duration.ceil() as usize];
         let (view_by_zone, ack_by_zone) = Default::default();
-        Self { figures: vec![Figure::default(); series], timeline, view_by_zone, ack_by_zone, untimed: 0 }
+        Self {
+            figures: vec![Figure::default(); series],
+            timeline,
+            view_by_zone,
+            ack_by_zone,
+            untimed: 0,
+            sampled_views: Vec::new(),
+        }
     }
 
     fn merge(mut self, other: Self) -> Self {
@@ -111,6 +121,7 @@ impl Sums {
         self.view_by_zone.absorb(other.view_by_zone);
         self.ack_by_zone.absorb(other.ack_by_zone);
         self.untimed += other.untimed;
+        self.sampled_views.extend(other.sampled_views);
         self
     }
 }

@@ -1,6 +1,7 @@
 //! `view_ms`. The checker says from the logs which changes each observer was owed, and with which frame
 //! each came, if it ever did. So a change that was never delivered is a sample too.
 
+use super::sampled::Run;
 use super::series::{SLICE, Selector};
 use super::{Callers, Sums, Survey};
 use crate::part::Recording;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use zonedb_checker::{Delivery, Detail};
-use zonedb_model::{Key, Moment};
+use zonedb_model::{FastMap, Key, Moment};
 
 /// An observer's weight is the bots that it stands for, in these fractions.
 const WEIGHT_OF_ONE: u64 = 256;
@@ -65,9 +66,12 @@ impl Survey<'_> {
     pub(super) fn views(&self, lookup: Option<&Lookup>) -> Result<Sums> {
         let observers = self.recording.diaries.len() + self.recording.visitors.len();
         let mut all = Sums::new(self.plan, self.selectors.len());
+        let marked = self.marked_runs();
         for (number, batch) in self.callers.batches().iter().enumerate() {
             let sendings = self.sendings(number, batch, lookup)?;
-            let observe = |bot, sums: &mut Sums| self.observe(bot, batch, &sendings, number == 0, sums);
+            let observe = |bot, sums: &mut Sums| {
+                self.observe(bot, batch, &sendings, (number == 0).then_some(&marked), sums)
+            };
             all = all.merge(self.over_bots(observers, observe));
         }
         Ok(all)
@@ -95,8 +99,16 @@ impl Survey<'_> {
         Ok(sendings)
     }
 
-    /// `bot` counts the part's own bots, and then its visitors. The timeline is filled in with the `first` batch only.
-    fn observe(&self, bot: usize, batch: &Batch, sendings: &[Option<Sending>], first: bool, sums: &mut Sums) {
+    /// `bot` counts the part's own bots, and then its visitors. Only the first batch has the `marked` runs, and
+    /// fills in the timeline.
+    fn observe(
+        &self,
+        bot: usize,
+        batch: &Batch,
+        sendings: &[Option<Sending>],
+        marked: Option<&FastMap<u32, Run>>,
+        sums: &mut Sums,
+    ) {
         let Recording { diaries, record, visitors, timed_in, .. } = self.recording;
         let (diary, transcript) = match bot.checked_sub(diaries.len()) {
             Some(visitor) => (&visitors[visitor].0, &visitors[visitor].1),
@@ -121,7 +133,7 @@ impl Survey<'_> {
             let hurt = if choosy == 0 { 0 } else { bits(batch, |one| !one.spares_shards(frontier.shards())) };
             for owed in owed {
                 let Some(&Some(Sending { scheduled, series })) = sendings.get(owed.deed as usize) else {
-                    sums.untimed += u64::from(first);
+                    sums.untimed += u64::from(marked.is_some());
                     continue;
                 };
                 let caller = self.deeds.all()[owed.deed as usize].call.caller;
@@ -130,10 +142,14 @@ impl Survey<'_> {
                     continue;
                 }
                 let latency = applied.map(|applied| applied - scheduled);
-                if first {
+                if let Some(marked) = marked {
                     self.second(sums, scheduled).view.record(latency, weight);
                     if let Some((zone, at)) = zone.zip(self.time_in_zone(diary, scheduled)) {
                         sums.view_by_zone.record(zone, at, latency, weight);
+                        let seen = |run: &Run| {
+                            run.seen((diary, weight, frontier), self.recording.zero, scheduled, applied)
+                        };
+                        sums.sampled_views.extend(marked.get(&owed.deed).and_then(seen));
                     }
                 }
                 let slice = ((scheduled - self.recording.zero).as_secs() / SLICE.as_secs()) as usize;

@@ -1,6 +1,7 @@
 //! The processor time, memory and disk that each process used, sampled as it runs.
 
 use super::histograms::{Histogram, Histograms};
+use super::marks::Marks;
 use super::series::Series;
 use crate::cluster::Instance;
 use crate::host::{self, ThreadTimes, Usage};
@@ -16,6 +17,8 @@ use std::time::Duration;
 pub struct Footprint {
     pub name: String,
     pub host: String,
+    /// Where a server takes clients, if it does.
+    pub address: Option<std::net::SocketAddr>,
     pub trade: Trade,
     /// How many cores a server was given. It is 1 for other processes.
     pub given_cores: usize,
@@ -26,6 +29,7 @@ pub struct Footprint {
     stages: Vec<(f64, Histograms)>,
     /// All its other metrics.
     pub series: Series,
+    pub marks: Marks,
     /// Its threads by their ids, once a second.
     threads: Vec<(f64, BTreeMap<u32, ThreadTimes>)>,
     #[serde(skip)]
@@ -154,6 +158,7 @@ impl Footprint {
         Self {
             name,
             host,
+            address: None,
             trade,
             given_cores: 1,
             peak_memory_bytes: 0,
@@ -162,6 +167,7 @@ impl Footprint {
             last_histograms,
             samples,
             series: Series::default(),
+            marks: Marks::default(),
             threads: Vec::new(),
             last_threads: BTreeMap::new(),
             last: None,
@@ -170,7 +176,12 @@ impl Footprint {
 
     pub fn of_server(instance: &Instance) -> Self {
         let (host, given_cores) = (instance.host.clone(), instance.cores.len());
-        Self { host, given_cores, ..Self::new(instance.name.clone(), instance.trade) }
+        Self {
+            host,
+            given_cores,
+            address: crate::bots::address_of(&instance.address()).ok(),
+            ..Self::new(instance.name.clone(), instance.trade)
+        }
     }
 
     /// Takes a page of the server's metrics.

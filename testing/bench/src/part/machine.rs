@@ -3,6 +3,7 @@
 use crate::plan::Plan;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Totals since the machine started, by name.
 type Counters = BTreeMap<String, f64>;
@@ -36,6 +37,8 @@ pub struct MachineLoad {
     pub interfaces: Vec<InterfaceLoad>,
     pub busy_cores_by_second: Vec<f64>,
     pub stolen_cores_by_second: Vec<f64>,
+    /// The processor time that one small fixed job took, in µs. It shows a host that is slow without stealing.
+    pub probe_micros_by_second: Vec<f64>,
     /// On the interface that `network` gives.
     pub packets_sent_by_second: Vec<f64>,
 }
@@ -77,7 +80,9 @@ impl MachineWatch {
         if self.samples.last().is_none_or(|(last, _)| *last < at.floor()) {
             let [stat, devices, snmp] = ["stat", "net/dev", "net/snmp"]
                 .map(|file| std::fs::read_to_string(format!("/proc/{file}")).unwrap_or_default());
-            self.samples.push((at, counters(&stat, &devices, &snmp)));
+            let mut counters = counters(&stat, &devices, &snmp);
+            counters.insert("probe".into(), probe_micros());
+            self.samples.push((at, counters));
         }
     }
 
@@ -112,11 +117,16 @@ impl MachineWatch {
             interfaces: interfaces.filter(|it| it.packets_sent + it.packets_received > 0.0).collect(),
             busy_cores_by_second: by_second("busy"),
             stolen_cores_by_second: by_second("stolen"),
+            probe_micros_by_second: (0..duration.ceil() as u32).map(|at| self.probe_at(at.into())).collect(),
             ..MachineLoad::default()
         };
         let network = load.network().map(|network| by_second(&format!("{} packets_sent", network.name)));
         load.packets_sent_by_second = network.unwrap_or_default();
         load
+    }
+
+    fn probe_at(&self, time: f64) -> f64 {
+        self.samples.iter().find(|(at, _)| *at >= time).map_or(0.0, |(_, counters)| counters["probe"].round())
     }
 
     fn rate(&self, counter: &str, from: f64, until: f64) -> f64 {
@@ -127,6 +137,18 @@ impl MachineWatch {
             _ => 0.0,
         }
     }
+}
+
+/// The time to sort the same numbers, once they are in the cache.
+fn probe_micros() -> f64 {
+    let clock = || {
+        nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(0.0, |it| Duration::from(it).as_secs_f64())
+    };
+    let mut numbers =
+        Vec::from_iter((0..30_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23)));
+    let began = clock();
+    std::hint::black_box(&mut numbers).sort_unstable();
+    (clock() - began) * 1e6
 }
 
 /// From the text of `/proc/stat`, `/proc/net/dev` and `/proc/net/snmp`. Processor time is in seconds.

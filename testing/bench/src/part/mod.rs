@@ -7,6 +7,7 @@ mod footprint;
 mod histograms;
 mod logs;
 mod machine;
+pub mod marks;
 pub mod overload;
 mod series;
 mod servers;
@@ -279,7 +280,7 @@ impl<'a> Watch<'a> {
             }
             if let Some((cluster, servers)) = &mut self.servers {
                 self.machine.sample(elapsed.as_secs_f64());
-                servers.sample(cluster, elapsed.as_secs_f64()).await;
+                servers.sample(cluster, zero).await;
             }
             sleep(TICK).await;
         }

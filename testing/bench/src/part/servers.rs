@@ -5,6 +5,7 @@ use super::series::values_of;
 use crate::bots::trusting;
 use crate::certificate::SERVER_NAME;
 use crate::cluster::{Cluster, Instance};
+use crate::host;
 use crate::plan::Plan;
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use zonedb_model::Moment;
 
 /// A server that is paused or down has no reading.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -54,10 +56,13 @@ impl ServerWatch {
         self.deaths.extend(cluster.borrow_mut().servers.iter_mut().filter_map(|server| server.death()));
     }
 
-    /// `at` is in seconds from time 0.
-    pub async fn sample(&mut self, cluster: &RefCell<Cluster>, at: f64) {
+    pub async fn sample(&mut self, cluster: &RefCell<Cluster>, zero: Moment) {
+        let zero_by_wall = host::epoch().0 + zero.0;
+        let at = (host::now() - zero).as_secs_f64();
         self.look_for_deaths(cluster);
         for (footprint, server) in self.footprints.iter_mut().zip(&cluster.borrow().servers) {
+            // A build from before marks writes none.
+            let _ = footprint.marks.read(&server.file("marks"), zero_by_wall);
             footprint.sample(at, server.pid(), server.data().as_deref());
         }
         if self.readings_due.extract_if(.., |due| *due <= at).count() == 0 {

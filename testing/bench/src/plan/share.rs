@@ -14,6 +14,7 @@ use zonedb_model::{Key, Point, Rect, ShardId};
 
 /// `view_ms` is measured at this many bots of each group.
 const OBSERVERS: usize = 1000;
+const OBSERVER_SECONDS_A_MARK: f64 = 2000.0;
 /// This many bots are checked in full, shared among the groups by size.
 const IN_FULL: u32 = 200;
 const IN_FULL_OF_A_GROUP: usize = 5;
@@ -192,6 +193,17 @@ impl Plan {
         OBSERVERS.max(self.in_full(group)).min(self.workload.groups[group].count as usize)
     }
 
+    pub fn observer_keys(&self, group: usize) -> Vec<Key> {
+        draw_keys(self.keys(group), self.observers(group), &mut self.random(Purpose::Sample, group as u64))
+    }
+
+    /// Servers mark the transactions whose positions are multiples of this. That keeps a run to a few million marks.
+    pub fn marks_every(&self) -> u64 {
+        let observers: usize = (0..self.workload.groups.len()).map(|group| self.observers(group)).sum();
+        (observers as f64 * self.workload.duration.max(100.0) / OBSERVER_SECONDS_A_MARK).ceil().max(1.0)
+            as u64
+    }
+
     fn in_full(&self, group: usize) -> usize {
         let wanted = u64::from(IN_FULL.max(self.source.options.in_full.unwrap_or(0)));
         let share = (wanted * u64::from(self.workload.groups[group].count)).div_ceil(self.bot_count().max(1));
@@ -207,10 +219,7 @@ impl Plan {
                 place: self.placement(group, key, &mut ranks).0,
                 detail: Detail::Calls,
             }));
-            let mut rng = self.random(Purpose::Sample, group as u64);
-            for (rank, key) in
-                draw_keys(self.keys(group), self.observers(group), &mut rng).into_iter().enumerate()
-            {
+            for (rank, key) in self.observer_keys(group).into_iter().enumerate() {
                 let detail = if rank < self.in_full(group) { Detail::Everything } else { Detail::Frontiers };
                 members[key.0 as usize - 1].detail = detail;
             }

@@ -1,15 +1,18 @@
 //! What a run came to: as data here, which is also the JSON, and then as text and as a page.
 
+mod causes;
 mod gateway_threads;
 mod gateways;
 mod html;
 mod machines;
 mod nodes;
 mod period;
+mod phases;
 mod spans;
 mod stages;
 mod text;
 mod threads;
+mod traces;
 
 use crate::bots::diary::{SLOT_US, Traffic};
 use crate::cli::Outputs;

@@ -1,6 +1,7 @@
-//! The servers' own account of one period of a run: the calm window before the first fault, or the whole run.
+//! Where the time went in one period of a run: the calm window before the first fault, or the whole run.
 
 use super::gateway_threads::GatewayThreads;
+use super::phases::Phases;
 use super::stages::StageRow;
 use super::threads::ThreadRow;
 use crate::measure::Outcome;
@@ -14,6 +15,7 @@ pub(super) struct Period {
     /// Seconds from time 0.
     from: f64,
     until: f64,
+    phases: Option<Phases>,
     stages: Vec<StageRow>,
     threads: Vec<ThreadRow>,
     gateway_threads: GatewayThreads,
@@ -28,12 +30,14 @@ pub(super) fn ends(plan: &Plan, outcome: &Outcome) -> impl Iterator<Item = (&'st
 
 impl Period {
     pub(super) fn all(plan: &Plan, outcome: &Outcome) -> Vec<Self> {
+        let traces = super::traces::traces(&outcome.sums.sampled_views, &outcome.footprints);
         let period = |(what, end): (_, f64)| {
             let window = plan.workload.warmup..end.min(plan.workload.duration);
             Self {
                 what,
                 from: window.start,
                 until: window.end,
+                phases: Phases::of(plan, outcome, &traces, &window),
                 stages: StageRow::all(&outcome.footprints, end),
                 threads: ThreadRow::all(&outcome.footprints, &outcome.hosts, &window),
                 gateway_threads: GatewayThreads::of(&outcome.footprints, end),
@@ -46,6 +50,7 @@ impl Period {
 impl Display for Period {
     fn fmt(&self, f: &mut Formatter) -> Result {
         let when = format!("{}, {:.0} to {:.0} s", self.what, self.from, self.until);
+        self.phases.iter().try_for_each(|phases| phases.write(&when, f))?;
         StageRow::write_all(&self.stages, &when, f)?;
         ThreadRow::write_all(&self.threads, &when, f)?;
         self.gateway_threads.write(&when, f)

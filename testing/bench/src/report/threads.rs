@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::fmt::{Formatter, Result};
 use std::ops::Range;
 
-/// A kind of thread that is idle for more than this part of the time on every machine is left out.
-const IDLE: f64 = 0.98;
+/// A kind of thread that runs for less than this part of the time in every process is left out.
+const LEAST_RUNNING: f64 = 0.015;
 
 /// Parts of a thread's time, which add up to 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -86,7 +86,7 @@ impl ThreadRow {
             let all = Vec::from_iter(places.values().flatten().copied());
             let means = places.iter().map(|(name, threads)| (name.to_string(), Shares::mean(threads)));
             let ranked = ranked(means.collect(), |(_, shares)| -shares.idle)?;
-            (ranked[2].1.idle < IDLE).then(|| Self {
+            all.iter().any(|it| it.computing + it.kernel + it.disk >= LEAST_RUNNING).then(|| Self {
                 what,
                 threads: all.len(),
                 mean: Shares::mean(&all),
@@ -124,7 +124,7 @@ pub(super) fn stolen_from(process: &Footprint, hosts: &[MachineLoad], window: &R
 }
 
 /// A gateway or an edge with several threads numbers them, and its first thread is then the hub, which has the links.
-fn job_of<'a>(thread: &'a ThreadTimes, process: &Footprint) -> &'a str {
+pub(super) fn job_of<'a>(thread: &'a ThreadTimes, process: &Footprint) -> &'a str {
     let has_hub = matches!(process.trade, Trade::Gateway | Trade::Edge) && process.given_cores > 1;
     match thread.name.as_str() {
         "main" if has_hub => "hub",
