@@ -15,6 +15,7 @@ use std::fs::File;
 use std::io::Write as _;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use zonedb_format::request::{Answer, Reply};
@@ -24,11 +25,13 @@ use zonedb_model::{FastMap, Key, Moment};
 
 /// A request without a reply is forgotten after this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
+/// Further marks are dropped while the disk is slow.
+const WRITES_QUEUED_MAX: usize = 4096;
 
-static OUTPUT: OnceLock<(File, Sample)> = OnceLock::new();
+static OUTPUT: OnceLock<(SyncSender<String>, Sample)> = OnceLock::new();
 
 // Marks gain no speed. They are off because the file grows without bound, and only the bench reads it, which turns them on
-// by itself. See journal/where-the-time-goes.md.
+// by itself. See journal/tracing-views.md.
 #[derive(clap::Args)]
 #[group(id = "marks")]
 pub struct Args {
@@ -46,9 +49,13 @@ pub struct Args {
 pub fn start(args: &Args) -> Result<()> {
     let Some(path) = &args.marks_file else { return Ok(()) };
     let file = File::options().create(true).append(true).open(path);
-    let file = file.with_context(|| format!("cannot open {}, for --marks-file", path.display()))?;
+    let mut file = file.with_context(|| format!("cannot open {}, for --marks-file", path.display()))?;
     let watchers = Arc::new(args.marks_watchers.iter().copied().map(Key).collect());
-    OUTPUT.get_or_init(|| (file, Sample { every: args.marks_every, watchers }));
+    // A loop that waited for the disk would spoil the times that it marks.
+    let (sender, receiver) = sync_channel::<String>(WRITES_QUEUED_MAX);
+    let write = move || receiver.iter().try_for_each(|lines| file.write_all(lines.as_bytes()));
+    std::thread::Builder::new().name("marks".into()).spawn(write)?;
+    OUTPUT.get_or_init(|| (sender, Sample { every: args.marks_every, watchers }));
     Ok(())
 }
 
@@ -57,10 +64,10 @@ pub(crate) fn sample() -> Option<&'static Sample> {
     OUTPUT.get().map(|(_, sample)| sample)
 }
 
-/// One write keeps the lines of several threads apart. Marks that cannot be written are only missing from a report.
-fn append(lines: &str) {
-    if let Some((file, _)) = OUTPUT.get().filter(|_| !lines.is_empty()) {
-        let _ = { file }.write_all(lines.as_bytes());
+/// Marks that cannot be written are only missing from a report.
+fn append(lines: String) {
+    if let Some((sender, _)) = OUTPUT.get().filter(|_| !lines.is_empty()) {
+        let _ = sender.try_send(lines);
     }
 }
 
@@ -86,7 +93,7 @@ pub(crate) fn write_gateways(marks: &mut Marks, thread: usize, clock: Clock) {
             }
         };
     }
-    append(&lines);
+    append(lines);
 }
 
 /// Times a node's requests from outside its core. It must remember them all, since a request has no position until it runs.
@@ -118,7 +125,7 @@ impl NodeMarks {
     }
 
     pub fn write(&mut self, now: Moment) {
-        append(&std::mem::take(&mut self.lines));
+        append(std::mem::take(&mut self.lines));
         self.read_at.retain(|_, read| now - *read < FORGET_AFTER);
     }
 }

@@ -26,6 +26,7 @@ fn a_call_to_a_shard_with_no_writer_is_refused_in_time_whatever_the_latency() {
             why.code == ErrorCode::Unavailable
         };
         assert!(told.iter().any(is_refusal), "at {latency:?}: {told:?}");
+        assert_eq!(rig.gateway.metrics().refusals_by_reason, [0, 0, 1, 0, 0]);
     }
 }
 

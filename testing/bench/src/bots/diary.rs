@@ -41,6 +41,19 @@ pub struct Tally {
     pub violations: Vec<Violation>,
     /// How often each thing happened that a reader of the report may want to know of.
     pub incidents: BTreeMap<String, u64>,
+    pub overtime: Overtime,
+}
+
+/// What became of the streams that had not caught up at the end, with no further calls. It tells late from stuck.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Overtime {
+    /// They were watched for at most this long.
+    pub limit: Duration,
+    /// How long those took that did catch up.
+    pub late: Latencies,
+    pub stuck: u64,
+    /// One stuck stream of each process of bots.
+    pub examples: Vec<String>,
 }
 
 impl Tally {
@@ -66,6 +79,10 @@ impl Tally {
         self.lateness.absorb(&other.lateness);
         self.turns.absorb(&other.turns);
         self.skipped += other.skipped;
+        self.overtime.limit = self.overtime.limit.max(other.overtime.limit);
+        self.overtime.late.absorb(&other.overtime.late);
+        self.overtime.stuck += other.overtime.stuck;
+        self.overtime.examples.extend(other.overtime.examples);
         self.violations.extend(other.violations);
         for (what, count) in other.incidents {
             *self.incidents.entry(what).or_default() += count;
@@ -115,7 +132,7 @@ impl Gaps {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Diary {
     pub member: Member,
     pub session: SessionId,

@@ -26,7 +26,7 @@ use crate::workload::{Source, seconds};
 use anyhow::Result;
 use bot::Bot;
 use choices::Chooser;
-use diary::{Harvest, SLOT_US, Tally, Traffic};
+use diary::{Harvest, Overtime, SLOT_US, Tally, Traffic};
 use mio::{Events, Poll, Registry, Token};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -61,6 +61,9 @@ const BUSY_EVENTS: usize = 64;
 const TIMERS_A_TURN: usize = 64;
 const TIMERS_A_READ: usize = 2;
 const VIOLATIONS_KEPT: usize = 20;
+/// Streams that are behind at the end are watched for this long, or for the workload's duration if that is less.
+const OVERTIME_MAX: Duration = Duration::from_secs(60);
+const OVERTIME_STEP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -236,9 +239,40 @@ impl<'a> Troupe<'a> {
         let due = self.shared.acknowledged();
         self.run_until(sockets, end + CONVERGENCE)?;
         let now = host::now();
+        let behind = (0..count).filter(|index| self.bots[*index].finish(now, &due, &mut self.shared));
+        let behind = Vec::from_iter(behind);
+        if behind.is_empty() {
+            let (diaries, transcripts) = self.bots.into_iter().map(|bot| (bot.diary, bot.transcript)).unzip();
+            return Ok(Harvest { diaries, transcripts, tally: self.shared.tally });
+        }
+        // The verdict rests on the records as they are now, whatever comes later.
         let (diaries, transcripts) =
-            self.bots.into_iter().map(|bot| bot.finish(now, &due, &mut self.shared)).unzip();
-        Ok(Harvest { diaries, transcripts, tally: self.shared.tally })
+            self.bots.iter().map(|bot| (bot.diary.clone(), bot.transcript.clone())).unzip();
+        let mut tally = self.shared.tally.clone();
+        tally.overtime = self.watch_overtime(sockets, behind, &due)?;
+        Ok(Harvest { diaries, transcripts, tally })
+    }
+
+    /// Keeps all its bots connected until those that are behind have caught up, or for a bounded time.
+    fn watch_overtime(
+        &mut self,
+        sockets: &mut Sockets,
+        mut behind: Vec<usize>,
+        due: &[Position],
+    ) -> Result<Overtime> {
+        let (began, limit) = (host::now(), OVERTIME_MAX.min(self.shared.plan.duration()));
+        let mut overtime = Overtime { limit, ..Overtime::default() };
+        while !behind.is_empty() && host::now() - began < limit {
+            self.run_until(sockets, host::now() + OVERTIME_STEP)?;
+            for _ in behind.extract_if(.., |index| self.bots[*index].has_reached(due)) {
+                overtime.late.record(Some(host::now() - began), 1);
+            }
+        }
+        overtime.stuck = behind.len() as u64;
+        overtime
+            .examples
+            .extend(behind.first().map(|index| self.bots[*index].describe_lag(host::now(), due)));
+        Ok(overtime)
     }
 
     fn run_until(&mut self, sockets: &mut Sockets, until: Moment) -> Result<()> {

@@ -2,12 +2,12 @@
 
 use super::Shared;
 use super::bot::Bot;
-use super::diary::{Diary, Ending, Interruption, Resume};
+use super::diary::{Ending, Interruption, Resume};
 use super::line::NEVER;
 use crate::scoreboard::Count;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use zonedb_checker::{self as checker, Promise, Transcript};
+use zonedb_checker::{self as checker, Promise};
 use zonedb_client::{Disconnect, Event, Violation};
 use zonedb_model::{Moment, Position, Row, RowId, ShardId};
 use zonedb_protocol::Answer;
@@ -40,7 +40,7 @@ impl Bot<'_> {
         }
     }
 
-    fn has_reached(&self, positions: &[Position]) -> bool {
+    pub(super) fn has_reached(&self, positions: &[Position]) -> bool {
         let reached = |(shard, position): (ShardId, Position)| {
             positions.get(usize::from(shard.0)).is_none_or(|wanted| position >= *wanted)
         };
@@ -183,12 +183,27 @@ impl Bot<'_> {
         shared.violation(checker::Violation { promise, client, row, positions, what });
     }
 
-    /// `due` is what had been acknowledged, by shard, a while before the end.
-    pub fn finish(mut self, now: Moment, due: &[Position], shared: &mut Shared) -> (Diary, Transcript) {
-        if self.diary.absences.last().is_none_or(|absence| absence.end <= now) {
+    /// Describes a stream that is still behind `due`.
+    pub(super) fn describe_lag(&self, now: Moment, due: &[Position]) -> String {
+        let (key, connected, ready) = (self.diary.member.key, self.core.is_connected(), self.core.is_ready());
+        let positions = self.core.frontier().iter().map(|(shard, position)| {
+            format!("{shard}@{position}/{}", due.get(usize::from(shard.0)).unwrap_or(&position))
+        });
+        format!(
+            "client {key}, at/due {}, connected: {connected}, has every result: {ready}, last heard {:?} before",
+            Vec::from_iter(positions).join(" "),
+            now - self.last_heard
+        )
+    }
+
+    /// `due` is what had been acknowledged, by shard, a while before the end. Returns whether its stream is behind that.
+    pub fn finish(&mut self, now: Moment, due: &[Position], shared: &mut Shared) -> bool {
+        let is_present = self.diary.absences.last().is_none_or(|absence| absence.end <= now);
+        let is_behind = is_present && !self.has_reached(due);
+        if is_present {
             let waiting = self.routine.watching.iter().filter_map(|watching| watching.asked);
             self.diary.subscribes.extend(waiting.map(|asked| (asked, None)));
-            if !self.has_reached(due) {
+            if is_behind {
                 let (connected, ready) = (self.core.is_connected(), self.core.is_ready());
                 let silence = now - self.last_heard;
                 let what = format!(
@@ -206,6 +221,6 @@ impl Bot<'_> {
                 self.transcript.push(now, &checker::Event::Holds(subscription.id, rows.collect()));
             }
         }
-        (self.diary, self.transcript)
+        is_behind
     }
 }

@@ -6,6 +6,7 @@ mod gateways;
 mod html;
 mod machines;
 mod nodes;
+mod overtime;
 mod period;
 mod phases;
 mod spans;
@@ -26,6 +27,7 @@ use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;
 use machines::Stolen;
 use nodes::NodeRow;
+use overtime::OvertimeRow;
 use period::Period;
 use serde::{Serialize, Serializer};
 use spans::Span;
@@ -68,6 +70,8 @@ pub struct Report {
     violations: Vec<String>,
     /// How many the checker found of each kind. Those that bots found themselves are among the incidents.
     violations_by_kind: BTreeMap<String, u64>,
+    /// `None` unless some streams had not caught up at the end.
+    overtime: Option<OvertimeRow>,
     latencies: Vec<Spread>,
     /// The highest p99 of `view_ms` over any five seconds, and when they began.
     worst_five_seconds: Option<(usize, Amount)>,
@@ -276,6 +280,7 @@ impl Report {
             players_per_server_core: outcome.players as f64 / f64::from(workload.cluster.machines),
             expectations,
             violations,
+            overtime: OvertimeRow::of(&outcome.tally.overtime),
             violations_by_kind: verdict.kinds,
             latencies: timed
                 .map(|((series, figure), _)| Spread::of(series.selection(), &figure.latencies))

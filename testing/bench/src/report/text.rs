@@ -64,6 +64,7 @@ impl Display for Report {
             .take(VIOLATIONS_SHOWN)
             .try_for_each(|violation| writeln!(f, "BROKEN {violation}"))?;
         self.violations_by_kind.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>9} x {kind}"))?;
+        self.overtime.iter().try_for_each(|overtime| overtime.fmt(f))?;
         f.write_str(&self.summary())
     }
 }

@@ -45,6 +45,94 @@ fn the_report_shows_the_nodes_disks_and_each_gateways_share() {
 }
 
 #[test]
+fn the_phases_add_up_to_the_views_that_the_bots_measured() {
+    let periods = SMOKE.report["periods"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(periods.iter().map(|it| it["until"].as_f64().unwrap().round())), [6.0, 20.0]);
+    let (phases, number) = (&periods[1]["phases"], |value: &serde_json::Value| value.as_f64().unwrap());
+    assert!(number(&phases["traced"]) > number(&phases["sampled"]).max(1000.0) * 0.9, "{phases}");
+    let (whole, rows) = phases["rows"].as_array().unwrap().split_last().unwrap();
+    for column in ["mean", "typical", "slowest", "held"] {
+        let sum: f64 = rows.iter().map(|row| number(&row[column])).sum();
+        assert!((sum - number(&whole[column])).abs() < 1e-6, "{column}: {phases}");
+    }
+    let median = number(&SMOKE.report["latencies"][0]["p50"]);
+    assert!((0.7..1.4).contains(&(number(&whole["typical"]) / median)), "{median}: {whole}");
+}
+
+#[test]
+fn the_calm_window_has_its_own_stages_and_threads() {
+    let calm = &SMOKE.report["periods"][0];
+    let has = |table: &str, what: &str| calm[table].as_array().unwrap().iter().any(|row| row["what"] == what);
+    assert!(
+        has("stages", "node: a turn") && has("threads", "node: loop") && has("threads", "gateway: loop"),
+        "{calm}"
+    );
+    let threads = calm["gateway_threads"]["threads"].as_array().unwrap();
+    let clients: f64 = threads.iter().map(|thread| thread["clients"].as_f64().unwrap()).sum();
+    assert!(threads.len() == 2 && (100.0..=200.0).contains(&clients), "{threads:?}");
+    let series = std::fs::read_to_string(SMOKE.folder.path().join("run/gateway1.series")).unwrap();
+    assert!(series.lines().count() >= 3 && series.contains("gateway_thread_clients{thread=0}"));
+}
+
+/// Runs `smoke.toml` with other events, and returns the report.
+fn smoke_with(events: &str, code: i32, watch: impl FnOnce(&Path)) -> serde_json::Value {
+    let (_turn, folder) = (turn(), TempDir::new().unwrap());
+    let smoke = std::fs::read_to_string(workload("smoke")).unwrap();
+    let (before, after) =
+        (smoke.split_once("event = [").unwrap().0, smoke.split_once("[[group]]").unwrap().1);
+    std::fs::write(folder.path().join("other.toml"), format!("{before}event = [{events}]\n[[group]]{after}"))
+        .unwrap();
+    let child = start(folder.path(), &["other.toml", "--no-pin", "--folder=run", "--report=report.json"]);
+    watch(&folder.path().join("run"));
+    expect_exit(child, code);
+    read_json(&folder.path().join("report.json"))
+}
+
+#[test]
+fn slow_disks_show_in_the_commits_phase_and_in_the_logs_threads() {
+    let slow = |role| {
+        format!(r#"{{ at = 8, do = "slow_disk", role = "{role}", zone = [1, 1], ms = 400, for = 8 }},"#)
+    };
+    let report = smoke_with(&(slow("writer") + &slow("followers")), 0, |_| {});
+    let [calm, whole] = [0, 1].map(|period| &report["periods"][period]);
+    let commit =
+        |period: &serde_json::Value, column: &str| period["phases"]["rows"][3][column].as_f64().unwrap();
+    assert_eq!(whole["phases"]["rows"][3]["what"], "run and commit");
+    assert!(commit(whole, "slowest") >= 400.0 && commit(calm, "typical") < 400.0, "{}", whole["phases"]);
+    assert!(whole["phases"]["causes"]["fault"].as_f64() > Some(0.5), "{}", whole["phases"]);
+    let log = whole["threads"].as_array().unwrap().iter().find(|row| row["what"] == "node: log").unwrap();
+    assert!(log["mean"]["disk"].as_f64() > Some(0.2), "{log}");
+}
+
+#[test]
+fn streams_that_are_behind_at_the_end_break_a_promise_and_are_then_found_late_or_stuck() {
+    for wakes in [true, false] {
+        let report = smoke_with("", 3, |run| {
+            let has_read = |at: &str| {
+                std::fs::read_to_string(run.join("node1.series")).ok().filter(|it| it.contains(at))
+            };
+            let signal = |signal| {
+                for name in ["gateway1.pid", "gateway2.pid"] {
+                    let pid = std::fs::read_to_string(run.join(name)).unwrap().trim().parse().unwrap();
+                    kill(Pid::from_raw(pid), signal).unwrap();
+                }
+            };
+            wait_for("the end of the calls", || has_read(r#""at":17"#));
+            signal(Signal::SIGSTOP);
+            wait_for("the verdict", || {
+                std::fs::read_to_string(run.join("bots1.log")).ok().filter(|it| it.contains("L1"))
+            });
+            if wakes {
+                signal(Signal::SIGCONT);
+            }
+        });
+        let (late, stuck) = (&report["overtime"]["late"]["samples"], &report["overtime"]["stuck"]);
+        assert_eq!([late, stuck], if wakes { [200, 0] } else { [0, 200] }, "{}", report["overtime"]);
+        assert!(report["violations"].to_string().contains("L1"));
+    }
+}
+
+#[test]
 fn a_run_with_a_backup_ends_by_restoring_it() {
     let (_turn, folder) = (turn(), TempDir::new().unwrap());
     let output =
@@ -86,6 +174,9 @@ fn a_stream_that_goes_quiet_breaks_a_promise_and_its_changes_are_infinitely_late
         }
     });
     assert!(report["violations"].to_string().contains("L1"));
+    let kinds = report["violations_by_kind"].as_object().unwrap();
+    let quiet = kinds.iter().find(|(kind, _)| kind.starts_with("L1: subscription N went quiet")).unwrap();
+    assert!(quiet.1.as_u64() >= Some(20), "{kinds:?}");
     assert_eq!(
         (&report["latencies"][0]["what"], &report["latencies"][0]["p99"]),
         (&"view_ms".into(), &"inf".into())

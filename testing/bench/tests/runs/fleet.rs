@@ -73,6 +73,11 @@ fn machines_apply_the_workloads_events_and_the_parts_know_which_they_hit() {
         assert!(whole_run[figure].as_f64() > Some(0.0), "{whole_run}");
     }
     assert!(whole_run["worst_zone_view"]["p99"].as_f64() > Some(0.0), "{whole_run}");
+    let phases = &list(&report, "periods").last().unwrap()["phases"];
+    assert!(
+        phases["traced"].as_u64() > phases["sampled"].as_u64().map(|all| all.max(1000) * 9 / 10),
+        "{phases}"
+    );
     let [first, second] = ["record0", "record1"].map(|name| {
         last_stamps(&zonedb_bench::load(&fleet.folder.path().join(name)).unwrap()).into_iter().max()
     });

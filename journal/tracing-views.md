@@ -1,0 +1,29 @@
+# Tracing views
+
+## The problem
+
+The run of 400,000 players in [whole-world-limits.md](whole-world-limits.md) had a median view of 261 ms and a p99 of 17 s, and its report could not say why.
+
+- Its stages were the servers' histograms. They overlap, some are round trips, and none follows one call to one view, so they did not add up to `view_ms`.
+- A histogram's p99 is not the time that the slowest *views* spent there.
+- They covered the faults too, and summed a gateway's six threads, of which one was late.
+
+## The options
+
+| Option | Cost | Why not |
+|---|---|---|
+| More histograms | Nothing | They give means, but cannot say which phase held a slow view |
+| A trace id in calls, entries, feeds and frames | Changes stored and public formats | Every layer would carry it, and a frame has many transactions |
+| Only what the bench knows: sending, the log's time, the answer and the view | Nothing | All that follows the commit stays one lump, and that was the part that took 17 s |
+| Sample by position, and join afterwards | One remainder for each answer, one look-up for each frame, and an entry in a node's map for each request | Chosen |
+
+A position is known to the writer, to the caller's gateway and to every mirror, so all can choose the same transactions without being told. Gateways are given the observers' keys.
+A mirror's history already has the time at which each batch came, so the wait for closings is worked out when the frame leaves, with no hook in the making of frames.
+
+**A gateway marks every sampled position that an observer's frame passes, whether or not the frame shows it.** Short updates give their positions only relative to earlier frames, so it cannot cheaply tell.
+By estimate only one mark in seventy is used among 400,000 players, which is why N grows with the observers and the duration: it is 324 for 150 s of the whole world.
+
+**Edges make no marks.** An edge learns a call's position only with its answer, and does not know its clients' keys. The stages divide those two phases, by their means.
+
+**A slow host need not show stolen time,** as when it shares a core's other hardware thread. A gateway's time for each unit of counted work cannot show it either, because towns cost 2.5 to 5 times their counted work.
+So each machine times one fixed sort a second. The thresholds of the causes are guesses, and the report prints the figures beside each verdict.
