@@ -15,15 +15,11 @@ pub struct ChangeLog {
 impl ChangeLog {
     pub fn note(&mut self, capacities: GatewayCapacities, weights: impl Iterator<Item = (NodeId, Weight)>) {
         let earlier = std::mem::replace(&mut self.capacities, capacities);
-        for (of, old, new) in [
-            ("process", &earlier.processes, &self.capacities.processes),
-            ("thread", &earlier.threads, &self.capacities.threads),
-        ] {
-            let changed = new.iter().filter(|it| !old.contains(it)).map(|(id, weight)| (id, weight.part()));
-            let restored = old.iter().filter(|(id, _)| new.iter().all(|(other, _)| other != id));
-            for (gateway, capacity) in changed.chain(restored.map(|(id, _)| (id, 1.0))) {
-                tracing::info!(?gateway, of, capacity, "changed a gateway's capacity");
-            }
+        let (old, new) = (&earlier.threads, &self.capacities.threads);
+        let changed = new.iter().filter(|it| !old.contains(it)).map(|(id, weight)| (id, weight.part()));
+        let restored = old.iter().filter(|(id, _)| new.iter().all(|(other, _)| other != id));
+        for (gateway, capacity) in changed.chain(restored.map(|(id, _)| (id, 1.0))) {
+            tracing::info!(?gateway, capacity, "changed a gateway's capacity");
         }
         for (node, weight) in weights {
             if self.weights.insert(node, weight).map_or(1.0, Weight::part) != weight.part() {
