@@ -4,8 +4,8 @@
 //! Rows are kept, logged and sent in this one form, so passing a row on is a copy and no more.
 
 use crate::codec::{Malformed, put_varint, take_varint};
-use crate::value::{MARKED, POINT, take_packed};
-use crate::{ColumnId, Place, Point, Value};
+use crate::value::{IN_ROOM, MARKED, POINT, take_packed};
+use crate::{ColumnId, Location, Place, Point, RowId, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Not};
@@ -142,11 +142,30 @@ impl<'a> CellsRef<'a> {
     }
 
     fn place_without_point(self) -> Place {
+        if let Some((room, point, _)) = self.in_room() {
+            return Place::In(room, point);
+        }
         match self.get(ColumnId::PLACE) {
             Some(Value::Row(owner)) => Place::With(owner),
             Some(Value::InRoom(room, point)) => Place::In(room, point),
             _ => Place::Home,
         }
+    }
+
+    /// The place, if that is a point of the open world or of a room.
+    #[inline(always)]
+    pub fn location(self) -> Option<Location> {
+        let in_room = || self.in_room().map(|(room, point, _)| Location { room: Some(room), point });
+        self.point().map(Location::from).or_else(in_room)
+    }
+
+    /// A place in a room, and where its coordinates begin.
+    fn in_room(self) -> Option<(RowId, Point, usize)> {
+        let mut rest = self.0;
+        let has_place = ColumnSet(take_varint(&mut rest).ok()?).contains(ColumnId::PLACE);
+        rest = rest.strip_prefix(&[IN_ROOM]).filter(|_| has_place)?;
+        let (room, xy) = (take_varint(&mut rest).ok()?, u64::from_le_bytes(*rest.first_chunk()?));
+        Some((room.into(), Point { x: xy as i32, y: (xy >> 32) as i32 }, self.0.len() - rest.len()))
     }
 
     /// The place, if that is a point of the open world.
@@ -368,19 +387,27 @@ impl CellsBuf {
 
     /// Cells that have only a place.
     #[inline(always)]
-    pub fn of_point(point: Point) -> Self {
+    pub fn of_location(Location { room, point }: Location) -> Self {
+        if let Some(room) = room {
+            return Cells::new([(ColumnId::PLACE, Value::InRoom(room, point))]).view().into();
+        }
         let mut bytes = [0; 48];
         bytes[..2].copy_from_slice(&[ColumnSet::of(ColumnId::PLACE).0 as u8, POINT]);
         put_point(point, &mut bytes[2..]);
         Self(smallvec::SmallVec::from_buf_and_len(bytes, 10))
     }
 
-    /// Replaces a place that is a point, and returns the new one. Returns `None` if it is no point, or if `change` does.
+    /// Replaces the point of a place, in its room if it has one, and returns the new place. Returns `None` if it has no
+    /// point, or if `change` does.
     #[inline(always)]
-    pub fn move_point(&mut self, change: impl FnOnce(Point) -> Option<Point>) -> Option<Point> {
-        let (offset, point) = (self.view().point_offset()?, change(self.view().point()?)?);
+    pub fn move_point(&mut self, change: impl FnOnce(Point) -> Option<Point>) -> Option<Location> {
+        let (room, from, offset) = match self.view().point_offset() {
+            Some(offset) => (None, self.view().point()?, offset),
+            None => self.view().in_room().map(|(room, point, offset)| (Some(room), point, offset))?,
+        };
+        let point = change(from)?;
         put_point(point, &mut self.0[offset..]);
-        Some(point)
+        Some(Location { room, point })
     }
 
     /// Lays `patch` over these cells.

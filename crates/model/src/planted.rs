@@ -34,6 +34,12 @@ pub enum Bug {
     GroupWatchesOnlyItsFirst,
     /// Each member of a group is sent the changes since the earliest of their frames.
     GroupStartsAllTogether,
+    /// A view in a room matches the rows at the same points of other rooms.
+    RoomsOverlap,
+    /// A move from one room to another counts as a step within a view.
+    StepsPassWalls,
+    /// The same in a group's window.
+    GroupSeesThroughWalls,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -179,7 +185,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 85] = [
+    pub const ALL: [Self; 88] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -196,6 +202,9 @@ impl Bug {
         Self::JoinZoneAtItsFloor,
         Self::GroupWatchesOnlyItsFirst,
         Self::GroupStartsAllTogether,
+        Self::RoomsOverlap,
+        Self::StepsPassWalls,
+        Self::GroupSeesThroughWalls,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::QueueOfLoginsStaysShut,

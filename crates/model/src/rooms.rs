@@ -8,6 +8,9 @@ use crate::schema::{Extension, Schema, Table};
 use crate::{Point, Rect, RowId, TableId};
 use serde::{Deserialize, Serialize};
 
+/// No room is wider or higher.
+pub const SIDE_LIMIT_MM: i32 = 100_000_000;
+
 /// All of one game's declarations about rooms.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rooms {

@@ -41,7 +41,7 @@ const STRUCT: u8 = 10;
 const VARIANT: u8 = 11;
 /// A row's mark, which is a varint, and then the cell's value. See [`crate::schema::Evolution`].
 pub(crate) const MARKED: u8 = 12;
-const IN_ROOM: u8 = 13;
+pub(crate) const IN_ROOM: u8 = 13;
 /// This tag and those above it are themselves the numbers 0 to 127.
 const SMALL: u8 = 0x80;
 

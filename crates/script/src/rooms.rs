@@ -1,6 +1,6 @@
 //! What a game may declare about its rooms, and how a publish may change that.
 
-use zonedb_model::rooms::{Contents, Rooms};
+use zonedb_model::rooms::{Contents, Rooms, SIDE_LIMIT_MM};
 use zonedb_model::schema::{Schema, Type};
 use zonedb_model::{ColumnId, Point, TableId};
 
@@ -28,7 +28,10 @@ pub(crate) fn check(schema: &Schema) -> Result<(), String> {
                 "a room never moves, so it has no t.position() or t.owner(): use t.point() or t.key()",
             );
         }
-        if ![x, y].iter().all(|side| (1..=Point::LIMIT_MM).contains(side)) {
+        if x.max(y) > SIDE_LIMIT_MM {
+            return refuse(id, "a room is at most 100,000 metres wide and high: give it a smaller .size()");
+        }
+        if x.min(y) < 1 {
             return refuse(
                 id,
                 "a room needs a width and a height in metres, as in room({ ... }).size(200, 200)",

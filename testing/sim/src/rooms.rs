@@ -1,6 +1,6 @@
 //! A game with rooms, its players' calls, and the checks that no search crosses a wall and that no row stays stranded.
 //!
-//! Queries know nothing of rooms yet. To them a row in a room has no position, and the checker holds them to that.
+//! The clients' views follow their players in and out, and the checker judges those.
 
 use crate::bot::anywhere;
 use crate::dice::Dice;
@@ -39,7 +39,7 @@ pub fn compile(extended: String) -> Arc<Game> {
     game.expect("the game with rooms compiles").into()
 }
 
-/// About every third call has to do with rooms.
+/// About two calls in three have to do with rooms.
 pub fn call(scenario: &Scenario, dice: &mut Dice) -> Option<(&'static str, Vec<Value>)> {
     if scenario.edition != Edition::Rooms {
         return None;
@@ -53,6 +53,7 @@ pub fn call(scenario: &Scenario, dice: &mut Dice) -> Option<(&'static str, Vec<V
         22..26 => Some(("burrow", vec![])),
         26..34 => Some(("sniff", vec![])),
         34..38 => Some(("rouse", vec![Value::Point(anywhere(scenario.grid, dice))])),
+        38..70 => Some(("pace", vec![])),
         _ => None,
     }
 }

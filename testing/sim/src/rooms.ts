@@ -45,6 +45,18 @@ export const intrude = call(player, { key: t.key() }, (ctx, { key }) => {
   ctx.emit(noise, { at: me(ctx).at, cause: { kind: "hammer" } });
 });
 
+// A player in a room takes a step there, and the room's first rat follows.
+export const pace = call(player, {}, (ctx) => {
+  const { at } = me(ctx);
+  if (at.in === undefined) return;
+  const length = ctx.random() < 0.8 ? 1 : 30;
+  const step = (from: number) => Math.min(99, Math.abs(from + (2 * ctx.random() - 1) * length));
+  const to = { ...at, x: step(at.x), y: step(at.y) };
+  ctx.update(player, ctx.key, { at: to });
+  const [first] = at.table === den && ctx.random() < 0.3 ? ctx.inRoom(rat, den, at.in, { limit: 1 }) : [];
+  if (first) ctx.update(rat, first.id, { at: to });
+});
+
 export const burrow = call(player, {}, (ctx) => {
   const key = ctx.insert(cellar, {});
   ctx.setTimer(cellar, key, cellarCaves, ctx.random() * 1000);

@@ -218,6 +218,8 @@ fn rooms_that_are_made_and_deleted_under_their_players_pass() {
         "shard: the contents of a deleted room are deleted",
         "shard: a room is still being emptied",
         "shard: a writer takes up the emptying of a room",
+        "gateway: a view passes through a room's wall",
+        "gateway: a group is in a room",
     ] {
         assert!(summary.rare[path].0 > 0, "{summary}");
     }
@@ -228,6 +230,11 @@ fn rows_that_stay_in_a_deleted_room_or_are_taken_out_of_a_living_one_are_found()
     is_found_with(Some(Focus::Rooms), Bug::IgnoreLateArrivalsInRooms, &["is stranded"]);
     is_found_with(Some(Focus::Rooms), Bug::EmptyLivingRooms, &["W1"]);
     is_found_with(Some(Focus::Rooms), Bug::ReuseRoomWithContents, &["W2"]);
+}
+
+#[test]
+fn a_view_that_shows_another_room_is_found() {
+    is_found_with(Some(Focus::Rooms), Bug::RoomsOverlap, &["R1", "R6", "R7"]);
 }
 
 #[test]

@@ -77,7 +77,10 @@ impl Parked {
     /// See [`Connection::survey`].
     pub fn survey(&mut self, cx: &mut Context) -> (u64, &mut Standing) {
         cx.scheduler.settle(cx.now, &mut self.standing);
-        (place_in_sweep(self.member.shards().iter(), true, Some(self.member.centre())), &mut self.standing)
+        (
+            place_in_sweep(self.member.shards().iter(), true, Some(self.member.point_in_sweep())),
+            &mut self.standing,
+        )
     }
 
     /// See [`Connection::holding`].

@@ -6,7 +6,7 @@ use super::{At, Op, Ops, WireOp};
 use crate::{Frame, SubscriptionId};
 use std::collections::BTreeMap;
 use zonedb_model::codec::Malformed;
-use zonedb_model::{ColumnId, ColumnSet, FastMap, Frontier, Point, RowId};
+use zonedb_model::{ColumnId, ColumnSet, FastMap, Frontier, Location, RowId};
 
 /// Follows all the frames that one client gets, in order, across its connections.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub struct Expander {
 #[derive(Default)]
 struct Known {
     names: HandleMap<(RowId, Name)>,
-    points: FastMap<RowId, Point>,
+    points: FastMap<RowId, Location>,
 }
 
 impl Expander {
@@ -50,7 +50,10 @@ impl Known {
                 }
                 WireOp::Short(update) => {
                     let &(id, Name { shard, unit, .. }) = self.names.get(&update.handle).ok_or(Malformed)?;
-                    let advance = |step| unit.advance(*self.points.get(&id)?, step);
+                    let advance = |step| {
+                        let from = *self.points.get(&id)?;
+                        Some(Location { point: unit.advance(from.point, step)?, ..from })
+                    };
                     patch = update.patch(update.step.map(|step| advance(step).ok_or(Malformed)).transpose()?);
                     let at = At { shard, position: update.position(*cursors.of(shard)) };
                     Op::Update { at, id, cells: patch.view() }
@@ -68,7 +71,7 @@ impl Known {
     /// A row takes no step before an update has given its point in full, so other ops need not be followed.
     fn note_point(&mut self, op: Op) {
         match op {
-            Op::Update { id, cells, .. } if let Some(point) = cells.point() => {
+            Op::Update { id, cells, .. } if let Some(point) = cells.location() => {
                 _ = self.points.insert(id, point)
             }
             Op::Update { cells, .. } if !cells.columns().contains(ColumnId::PLACE) => {}

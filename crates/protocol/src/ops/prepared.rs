@@ -12,10 +12,10 @@
 use super::short::{Form, Handle, Name, Unit};
 use super::{At, Op};
 use zonedb_model::codec::Malformed;
-use zonedb_model::{CellsRef, ColumnId, ColumnSet, Position, RowId, ShardId};
+use zonedb_model::{CellsRef, ColumnId, ColumnSet, Point, Position, RowId, ShardId};
 
-/// The least length of a prepared update, and that of nearly all.
-pub const PREPARED_BYTES: usize = 40;
+/// The least length of a prepared update, and that of nearly all. A step in a room takes up to 46 bytes.
+pub const PREPARED_BYTES: usize = 48;
 const HEADER_BYTES: usize = 21;
 const TAG: u8 = 0b11100;
 
@@ -46,8 +46,16 @@ fn choose_form(old: CellsRef, patch: CellsRef) -> Option<(Form, Unit, [i64; 2])>
     if !changed.contains(ColumnId::PLACE) {
         return Some((Form::PATCH, Unit::NONE, [0, 0]));
     }
-    let (unit, step) = Unit::between(old.point()?, patch.point()?);
+    let (from, to) = old.point().zip(patch.point()).or_else(|| step_in_room(old, patch))?;
+    let (unit, step) = Unit::between(from, to);
     Some((Form::for_step(step, changed != ColumnSet::of(ColumnId::PLACE))?, unit, step))
+}
+
+/// A step leaves its row in its room, so any other move takes the full form.
+#[inline(never)]
+fn step_in_room(old: CellsRef, patch: CellsRef) -> Option<(Point, Point)> {
+    let (from, to) = (old.location()?, patch.location()?);
+    (from.room == to.room).then_some((from.point, to.point))
 }
 
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};
 use zonedb_model::codec::Malformed;
-use zonedb_model::{CellsBuf, CellsRef, Point, Position, RowId, ShardId};
+use zonedb_model::{CellsBuf, CellsRef, Location, Point, Position, RowId, ShardId};
 
 const POSITION_BITS: u32 = 6;
 const HANDLE_BITS: u32 = 13;
@@ -222,9 +222,9 @@ impl<'a> ShortUpdate<'a> {
 
     /// All the columns that have changed, given where its step has led.
     #[inline(always)]
-    pub fn patch(&self, point: Option<Point>) -> CellsBuf {
-        let Some(point) = point else { return self.cells.expect("a form has a step or cells").into() };
-        let mut patch = CellsBuf::of_point(point);
+    pub fn patch(&self, location: Option<Location>) -> CellsBuf {
+        let Some(location) = location else { return self.cells.expect("a form has a step or cells").into() };
+        let mut patch = CellsBuf::of_location(location);
         self.cells.inspect(|cells| patch.patch(*cells));
         patch
     }

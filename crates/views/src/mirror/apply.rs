@@ -184,6 +184,7 @@ impl Mirror {
             (Some(Place::At(from)), Some(Place::At(point))) => {
                 return buckets.update(from, slot, Placed { id, point, since }, note_slot);
             }
+            (Some(Place::In(..)), _) => self.contents.reindex(id, [from, to], (slot, since), note_slot),
             _ if from == to => return,
             (Some(Place::At(point)), _) => buckets.remove(point, slot, note_slot),
             (Some(Place::With(owner)), _) => {
@@ -192,12 +193,15 @@ impl Mirror {
             (Some(Place::Home), _) => {
                 self.listed.iter_mut().for_each(|listed| _ = listed.remove(&(table, id)))
             }
-            (Some(Place::In(..)) | None, _) => {}
+            (None, _) => {}
         }
         match to {
             Some(Place::At(point)) => buckets.insert(Placed { id, point, since }, note_slot),
             Some(Place::With(owner)) => _ = self.owned.insert((owner, table, id)),
             Some(Place::Home) => self.listed.iter_mut().for_each(|listed| _ = listed.insert((table, id))),
+            Some(Place::In(..)) if from.and_then(Place::room).is_none() => {
+                self.contents.reindex(id, [None, to], (slot, since), note_slot)
+            }
             Some(Place::In(..)) | None => {}
         }
     }

@@ -100,6 +100,16 @@ impl Buckets {
         self.count
     }
 
+    pub fn covers(&self, point: Point) -> bool {
+        self.stripes.area().contains(point)
+    }
+
+    /// Divides another square into as many buckets.
+    pub fn spread_over(&mut self, square: Rect, note_slot: NoteSlot) {
+        self.stripes = Stripes::new(square, self.stripes.count());
+        self.resize(self.stripes.count(), note_slot);
+    }
+
     pub fn insert(&mut self, row: Placed, note_slot: NoteSlot) {
         self.push(row, note_slot);
         self.count += 1;

@@ -3,12 +3,14 @@
 //! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
 //! from where to where, and has the op of an update. An index over the marks leads a stream to those that may concern it.
 
-use super::Litter;
+mod walls;
+
 use super::index::{BLOCK, Block, Clue, Corners, Stripes, Watch};
 use super::keyframes::{CHANGES_AN_EPOCH, Epoch};
 use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
 use super::reel::Reel;
+use super::{Litter, Room, on_plane};
 use crate::ring::{Sieve, Sifted, bits};
 use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
@@ -119,20 +121,45 @@ impl Mark {
     }
 }
 
-/// A place in one word. Anything but a position reads as a point north of the world, which no area holds.
+/// A place in one word. Anything but a position reads as a point north of the world, which no area holds. A position in a
+/// room reads as one on the [plane of rooms](super::PLANE), and does not say which room.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Spot(u64);
 
 impl Spot {
-    const NOWHERE: Self = Self(u64::MAX);
+    pub const NOWHERE: Self = Self(u64::MAX);
+    /// The sign bits of its point.
+    const SIGNS: u64 = 1 << 63 | 1 << 31;
 
     #[inline(always)]
     pub fn of(cells: Option<&Cells>) -> Self {
         match cells.map(Cells::place) {
-            Some(Place::At(point)) => Self(u64::from(point.x as u32) | u64::from(point.y as u32) << 32),
+            Some(Place::At(point)) => Self::at(point),
+            Some(Place::In(_, point)) => Self::at(on_plane(point)),
             Some(Place::With(owner)) => Self::with(owner),
-            Some(Place::Home | Place::In(..)) | None => Self::NOWHERE,
+            Some(Place::Home) | None => Self::NOWHERE,
         }
+    }
+
+    #[inline(always)]
+    pub fn at(point: Point) -> Self {
+        Self(u64::from(point.x as u32) | u64::from(point.y as u32) << 32)
+    }
+
+    /// Whether it is a position in the open world.
+    #[inline(always)]
+    pub fn is_outdoors(self) -> bool {
+        self.0 & Self::SIGNS == 0
+    }
+
+    #[inline(always)]
+    pub fn is_in_room(self) -> bool {
+        self.0 & Self::SIGNS == 1 << 31
+    }
+
+    /// The owner that it is with.
+    pub fn owner(self) -> Option<RowId> {
+        self.is_owner().then(|| (self.0 ^ 1 << 63).into())
     }
 
     #[inline]
@@ -156,7 +183,7 @@ impl Spot {
         self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
-    /// `area` must lie within the world.
+    /// `area` must lie within the world, or within the plane of rooms.
     #[inline]
     pub fn is_in(self, area: Rect) -> bool {
         let within = |at: i32, min: i32, max: i32| (at.wrapping_sub(min) as u32) < (max - min) as u32;
@@ -241,6 +268,7 @@ impl<'a> Hits<'a> {
         let stripes = &self.history.stripes;
         match *clue {
             Clue::Near(tables, sieves) => self.sift_blocks(tables, sieves, work),
+            Clue::InRoom(tables, sieves, room) => self.sift_room(room, tables, sieves, work),
             Clue::Row(row) => {
                 self.index_blocks(work, move |block| block.candidates(&Clue::Row(row), stripes))
             }
@@ -435,7 +463,11 @@ impl History {
             self.value_bytes_before.push_back(self.value_bytes);
         }
         self.value_bytes += event.new.as_ref().or(event.old()).map_or(0, |cells| cells.view().bytes().len());
-        self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
+        let open = self.blocks.back_mut().expect("a block is open");
+        open.add(index, &mark, &self.stripes);
+        if open.placed >> index & 1 == 0 && mark.from.is_in_room() | mark.to.is_in_room() {
+            open.add_rooms(index, mark.rooms(&event));
+        }
         let block = (self.trimmed_events + self.events.len()) / BLOCK;
         self.losses.add(block, event.old.as_ref().map(|old| old.since));
         if let Some(Version { since, .. }) = event.old
@@ -444,7 +476,11 @@ impl History {
         {
             let number = self.trimmed_events + self.events.len();
             let loss = Loss { id: event.id, spot: mark.from, since, event: number };
-            self.lifetimes.add(loss, event.at.position.0 - since.max(self.oldest).0);
+            self.lifetimes.add(
+                loss,
+                Room::at(mark.from, event.old()),
+                event.at.position.0 - since.max(self.oldest).0,
+            );
         }
         self.events.push_back(event);
         if (self.trimmed_events + self.events.len()).is_multiple_of(CHANGES_AN_EPOCH) {
@@ -523,15 +559,18 @@ impl History {
     pub fn visit_watched<'a>(
         &'a self,
         numbers: Range<usize>,
-        &Watch { area, far_area, far_tables }: &Watch,
+        watch @ &Watch { area, room, far_area, far_tables }: &Watch,
         mut visit: impl FnMut(usize, &'a Mark, &'a Event),
     ) {
+        if let Some(room) = room {
+            return self.visit_watched_in(room, numbers, watch, visit);
+        }
         let mut hits = self.hits_among(numbers);
         while let Some((block, wanted)) = hits.next_block() {
             let first = (hits.rest.start - 1) / BLOCK * BLOCK;
             let near = block.between([area.min, area.max].map(|corner| self.stripes.of(corner)));
             let far = block.of_table_bits(far_tables);
-            for index in bits(wanted & (near | far | !block.placed)) {
+            for index in bits(wanted & (near | far | !(block.placed | block.walled))) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];
                 if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner()
                     || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)
@@ -600,6 +639,7 @@ impl History {
         let clue = match whose {
             Whose::In(area) => Clue::Area(tables, area),
             Whose::OwnedBy(owner) => Clue::Owned(tables, owner),
+            Whose::Room(room) => Clue::InRoom(tables, &[], room),
         };
         let mut tested = (middle - start) / 4;
         for (mark, event) in self.marks_in_blocks(start..middle, clue, Some) {

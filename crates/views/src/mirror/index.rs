@@ -6,7 +6,7 @@
 //! side, so that a view can test them eight at a time.
 
 use super::verdicts::Verdicts;
-use super::{Mark, Spot};
+use super::{Mark, Room, Spot};
 use crate::ring::{Points, Sieve, Sifted, bits};
 use fearless_simd::Simd;
 use zonedb_model::{Point, Rect, RowId, Stamp, TableId, prefetch};
@@ -30,14 +30,27 @@ pub enum Clue<'a> {
     Area(&'a [TableId], Rect),
     /// They come from within the outer circle of one of these rings, or go there. The first is *the clue's ring*.
     Near(&'a [TableId], &'a [Sieve]),
+    /// The same in one room.
+    InRoom(&'a [TableId], &'a [Sieve], Room),
+    /// They come from one of these rooms or from this area of the open world, or go there.
+    Across(&'a [TableId], [Option<Room>; 2], Rect),
     /// They come from this owner or go to it.
     Owned(&'a [TableId], RowId),
+}
+
+impl Clue<'_> {
+    #[inline(always)]
+    pub fn has_ring(&self) -> bool {
+        matches!(self, Self::Near(..) | Self::InRoom(..))
+    }
 }
 
 /// The changes that a group wants: those of owned rows, all that begin or end in `area`, and some tables' in `far_area`.
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
     pub area: Rect,
+    /// The room that `area` is in.
+    pub room: Option<Room>,
     pub far_area: Rect,
     /// A bit for each word of tables.
     pub far_tables: u8,
@@ -61,8 +74,10 @@ impl Watch {
 #[repr(C)]
 pub struct Block {
     tables: [u64; TABLES],
-    /// The marks that both come from a position and go to one.
+    /// The marks that both come from a position of the open world and go to one.
     pub placed: u64,
+    /// The others that come from a position and go to one, which begin or end in a room.
+    pub walled: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
     /// Which marks have an old or a new value that passes a filter.
@@ -71,7 +86,7 @@ pub struct Block {
     rows: [u64; STRIPES],
     /// By each of a key's two hashes, so that a mark of another row is a candidate once in 1,024 times.
     keys: [[u64; STRIPES]; 2],
-    /// Likewise by each of two hashes of an owner.
+    /// Likewise by each of two hashes of an owner or a room.
     owners: [[u64; OWNER_SHARES]; 2],
     /// Where the marks' rows came from, and where they went.
     points: [[Points; 2]; BLOCK / Points::COUNT],
@@ -98,6 +113,10 @@ impl Stripes {
 
     pub fn for_blocks(zone: Rect) -> Self {
         Self::new(zone, STRIPES)
+    }
+
+    pub fn area(&self) -> Rect {
+        self.zone
     }
 
     pub fn with_count(self, count: usize) -> Self {
@@ -130,7 +149,7 @@ impl Block {
     pub fn new() -> Self {
         let (tables, placed, lone, verdicts, columns, rows, keys, owners, points) = Default::default();
         let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::BLANK; BLOCK]);
-        Self { tables, placed, lone, verdicts, columns, rows, keys, owners, points, stamps, marks }
+        Self { tables, placed, walled: 0, lone, verdicts, columns, rows, keys, owners, points, stamps, marks }
     }
 
     #[inline]
@@ -139,22 +158,42 @@ impl Block {
         let [from, to] = &mut self.points[index / Points::COUNT];
         from.set(index % Points::COUNT, mark.from.point());
         to.set(index % Points::COUNT, mark.to.point());
-        self.placed |= u64::from((mark.from.point().y | mark.to.point().y) >= 0) << index;
+        self.placed |= u64::from(mark.from.is_outdoors() & mark.to.is_outdoors()) << index;
         self.tables[usize::from(mark.id.table().0) % TABLES] |= 1 << index;
         let [first, second] = shares(mark.id);
         self.keys[0][first] |= 1 << index;
         self.keys[1][second] |= 1 << index;
         for spot in [mark.from, mark.to] {
-            if spot.point().y >= 0 {
+            if spot.is_outdoors() {
                 let (column, row) = stripes.of(spot.point());
                 self.columns[column] |= 1 << index;
                 self.rows[row] |= 1 << index;
-            } else {
-                let [first, second] = shares_of_owner(spot);
-                self.owners[0][first] |= 1 << index;
-                self.owners[1][second] |= 1 << index;
+            } else if !spot.is_in_room() {
+                self.add_owner(index, spot);
             }
         }
+    }
+
+    /// Call it after `add` for a mark that begins or ends in a room.
+    #[inline(never)]
+    pub fn add_rooms(&mut self, index: usize, rooms: [Option<Room>; 2]) {
+        let Mark { from, to, .. } = self.marks[index];
+        self.walled |= u64::from((from.point().y | to.point().y) >= 0) << index;
+        rooms.into_iter().flatten().for_each(|room| self.add_owner(index, room.in_indexes()));
+    }
+
+    #[inline(always)]
+    fn add_owner(&mut self, index: usize, owner: Spot) {
+        let [first, second] = shares_of_owner(owner);
+        self.owners[0][first] |= 1 << index;
+        self.owners[1][second] |= 1 << index;
+    }
+
+    /// A bit for each mark that may begin or end in a room.
+    #[inline(always)]
+    pub fn of_room(&self, room: Room) -> u64 {
+        let [first, second] = shares_of_owner(room.in_indexes());
+        self.owners[0][first] & self.owners[1][second]
     }
 
     /// A bit for each mark that may fit the clue.
@@ -176,6 +215,11 @@ impl Block {
             Clue::Anchor(row) => of_row(row) | of_owner(row),
             Clue::Table(table) => of(&[table]),
             Clue::Tables(tables) | Clue::Near(tables, _) => of(tables),
+            Clue::InRoom(tables, _, room) => of(tables) & self.of_room(room),
+            Clue::Across(tables, rooms, area) => {
+                let outside = self.between([stripes.of(area.min), stripes.of(area.max)]);
+                of(tables) & rooms.into_iter().flatten().fold(outside, |all, room| all | self.of_room(room))
+            }
             Clue::Area(tables, area) => {
                 of(tables) & self.between([stripes.of(area.min), stripes.of(area.max)])
             }
@@ -226,14 +270,21 @@ impl Block {
     /// Which of the `wanted` marks of some tables are near any of the rings, and which are inside the first.
     #[inline(always)]
     pub fn sift(&self, simd: impl Simd, tables: &[TableId], wanted: u64, sieves: &[Sieve]) -> Sifted {
+        let Sifted { inside, near } = self.sift_points(simd, tables, wanted, sieves);
+        // A place that is no position reads as a point, which may seem to be inside a ring.
+        Sifted { inside: inside & self.placed, near }
+    }
+
+    /// The same, whatever places the points stand for.
+    #[inline(always)]
+    pub fn sift_points(&self, simd: impl Simd, tables: &[TableId], wanted: u64, sieves: &[Sieve]) -> Sifted {
         let wanted = wanted & self.of_tables(tables);
         let (mut inside, mut near) = (0, 0);
         for sieve in sieves.iter().rev() {
             let sifted = sieve.sift_moves(simd, &self.points, wanted);
             (inside, near) = (sifted.inside, near | sifted.near);
         }
-        // A place that is no position reads as a point, which may seem to be inside a ring.
-        Sifted { inside: inside & self.placed, near: near & wanted }
+        Sifted { inside, near: near & wanted }
     }
 }
 

@@ -158,8 +158,7 @@ impl Mirror {
         });
         let mut add_lost = |event: &Event| {
             let Some(old) = event.old.as_ref().filter(|_| event.id.table() == table) else { return };
-            let point = Spot::of(Some(&old.cells)).point();
-            if point.y >= 0 {
+            if let Some(point) = old.cells.view().point() {
                 values.push((
                     (point, old.since..event.at.position),
                     Row { id: event.id, cells: old.cells.clone() },

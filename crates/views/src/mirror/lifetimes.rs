@@ -7,13 +7,14 @@
 //! So each list has the values of one table and one part of the zone that lasted about equally long, in the order in
 //! which they were lost. Those that a read wants are next to each other, with a few of each row's later values among them.
 
+use super::Room;
 use super::history::Spot;
 use super::index::Stripes;
 use super::reel::Reel;
 use std::ops::Range;
 use zonedb_model::{FastMap, Position, Rect, RowId, TableId};
 
-/// A zone has this many parts along each side. Owners are spread over as many further parts as that makes.
+/// A zone has this many parts along each side. Owners and rooms are spread over as many further parts as that makes.
 const SIDE: usize = 8;
 /// Each list of a part takes lifetimes up to `1 << CLASS_BITS` times as long as the one before.
 const CLASS_BITS: u32 = 2;
@@ -36,6 +37,7 @@ pub struct Loss {
 pub enum Whose {
     In(Rect),
     OwnedBy(RowId),
+    Room(Room),
 }
 
 struct List {
@@ -56,10 +58,11 @@ impl Lifetimes {
         Self { stripes: Stripes::new(zone, SIDE), parts: FastMap::default(), trimmed: 0 }
     }
 
-    /// Notes a value that has lasted for `lifetime` positions.
-    pub fn add(&mut self, loss: Loss, lifetime: u64) {
-        let part = match loss.spot.point() {
-            point if point.y < 0 => part_of_owner(loss.spot),
+    /// Notes a value that has lasted for `lifetime` positions, and the room that it was in.
+    pub fn add(&mut self, loss: Loss, room: Option<Room>, lifetime: u64) {
+        let spot = room.map_or(loss.spot, Room::in_indexes);
+        let part = match spot.point() {
+            point if point.y < 0 => part_of_owner(spot),
             point => self.stripes.of(point).1 * SIDE + self.stripes.of(point).0,
         };
         let longest = 1 << lifetime.next_power_of_two().ilog2().next_multiple_of(CLASS_BITS);
@@ -95,15 +98,14 @@ impl Lifetimes {
         whose: Whose,
         events: impl Fn(u64) -> Range<usize>,
     ) -> impl Iterator<Item = &[Loss]> {
+        let only = |part: usize| (0..=0, part..=part);
         let (rows, columns) = match whose {
             Whose::In(area) => {
                 let ((left, top), (right, bottom)) = (self.stripes.of(area.min), self.stripes.of(area.max));
                 (top..=bottom, left..=right)
             }
-            Whose::OwnedBy(owner) => {
-                let part = part_of_owner(Spot::with(owner));
-                (0..=0, part..=part)
-            }
+            Whose::OwnedBy(owner) => only(part_of_owner(Spot::with(owner))),
+            Whose::Room(room) => only(part_of_owner(room.in_indexes())),
         };
         let parts = rows.flat_map(move |row| columns.clone().map(move |column| row * SIDE + column));
         let lists = parts.filter_map(move |part| self.parts.get(&(table, part))).flatten();

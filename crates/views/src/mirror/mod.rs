@@ -13,6 +13,7 @@ mod keyframes;
 mod lifetimes;
 mod losses;
 mod reel;
+mod rooms;
 mod row_transfers;
 mod snapshot;
 mod sorted;
@@ -25,6 +26,7 @@ mod verdicts;
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
 pub use index::{Clue, Watch};
 pub use lifetimes::Whose;
+pub use rooms::{PLANE, Room, on_plane, plane_of};
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
 pub use unmigrated::Unmigrated;
@@ -69,6 +71,7 @@ pub struct Mirror {
     rows: FastMap<RowId, Stored>,
     /// By table.
     placed: Vec<Buckets>,
+    contents: rooms::Contents,
     /// Each owned row, after its owner and its table.
     owned: BTreeSet<(RowId, TableId, RowId)>,
     /// In the shared shard, whose rows have no place: each row after its table.
@@ -168,6 +171,7 @@ impl Mirror {
             area,
             rows: FastMap::default(),
             placed: Vec::new(),
+            contents: Default::default(),
             owned: BTreeSet::new(),
             listed: None,
             sorted: Default::default(),
@@ -309,6 +313,7 @@ impl Mirror {
         let wanted = |spot: Spot| match whose {
             Whose::In(area) => spot.is_in(area),
             Whose::OwnedBy(owner) => spot == Spot::with(owner),
+            Whose::Room(_) => unreachable!("a room is read by `search_room_at`"),
         };
         let mut lost = Vec::new();
         self.history.lost_at(position, &[table], whose, wanted, work, |id, _, event| {

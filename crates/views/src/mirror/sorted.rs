@@ -1,6 +1,6 @@
 //! Sorted indexes for the queries that have a limit. All the streams that read a mirror share them.
 //!
-//! An index covers one table's rows of one owner, or those that have a position. The first stream that needs it builds
+//! An index covers one table's rows of one owner or one room, or those in the open world. The first stream that needs it builds
 //! it, a slice at a time, and from then on the mirror keeps it up to date until it is empty and idle. A mirror that no such
 //! query reads has none.
 //!
@@ -11,7 +11,7 @@
 //! Clients choose which filters a query has, and each set of them would get an index. So only a few are kept for the
 //! same rows, and any further query reads a coarser one, at its own expense.
 
-use super::{Clue, Mirror, Stored};
+use super::{Clue, Mirror, Room, Stored};
 use crate::work::{Step, Work};
 use itertools::Itertools;
 use serde::Serialize;
@@ -23,7 +23,7 @@ use std::ops::Bound;
 use std::time::Duration;
 use zonedb_model::order::{Rank, SortKey};
 use zonedb_model::schema::Field;
-use zonedb_model::{Cells, FastMap, Moment, Place, Position, RowId, TableId, Value, codec};
+use zonedb_model::{Cells, FastMap, Moment, Place, Position, Rect, RowId, TableId, Value, codec};
 
 /// The most indexes with groups that the same rows have.
 const GROUPED_MAX: usize = 16;
@@ -74,6 +74,7 @@ impl SortedBy {
 pub enum Extent {
     OwnedBy(RowId),
     Positioned,
+    In(Room),
     /// The rows that have no place. Only those of the shared shard are ever sorted.
     Unplaced,
 }
@@ -85,7 +86,7 @@ impl Extent {
             Place::At(_) => Some(Self::Positioned),
             Place::With(owner) => Some(Self::OwnedBy(owner)),
             Place::Home => Some(Self::Unplaced),
-            Place::In(..) => None,
+            Place::In(room, _) => Some(Self::In(Room::new(room))),
         }
     }
 }
@@ -233,8 +234,11 @@ impl Mirror {
         while self.history.count(after, upto) > rows && after.next() < upto {
             after = Position(after.0.midpoint(upto.0));
         }
-        let clue =
-            if let Extent::OwnedBy(it) = extent { Clue::Owned(&tables, it) } else { Clue::Tables(&tables) };
+        let clue = match extent {
+            Extent::OwnedBy(owner) => Clue::Owned(&tables, owner),
+            Extent::In(room) => Clue::Across(&tables, [Some(room), None], Rect::default()),
+            Extent::Positioned | Extent::Unplaced => Clue::Tables(&tables),
+        };
         let mut hits = self.history.hits(after, upto);
         while hits.next(&clue, work).is_some() {
             let event = hits.event();
@@ -254,6 +258,7 @@ impl Mirror {
         match extent {
             Extent::OwnedBy(owner) => ids.extend(self.owned_now(owner, table, RowId::default())),
             Extent::Unplaced => ids.extend(self.listed_now(table, RowId::default())),
+            Extent::In(room) => self.ids_in_room(room, table, &mut ids),
             Extent::Positioned => {
                 self.search_at(
                     self.head(),

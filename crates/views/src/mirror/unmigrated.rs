@@ -4,7 +4,7 @@
 //! frame, for good. The first question makes an index of such values, and later ones bring it up to date from the
 //! history. A mirror that nobody asks pays nothing.
 
-use super::{Clue, Event, Kind, Mirror, Spot, TransitKey, key_of};
+use super::{Clue, Event, Kind, Mirror, Room, Spot, TransitKey, key_of};
 use crate::work::{Step, Work};
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
@@ -32,12 +32,12 @@ pub struct Unmigrated {
     unreadable: VecDeque<(Position, Entry, bool)>,
 }
 
-/// The `y` and `x` of a value's [`Spot::point`], and its row.
-type Entry = (i32, i32, RowId);
+/// A value's room, the `y` and `x` of its [`Spot::point`], and its row.
+type Entry = (Option<Room>, i32, i32, RowId);
 
 fn entry(id: RowId, cells: &Cells) -> Entry {
     let Point { x, y } = Spot::of(Some(cells)).point();
-    (y, x, id)
+    (Room::of(Some(cells)), y, x, id)
 }
 
 impl Event {
@@ -55,14 +55,14 @@ impl Event {
 }
 
 impl Mirror {
-    /// Whether an unreadable change at these positions has a wanted value. `wanted` is given its row, its [`Spot::point`], and
+    /// Whether an unreadable change at these positions has a wanted value. `wanted` is given its row, its [`Spot::point`] and room, and
     /// whether it is the new one. This goes by what the last call of [`Mirror::unmigrated`] has found.
     #[inline]
     pub fn has_unreadable(
         &self,
         (table, revision): (TableId, MinRevision),
         positions: impl FnOnce() -> RangeInclusive<Position>,
-        mut wanted: impl FnMut(RowId, Point, bool) -> bool,
+        mut wanted: impl FnMut(RowId, (Point, Option<Room>), bool) -> bool,
     ) -> bool {
         let all = self.unmigrated.0.borrow();
         let index =
@@ -71,7 +71,7 @@ impl Mirror {
             let positions = positions();
             let changes = index.unreadable.iter().rev().take_while(|(at, ..)| at >= positions.start());
             let mut changes = changes.filter(|(at, ..)| at <= positions.end());
-            changes.any(|&(_, (y, x, id), is_new)| wanted(id, Point { x, y }, is_new))
+            changes.any(|&(_, (room, y, x, id), is_new)| wanted(id, (Point { x, y }, room), is_new))
         })
     }
 
@@ -147,21 +147,21 @@ impl Unmigrated {
     }
 
     /// Whether a row that the shard held at `position` had such a value, at a wanted [`Spot::point`]. No point outside
-    /// `bounds` may be wanted, though one on their far edges may.
+    /// `bounds` of this room may be wanted, though one on their far edges may.
     pub fn has_at(
         &self,
         position: Position,
-        bounds: Rect,
-        wanted: impl Fn(RowId, Point) -> bool,
+        (bounds, room): (Rect, Option<Room>),
+        wanted: impl Fn(RowId, (Point, Option<Room>)) -> bool,
         work: &Work,
     ) -> bool {
         let Rect { min, max } = bounds;
-        let band = self.present.range((min.y, min.x, RowId::default())..);
-        let present = band.take_while(|((y, x, _), _)| (*y, *x) <= (max.y, max.x));
+        let band = self.present.range((room, min.y, min.x, RowId::default())..);
+        let present = band.take_while(|((other, y, x, _), _)| (*other, *y, *x) <= (room, max.y, max.x));
         let lost = self.lost.iter().rev().take_while(|(_, held)| held.end > position);
-        present.chain(lost.map(|(entry, held)| (entry, &held.start))).any(|(&(y, x, id), since)| {
+        present.chain(lost.map(|(entry, held)| (entry, &held.start))).any(|(&(room, y, x, id), since)| {
             work.add(Step::Point, 2);
-            *since <= position && wanted(id, Point { x, y })
+            *since <= position && wanted(id, (Point { x, y }, room))
         })
     }
 }

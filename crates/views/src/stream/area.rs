@@ -1,13 +1,13 @@
 //! Rows by where they are: in a rectangle, within a radius, or the nearest K of those.
 
 use super::cut::Cut;
-use crate::mirror::{Filter, Found, Mark, Mirror};
+use crate::mirror::{Filter, Found, Mark, Mirror, Room, plane_of};
 use crate::plan::{Scope, Selection};
 use crate::ring::{Ring, distance};
 use crate::work::Step;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
-use zonedb_model::{Grid, Point, Rect, RowId, ShardId};
+use zonedb_model::{Area, Grid, Point, Rect, RowId, ShardId};
 
 /// A view is worth a window if this many of it would fit in a zone.
 const WINDOWS_A_ZONE: i64 = 16;
@@ -20,9 +20,11 @@ pub type Reach = (u64, RowId);
 /// The part of the world that a selection covers.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Region {
-    /// Within the world, and possibly empty.
+    /// Within the world or the plane of rooms, and possibly empty.
     pub bounds: Rect,
     pub circle: Option<(Point, Reach)>,
+    /// The room that it is in. A group's regions leave it out, since the group sees no other room.
+    pub room: Option<Room>,
 }
 
 impl Region {
@@ -31,14 +33,17 @@ impl Region {
     pub fn around(centre: Point, radius: i32, reach: Option<Reach>, grid: &Grid) -> Self {
         let near = reach.map_or(radius, |(squared, _)| ((squared as f64).sqrt() as i32 + 1).min(radius));
         let reach = reach.unwrap_or(((radius as u64).pow(2), RowId::LAST));
-        Self { bounds: Rect::around(centre, near).within(grid.world()), circle: Some((centre, reach)) }
+        let bounds = Rect::around(centre, near).within(plane_of(centre, grid));
+        Self { bounds, circle: Some((centre, reach)), room: None }
     }
 
     /// The same circle with another reach, or with the selection's whole radius.
     #[inline]
     pub fn reaching(self, selection: &Selection, reach: Option<Reach>, grid: &Grid) -> Self {
         match (self.circle, &selection.scope) {
-            (Some((centre, _)), Scope::Within { radius, .. }) => Self::around(centre, *radius, reach, grid),
+            (Some((centre, _)), Scope::Within { radius, .. }) => {
+                Self::around(centre, *radius, reach, grid).in_room(self.room)
+            }
             _ => self,
         }
     }
@@ -57,12 +62,16 @@ impl Region {
     }
 
     pub fn zones(self, grid: &Grid) -> impl Iterator<Item = ShardId> {
-        grid.shards_in(self.bounds).filter(move |shard| self.overlaps(*shard, grid))
+        let area = Area { room: self.room.map(Room::id), bounds: self.bounds };
+        grid.shards_in(area).filter(move |shard| self.overlaps(*shard, grid))
     }
 
     /// Whether both overlap the same zones.
     #[inline]
     pub fn has_zones_of(&self, other: &Self, grid: &Grid) -> bool {
+        if (self.bounds.min.x | other.bounds.min.x) < 0 {
+            return (self.bounds.min.x & other.bounds.min.x) < 0 && self.room == other.room;
+        }
         let span = |Rect { min, max }: Rect| [min.x, min.y, max.x - 1, max.y - 1].map(|it| it / grid.zone_mm);
         let (all, [left, top, right, bottom]) = (span(self.bounds), span(other.bounds));
         // A circle around a point of the world overlaps all the zones that its bounds do, unless it misses a corner.
@@ -78,6 +87,9 @@ impl Region {
     }
 
     pub fn overlaps(&self, shard: ShardId, grid: &Grid) -> bool {
+        if let Some(room) = self.room {
+            return room.shard(grid) == shard;
+        }
         let Rect { min, max } = grid.area(shard).within(self.bounds);
         let is_in_reach = |(centre, (squared, _)): (Point, Reach)| {
             Rect { min, max }.nearest(centre).distance_squared(centre) <= squared
@@ -87,7 +99,8 @@ impl Region {
 
     /// The feed filter that the selection needs in each zone that the region overlaps.
     pub fn filter(&self, selection: &Selection, grid: &Grid) -> FeedFilter {
-        if self.bounds.size() > i64::from(grid.zone_mm).pow(2) / WINDOWS_A_ZONE {
+        // No window has a row of a room.
+        if self.room.is_some() || self.bounds.size() > i64::from(grid.zone_mm).pow(2) / WINDOWS_A_ZONE {
             return selection.feed_filter();
         }
         FeedFilter::of_window(selection.tables.iter().copied(), self.bounds)
@@ -119,20 +132,23 @@ impl Region {
 ///
 /// The index cannot tell rows apart that stand very close together, so a dense enough strip has more.
 pub fn top_strip(selection: &Selection, area: Rect, rows: usize, cut: &Cut, grid: &Grid) -> Rect {
-    if cut
-        .iter()
-        .map(|(mirror, _)| mirror.placed_count(&selection.tables))
-        .try_fold(rows, usize::checked_sub)
-        .is_some()
+    let room = cut.room_of(area);
+    if room.is_none()
+        && cut
+            .iter()
+            .map(|(mirror, _)| mirror.placed_count(&selection.tables))
+            .try_fold(rows, usize::checked_sub)
+            .is_some()
     {
         return area;
     }
     let is_too_full = |strip: Rect| {
-        let mirrors = cut.iter().filter(|(mirror, _)| mirror.overlaps(strip));
-        mirrors
-            .map(|(it, _)| it.count_in(&selection.tables, strip))
-            .try_fold(rows, usize::checked_sub)
-            .is_none()
+        let mut counts = cut.iter().map(|(mirror, _)| match room {
+            Some(room) => mirror.count_in_room(room, &selection.tables, strip),
+            None if mirror.overlaps(strip) => mirror.count_in(&selection.tables, strip),
+            None => 0,
+        });
+        counts.try_fold(rows, usize::checked_sub).is_none()
     };
     let mut strip = area;
     while strip.max.y - strip.min.y > (grid.zone_mm / STRIPS_A_ZONE_MAX).max(1) && is_too_full(strip) {
@@ -162,6 +178,9 @@ pub fn search<'a>(
         selection.passes_filters(id, cells)
     };
     let filter = selection.is_filtered.then_some(Filter { hash: selection.hash, passes });
+    if let Some(room) = cut.room_of(bounds) {
+        cut.search_room(room, (&selection.tables, filter), (bounds, ring), &wanted, &mut visit);
+    }
     for (mirror, position) in cut.iter().filter(|(mirror, _)| mirror.overlaps(bounds)) {
         let visit = |found| visit(found, mirror.shard);
         mirror.search_at(position, (&selection.tables, filter), (bounds, ring), &wanted, cut.work, visit);

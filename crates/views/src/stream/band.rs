@@ -6,6 +6,7 @@
 use super::area::Reach;
 use super::binding::{Binding, Target};
 use super::nearest::Rim;
+use super::rooms::seen_from;
 use super::section::Change;
 use crate::mirror::Kind;
 use crate::plan::Selection;
@@ -54,13 +55,18 @@ impl Band {
     #[inline]
     pub fn apply(&mut self, selection: &Selection, target: &Target, changes: &[Change]) -> Option<()> {
         let ranks = match self {
-            Self::Nearest(rim) => return rim.apply(changes),
+            Self::Nearest(rim) => {
+                let Some(room) = target.room() else { return rim.apply(changes) };
+                return rim.apply(&seen_from(room, changes));
+            }
             Self::Ordered(ranks) => ranks,
         };
         for Change { old, new, .. } in changes.iter().filter(|change| change.event.kind != Kind::Emit) {
             let [old, new] = [old, new].map(|side| {
                 let value = &side.as_ref()?.value;
-                value.rank.as_deref().filter(|_| target.covers(selection, value.id, value.spot))
+                value.rank.as_deref().filter(|_| {
+                    target.covers(selection, value.id, value.spot) && target.is_open_to(value.cells)
+                })
             });
             if old != new {
                 old.map_or(Some(()), |old| ranks.remove(old))?;

@@ -3,12 +3,13 @@
 //! With its binding, a selection tells from a row's value alone whether that is in its result.
 
 use super::area::{Reach, Region};
+use super::rooms::Site;
 use crate::mirror::Spot;
 use crate::plan::{Centre, Resolved, Scope, Selection};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, Grid, Key, Point, RowId};
+use zonedb_model::{Cells, Grid, Key, RowId};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Binding {
@@ -53,10 +54,10 @@ impl<'a> Candidate<'a> {
 }
 
 impl Target {
-    /// `point_of` gives a centre's position, and `keys` are those that the selection's columns name.
+    /// `site_of` gives a centre's position, and `keys` are those that the selection's columns name.
     pub fn new(
         selection: &Selection,
-        point_of: impl FnOnce(RowId) -> Option<Point>,
+        site_of: impl FnOnce(RowId) -> Option<Site>,
         reach: Option<Reach>,
         keys: &[Key],
         grid: &Grid,
@@ -68,15 +69,15 @@ impl Target {
             (_, Some(None)) => Self::Keys(selection.rows_of(keys).into()),
             (Scope::Within { centre, radius, .. }, _) => {
                 let centre = match *centre {
-                    Centre::Point(point) => Some(point),
-                    Centre::Row(row) => point_of(row),
+                    Centre::Point(point) => Some((point, None)),
+                    Centre::Row(row) => site_of(row),
                 };
-                Self::Area(
-                    centre.map_or(Region::default(), |centre| Region::around(centre, *radius, reach, grid)),
-                )
+                Self::Area(centre.map_or(Region::default(), |(centre, room)| {
+                    Region::around(centre, *radius, reach, grid).in_room(room)
+                }))
             }
             (Scope::Rect(bounds), _) => {
-                Self::Area(Region { bounds: bounds.within(grid.world()), circle: None })
+                Self::Area(Region { bounds: bounds.within(grid.world()), circle: None, room: None })
             }
             (Scope::Keys(rows), _) => Self::Keys(Keys::from_slice(rows)),
             (Scope::OwnedBy(owner), _) => Self::Owner(*owner),
@@ -84,6 +85,7 @@ impl Target {
         }
     }
 
+    /// An area in a room also covers the same points of other rooms. See [`Target::is_open_to`].
     #[inline(always)]
     pub fn covers(&self, selection: &Selection, id: RowId, spot: Spot) -> bool {
         match self {
@@ -128,6 +130,7 @@ impl Binding {
     #[inline(always)]
     pub fn matches(&self, selection: &Selection, value: &Candidate) -> bool {
         self.target.covers(selection, value.id, value.spot)
+            && self.target.is_open_to(value.cells)
             && (self.cutoff.is_none() || value.rank.as_deref() <= self.cutoff.as_ref())
     }
 

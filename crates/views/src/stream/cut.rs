@@ -1,9 +1,9 @@
 //! Picks where a frame ends: at one logical timestamp, up to which every zone's log is known.
 
-use super::follow::point_of;
+use super::rooms::site_of;
 use super::{Closing, Wait};
 use crate::Mirrors;
-use crate::mirror::{Clue, Event, History, Mark, Mirror};
+use crate::mirror::{Clue, Event, History, Mark, Mirror, Room};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use zonedb_model::{Frontier, Point, Position, Rect, RowId, ShardId, Stamp, Table
 const LOOKAHEAD_MAX: Duration = Duration::from_micros(250);
 
 /// A consistent frontier, with each shard's mirror at hand.
+#[derive(Clone)]
 pub struct Cut<'a> {
     pub frontier: Frontier,
     /// In the frontier's order.
@@ -22,6 +23,8 @@ pub struct Cut<'a> {
     pub held_by: Option<ShardId>,
     /// Its zones are where the frame starts, since some have not been heard up to the others' time.
     pub stands_still: bool,
+    /// The room that searches of the plane of rooms look into.
+    pub room: Option<Room>,
     /// Counts the work of reading it.
     pub work: &'a Work,
 }
@@ -71,7 +74,7 @@ impl<'a> Cut<'a> {
         if let Some(shared) = shared {
             frontier.set(shared.shard, version_for(zones, shared, &frontier, cap)?);
         }
-        Ok(Self { frontier, mirrors, held_by, stands_still: least > latest, work })
+        Ok(Self { frontier, mirrors, held_by, stands_still: least > latest, room: None, work })
     }
 
     /// The cut at a frontier that is known to be consistent, if every mirror can be read there.
@@ -86,6 +89,7 @@ impl<'a> Cut<'a> {
             mirrors,
             held_by: None,
             stands_still: false,
+            room: None,
             work: all.work(),
         })
     }
@@ -133,7 +137,7 @@ impl<'a> Cut<'a> {
     /// The same mirrors at an earlier frontier, which has no other shards.
     pub fn back_to(&self, frontier: &Frontier) -> Self {
         let mirrors = frontier.shards().map(|shard| self.at(shard).0).collect();
-        Self { frontier: frontier.clone(), mirrors, held_by: None, stands_still: false, work: self.work }
+        Self { frontier: frontier.clone(), mirrors, held_by: None, stands_still: false, ..*self }
     }
 
     #[inline]
@@ -161,8 +165,10 @@ impl<'a> Cut<'a> {
         mut visit: impl FnMut(&'a Transit, Point),
     ) {
         let (mirror, position) = self.at(source);
-        let mut visit = |transit, point| {
-            if self.awaits(source, transit) {
+        let room = self.room_of(area);
+        let mut visit = |transit: &'a Transit, point| {
+            if self.awaits(source, transit) && (room.is_none() || Room::of(Some(&transit.row.cells)) == room)
+            {
                 visit(transit, point);
             }
         };
@@ -171,9 +177,9 @@ impl<'a> Cut<'a> {
         }
         for transit in mirror.transits_with(position, None, self.work) {
             self.work.add(Step::Change, 1);
-            point_of(Some(&transit.row.cells))
-                .filter(|point| wanted(*point))
-                .inspect(|point| visit(transit, *point));
+            site_of(Some(&transit.row.cells))
+                .filter(|(point, _)| wanted(*point))
+                .inspect(|(point, _)| visit(transit, *point));
         }
     }
 

@@ -1,14 +1,13 @@
 //! Follows one row through its changes, from shard to shard.
 
 use super::cut::Cut;
-use crate::mirror::{Event, Kind, Mark, Mirror};
+use super::rooms::{Site, site_of};
+use crate::mirror::{Event, Kind, Mark, Mirror, Room};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{
-    Cells, FastMap, FastSet, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Stamp,
-};
+use zonedb_model::{Cells, FastMap, FastSet, Frontier, Grid, Point, Position, RowId, Seq, ShardId, Stamp};
 use zonedb_protocol::At;
 
 /// A row whose whereabouts decide which shards a stream reads.
@@ -16,16 +15,29 @@ use zonedb_protocol::At;
 pub struct Anchor {
     pub row: RowId,
     pub whereabouts: Whereabouts,
+    /// In a room, this is on the plane of rooms.
     pub point: Option<Point>,
+    pub room: Option<Room>,
 }
 
 impl Anchor {
+    pub fn new(row: RowId, whereabouts: Whereabouts, cells: Option<&Cells>) -> Self {
+        let (point, room) = site_of(cells).unzip();
+        Self { row, whereabouts, point, room: room.flatten() }
+    }
+
+    #[inline]
+    pub fn site(&self) -> Option<Site> {
+        Some((self.point?, self.room))
+    }
+
     #[inline]
     pub fn after(mark: &Mark, event: &Event) -> Self {
         Self {
             row: mark.id,
             whereabouts: Whereabouts::after(event),
             point: Some(mark.to.point()).filter(|it| it.y >= 0),
+            room: Room::at(mark.to, event.new.as_ref()),
         }
     }
 
@@ -120,10 +132,6 @@ pub fn find_all<'a>(
         found.extend(mirror.lost_values(position, &ids, cut.work));
     }
     found
-}
-
-pub fn point_of(cells: Option<&Cells>) -> Option<Point> {
-    if let Place::At(point) = cells?.place() { Some(point) } else { None }
 }
 
 /// A row's whereabouts, and where in history to look for its next change.

@@ -6,7 +6,6 @@
 //! *entangled* in that way, and a frame that changes which they are has a new seal.
 
 use super::area::Region;
-use super::follow::point_of;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
 use crate::plan::Selection;
@@ -47,7 +46,7 @@ impl Stream {
             Place::With(owner) => self.bindings().any(|(_, it)| it.target.owner() == Some(owner)),
             _ => self.areas(mirrors.grid()).any(|(selection, area)| {
                 selection.reads(row.id)
-                    && point_of(Some(&row.cells)).is_some_and(|point| area.covers(row.id, point))
+                    && area.holds(row.id, &row.cells)
                     && selection.passes_filters(row.id, &row.cells)
             }),
         };

@@ -4,7 +4,7 @@
 //! traced back through its arrivals. A snapshot's rows are traced forward from their searches instead.
 
 use super::cut::{Cut, counted_marks};
-use super::follow::{Anchor, Trace, Whereabouts, point_of};
+use super::follow::{Anchor, Trace, Whereabouts};
 use super::reader::{Reader, Time};
 use super::{Closing, Sighting, Wait};
 use crate::mirror::{Clue, Kind};
@@ -70,7 +70,7 @@ impl<'a> Reader<'_, 'a> {
             return Err(Wait::Search(row));
         }
         let whereabouts = if exists { Whereabouts::Held(shard) } else { Whereabouts::Gone(shard) };
-        let anchor = Anchor { row, whereabouts, point: point_of(mirror.row_at(position, row, cut.work)) };
+        let anchor = Anchor::new(row, whereabouts, mirror.row_at(position, row, cut.work));
         let found_at = [(shard, position)].into_iter().collect();
         let trace = Trace::from(&found_at, row, whereabouts, self.request.mirrors.grid());
         self.trace_forward(anchor, trace, cut).map_err(|_| Wait::Search(row))
@@ -113,8 +113,7 @@ impl<'a> Reader<'_, 'a> {
     ) -> Result<Option<Anchor>, Wait> {
         rare!("gateway: a row that a column names is traced back");
         let home = self.request.mirrors.grid().home(row.key());
-        let at =
-            |whereabouts, cells: Option<&Cells>| Some(Anchor { row, whereabouts, point: point_of(cells) });
+        let at = |whereabouts, cells: Option<&Cells>| Some(Anchor::new(row, whereabouts, cells));
         // The shards in which it may have been, each with a position by which it had left.
         let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
         let mut deleted_in = home;

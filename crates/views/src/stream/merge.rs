@@ -32,7 +32,7 @@ impl Source<'_> {
     #[inline(always)]
     fn next<'a>(&self, hits: &mut Hits<'a>) -> Option<&'a Mark> {
         let Self { clue, selection, work } = self;
-        if !selection.is_filtered || !matches!(clue, Clue::Near(..)) {
+        if !selection.is_filtered || !clue.has_ring() {
             return hits.next(clue, work);
         }
         let is_shown = |event: &Event| {

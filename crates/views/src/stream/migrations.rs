@@ -11,11 +11,12 @@ use super::area::Region;
 use super::binding::{Binding, Target};
 use super::cut::{Cut, counted_marks};
 use super::draft::Draft;
-use super::follow::{Anchor, point_of};
+use super::follow::Anchor;
 use super::part::Part;
+use super::rooms::{Site, site_of};
 use super::walk::Walk;
 use super::{Query, Stream, Wait};
-use crate::mirror::{Clue, Mirror, Spot, Unmigrated};
+use crate::mirror::{Clue, Mirror, Room, Spot, Unmigrated};
 use crate::plan::{Requirement, Scope, Selection};
 use crate::work::Step;
 use std::cell::LazyCell;
@@ -72,9 +73,9 @@ pub(super) fn check_live_queries(stream: &Stream, end: &Cut, draft: &Draft, grid
 fn has_had_unreadable_change(query: &Query, moved: &[Anchor], draft: &Draft, end: &Cut, grid: &Grid) -> bool {
     query.plan.requirements.iter().filter(|it| !it.aims).any(|requirement| {
         let scopes = LazyCell::new(|| scopes_during(query, requirement.selection, moved, draft, end, grid));
-        let is_lost = |id, point, is_new: bool| {
+        let is_lost = |id, site, is_new: bool| {
             end.work.add(Step::Point, scopes.len());
-            let first = scopes.iter().position(|scope| covers(scope, requirement.table, id, point));
+            let first = scopes.iter().position(|scope| covers(scope, requirement.table, id, site));
             first.is_some_and(|index| index > 0 || !is_new)
         };
         end.iter().any(|(mirror, upto)| {
@@ -107,9 +108,10 @@ fn scopes_during(
         let steps = end.iter().flat_map(|(mirror, upto)| {
             counted_marks(&mirror.history, start_in(mirror, draft, end), upto, Clue::Row(centre), end.work)
         });
-        let path =
-            steps.filter(|(mark, _)| mark.id == centre).filter_map(|(_, it)| point_of(it.new.as_ref()));
-        scopes.extend(path.map(|point| Target::Area(Region::around(point, radius, None, grid))));
+        let path = steps.filter(|(mark, _)| mark.id == centre).filter_map(|(_, it)| site_of(it.new.as_ref()));
+        scopes.extend(
+            path.map(|(point, room)| Target::Area(Region::around(point, radius, None, grid).in_room(room))),
+        );
     }
     scopes
 }
@@ -158,10 +160,12 @@ fn unmigrated_shard(
 /// The rows among which a selection's filters, its limit and its nearest K choose.
 fn whole_target(selection: &Selection, binding: &Binding, moved: &[Anchor], grid: &Grid) -> Target {
     let centre = selection.walks_with().and_then(|(row, radius)| {
-        Some((moved[moved.binary_search_by_key(&row, |anchor| anchor.row).ok()?].point?, radius))
+        Some((moved[moved.binary_search_by_key(&row, |anchor| anchor.row).ok()?].site()?, radius))
     });
     match (centre, &selection.scope) {
-        (Some((centre, radius)), _) => Target::Area(Region::around(centre, radius, None, grid)),
+        (Some(((centre, room), radius)), _) => {
+            Target::Area(Region::around(centre, radius, None, grid).in_room(room))
+        }
         (_, Scope::Shared(Some(rows))) => Target::Keys(rows[..].into()),
         _ => binding.whole_region(selection, grid).map_or_else(|| binding.target.clone(), Target::Area),
     }
@@ -175,8 +179,8 @@ fn has_unmigrated(
     (mirror, position): (&Mirror, Position),
     end: &Cut,
 ) -> bool {
-    let covers = |id, point| covers(scope, table, id, point);
-    let is_within = |bounds| index.has_at(position, bounds, covers, end.work);
+    let covers = |id, site| covers(scope, table, id, site);
+    let is_within = |bounds| index.has_at(position, (bounds, scope.room()), covers, end.work);
     let is_held = match scope {
         Target::Nothing => false,
         Target::Area(region) => is_within(region.bounds),
@@ -193,15 +197,16 @@ fn has_unmigrated(
     let mut moving = end.transits_from(mirror.shard).map(|transit| &transit.row);
     is_held
         || moving.any(|row| {
-            covers(row.id, Spot::of(Some(&row.cells)).point()) && !revision.admits(row.cells.view())
+            covers(row.id, (Spot::of(Some(&row.cells)).point(), Room::of(Some(&row.cells))))
+                && !revision.admits(row.cells.view())
         })
 }
 
-fn covers(scope: &Target, table: TableId, id: RowId, point: Point) -> bool {
+fn covers(scope: &Target, table: TableId, id: RowId, (point, room): Site) -> bool {
     id.table() == table
         && match scope {
             Target::Nothing => false,
-            Target::Area(region) => region.covers(id, point),
+            Target::Area(region) => region.room == room && region.covers(id, point),
             Target::Owner(owner) => point == Spot::with(*owner).point(),
             Target::Shared => true,
             Target::Keys(rows) => rows.contains(&id),

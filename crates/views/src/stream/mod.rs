@@ -37,6 +37,7 @@ mod part;
 mod reader;
 mod request;
 mod resolution;
+mod rooms;
 mod scan;
 mod sealer;
 mod searches;

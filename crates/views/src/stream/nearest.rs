@@ -3,7 +3,7 @@
 use super::area::{Reach, Region, search, top_strip};
 use super::cut::Cut;
 use super::section::{Change, Side};
-use crate::mirror::Kind;
+use crate::mirror::{Kind, plane_of};
 use crate::plan::Selection;
 use crate::ring::{Ring, distance};
 use std::ops::RangeInclusive;
@@ -61,6 +61,7 @@ impl Nearest {
     /// Reads about `rows` more rows at `cut`. Returns whether the search is finished.
     pub fn step(&mut self, selection: &Selection, cut: &Cut, grid: &Grid, rows: usize) -> bool {
         let Some((centre, (whole, _))) = self.whole.circle else { return true };
+        let cut = &*cut.facing(self.whole.room);
         let rows = if selection.is_filtered { rows } else { rows * UNFILTERED_TIMES }.max(STRIP_ROWS_MIN);
         let (strip, squared) = (top_strip(selection, self.rest, rows, cut, grid), self.squared);
         let is_near = |point: Point| {
@@ -145,7 +146,7 @@ impl Rim {
 
     /// The area in which it must be told of every change.
     pub fn bounds(&self, grid: &Grid) -> Rect {
-        Rect::around(self.origin, self.ring().outer as i32 + 1).within(grid.world())
+        Rect::around(self.origin, self.ring().outer as i32 + 1).within(plane_of(self.origin, grid))
     }
 
     /// The reach of the K-th row, if there is one. The outer `None` says that it cannot tell.

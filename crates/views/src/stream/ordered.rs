@@ -43,7 +43,10 @@ impl Cursor {
         let (extent, mirrors): (_, Vec<_>) = match *target {
             Target::Owner(owner) => (Extent::OwnedBy(owner), cut.iter().collect()),
             Target::Shared => (Extent::Unplaced, cut.get(grid.shared_shard()).into_iter().collect()),
-            _ => (Extent::Positioned, target.region().zones(grid).filter_map(|zone| cut.get(zone)).collect()),
+            _ => (
+                target.room().map_or(Extent::Positioned, Extent::In),
+                target.region().zones(grid).filter_map(|zone| cut.get(zone)).collect(),
+            ),
         };
         let share = (rows / (mirrors.len() * limit.ranges.len()).max(1)).max(1);
         let (mut ranges, mut are_complete) = (SmallVec::<[_; 1]>::new(), true);
@@ -76,6 +79,7 @@ impl Cursor {
         };
         let matches = |(rank, cells, _): &(Rank, &Cells, _)| {
             target.covers(selection, rank.id, Spot::of(Some(cells)))
+                && target.is_open_to(cells)
                 && selection.passes_filters(rank.id, cells)
         };
         let mut found = Vec::new();

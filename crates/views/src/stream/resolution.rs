@@ -122,9 +122,8 @@ fn needed_shards(
     tidy(&mut shards);
     let sources = if draft.parts.iter().any(|part| part.is_snapshot) { &stream.sources[..] } else { &[] };
     let is_in_area = |Transit { row, .. }: &Transit| {
-        let Place::At(point) = row.cells.place() else { return false };
         areas.iter().any(|(it, area)| {
-            it.reads(row.id) && area.covers(row.id, point) && it.passes_filters(row.id, &row.cells)
+            it.reads(row.id) && area.holds(row.id, &row.cells) && it.passes_filters(row.id, &row.cells)
         })
     };
     let is_owned = |Transit { row, .. }: &Transit| {

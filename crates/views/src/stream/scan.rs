@@ -111,7 +111,7 @@ impl Scan {
     /// The scans for a view that turns from `old` to `new`. One is enough if the two overlap well.
     pub fn of_areas(old: Region, new: Region, is_reshaped: bool) -> SmallVec<[Self; 2]> {
         let both = old.bounds.joined(new.bounds);
-        let are_close = both.size() < old.bounds.size() + new.bounds.size();
+        let are_close = old.room == new.room && both.size() < old.bounds.size() + new.bounds.size();
         if are_close && !is_reshaped && old.circle.is_some() && new.circle.is_some() {
             return smallvec![Self::Area { pass: Pass::Both, rest: both }];
         }
@@ -158,7 +158,11 @@ impl Scan {
                 is_over
             }
             Self::Area { pass, rest } => {
-                let regions = [base.target.region(), next.target.region()];
+                let mut regions = [base.target.region(), next.target.region()];
+                if regions[0].room != regions[1].room {
+                    // The two have no row in common, whatever their points.
+                    regions[usize::from(*pass == Pass::Leaving)] = Region::default();
+                }
                 if let Some(rows) =
                     rim.filter(|_| *pass == Pass::Both).and_then(|it| it.rows_since(&regions[0]))
                 {
@@ -166,6 +170,7 @@ impl Scan {
                     return true;
                 }
                 let cut = if *pass == Pass::Leaving { before } else { after };
+                let cut = &*cut.facing(regions[0].room.or(regions[1].room));
                 let is_thin = *pass == Pass::Both
                     && regions[0].edge().joined(regions[1].edge()).is_thin(THIN_RING_TIMES);
                 let rows = if is_thin { rows * THIN_RING_TIMES } else { rows };
@@ -288,14 +293,14 @@ pub fn read_rim(
     cuts: Cuts,
     section: &mut Section,
 ) {
-    let Cuts { after, grid, .. } = cuts;
+    let (after, grid) = (&*cuts.after.facing(new.room), cuts.grid);
     for (id, point) in rows.filter(|(id, point)| old.covers(*id, *point) != new.covers(*id, *point)) {
         after.work.add(Step::Lookup, 1);
         if old.covers(id, point) {
             section.leave(id);
             continue;
         }
-        let zone = grid.shard_at(point).and_then(|zone| after.get(zone));
+        let zone = after.shard_at(point, grid).and_then(|zone| after.get(zone));
         let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, after.work));
         let moving = || after.frontier.shards().find_map(|from| Some(&after.transit_of(from, id)?.row.cells));
         section.enter(id, held.or_else(moving).expect("a rim lists only rows that exist"));
@@ -312,7 +317,7 @@ pub fn fits_in_turn(
 ) -> bool {
     let both = old.bounds.joined(new.bounds);
     let times = if old.edge().joined(new.edge()).is_thin(THIN_RING_TIMES) { THIN_RING_TIMES } else { 1 };
-    top_strip(selection, both, times * Step::Lookup.within(budget), cut, grid) == both
+    top_strip(selection, both, times * Step::Lookup.within(budget), &cut.facing(new.room), grid) == both
 }
 
 /// Writes those rows at the end of a frame that keeps its shards, and settles all exceptions.
@@ -323,16 +328,18 @@ pub fn read_step([old, new]: [Region; 2], cut: &Cut, grid: &Grid, section: &mut 
 }
 
 fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
-    let (selection, Cuts { before, after, .. }) = (section.selection, cuts);
+    let (selection, before, after) = (section.selection, cuts.before, &*cuts.after.facing(new.room));
     let mut entering = Entering::default();
     let within = |region: Region| move |point| region.covers(RowId::default(), point) & strip.contains(point);
     let disc = |region: Region| Ring { inner: 0.0, ..region.edge() };
     match pass {
-        Pass::Leaving => search(selection, (strip, &disc(old)), within(old), before, |found, _| {
-            if old.covers(found.id, found.point) && !new.covers(found.id, found.point) {
-                section.leave(found.id);
-            }
-        }),
+        Pass::Leaving => {
+            search(selection, (strip, &disc(old)), within(old), &before.facing(old.room), |found, _| {
+                if old.covers(found.id, found.point) && !new.covers(found.id, found.point) {
+                    section.leave(found.id);
+                }
+            })
+        }
         Pass::Entering => search(selection, (strip, &disc(new)), within(new), after, |found, shard| {
             let is_held = old.covers(found.id, found.point) && before.frontier.contains(shard);
             if new.covers(found.id, found.point) && !is_held {

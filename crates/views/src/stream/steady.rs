@@ -13,7 +13,7 @@ use super::reader::Time;
 use super::scan::{fits_in_turn, read_step};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::{Query, Request, Stream};
-use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Spot};
+use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Room, Spot};
 use crate::plan::Selection;
 use crate::work::Step;
 use smallvec::SmallVec;
@@ -184,19 +184,20 @@ impl<'c, 'a> Steady<'c, 'a> {
     /// Writes the changes of an area. Returns its last region, if its centre has stepped.
     #[inline]
     fn read_area(&self, base: &Binding, is_alone: bool, section: &mut Section) -> Option<Option<Region>> {
-        let (selection, mut ring) = (section.selection, base.target.region().edge());
+        let (selection, first) = (section.selection, base.target.region());
+        let mut ring = first.edge();
         let mut steps = SmallVec::<[(Time, Region); 2]>::new();
         for (time, centre) in self.steps(selection) {
             let region = Region::around(centre, selection.radius()?, None, self.request.mirrors.grid());
             ring = ring.joined(region.edge());
-            steps.push((time, region));
+            steps.push((time, region.in_room(first.room)));
         }
         // A walk reads only the two ends of a long step.
         if ring.inner < 0.0 {
             return None;
         }
         let (tables, sieves) = (&selection.tables[..], [ring.sieve()]);
-        let mut merge = Merge::new(selection, Clue::Near(tables, &sieves), Time::END, self.end.work);
+        let mut merge = Merge::new(selection, first.clue(tables, &sieves), Time::END, self.end.work);
         for (mirror, _, numbers) in
             self.spans.iter().filter(|(it, after, _)| it.history.has_changed(tables, *after))
         {
@@ -235,13 +236,14 @@ impl<'c, 'a> Steady<'c, 'a> {
     }
 }
 
-/// Whether a change of an anchor leaves it in its shard, with a position if it had one.
+/// Whether a change of an anchor leaves it in its shard, with a position if it had one, and on its side of the walls.
 #[inline]
 fn stays(anchor: &Anchor, mark: &Mark, event: &Event) -> bool {
     let is_update = event.kind == Kind::Local && event.old.is_some() && event.new.is_some();
     is_update
         && anchor.whereabouts == Whereabouts::Held(event.at.shard)
         && (mark.from == mark.to || (mark.from.point().y | mark.to.point().y) >= 0)
+        && Room::at(mark.to, event.new.as_ref()) == anchor.room
 }
 
 impl Stream {
@@ -250,9 +252,10 @@ impl Stream {
         for query in &mut self.live {
             for (selection, binding) in query.plan.selections.iter().zip(&mut query.bindings) {
                 if let Some((row, radius)) = selection.walks_with().filter(|_| selection.count().is_none())
-                    && let Some(centre) = self.anchors.iter().find(|it| it.row == row).and_then(|it| it.point)
+                    && let Some((centre, room)) =
+                        self.anchors.iter().find(|it| it.row == row).and_then(Anchor::site)
                 {
-                    binding.target = Target::Area(Region::around(centre, radius, None, grid));
+                    binding.target = Target::Area(Region::around(centre, radius, None, grid).in_room(room));
                 }
             }
         }

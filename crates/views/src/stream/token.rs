@@ -9,6 +9,7 @@ use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
 use super::sealer::{Sealer, TokenKeys};
 use super::{Query, Request, Stream, Workbench};
+use crate::mirror::{PLANE, Room, Spot};
 use crate::plan::{Plan, Requirement, Resolved};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -164,6 +165,7 @@ struct SealedAnchor {
     row: RowId,
     whereabouts: Whereabouts,
     /// The row may have moved since. This only tells the next gateway which part of a zone to mirror first.
+    /// For a row in a room, it stands for that room instead.
     point: [[u8; 4]; 2],
 }
 
@@ -171,8 +173,8 @@ struct SealedAnchor {
 const NO_POINT: Point = Point { x: -1, y: -1 };
 
 impl From<&Anchor> for SealedAnchor {
-    fn from(&Anchor { row, whereabouts, point }: &Anchor) -> Self {
-        let Point { x, y } = point.unwrap_or(NO_POINT);
+    fn from(&Anchor { row, whereabouts, point, room }: &Anchor) -> Self {
+        let Point { x, y } = room.map(|room| Spot::with(room.id()).point()).or(point).unwrap_or(NO_POINT);
         Self { row, whereabouts, point: [x, y].map(i32::to_le_bytes) }
     }
 }
@@ -180,7 +182,13 @@ impl From<&Anchor> for SealedAnchor {
 impl From<&SealedAnchor> for Anchor {
     fn from(&SealedAnchor { row, whereabouts, point }: &SealedAnchor) -> Self {
         let [x, y] = point.map(i32::from_le_bytes);
-        Self { row, whereabouts, point: Some(Point { x, y }).filter(|point| *point != NO_POINT) }
+        let room = Spot::at(Point { x, y }).owner().map(Room::new);
+        let point = if room.is_some() {
+            Some(PLANE.min)
+        } else {
+            Some(Point { x, y }).filter(|it| it.x >= 0 && it.y >= 0)
+        };
+        Self { row, whereabouts, point, room }
     }
 }
 
@@ -240,7 +248,7 @@ fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid
             named = Some(codec::take(bytes).ok()?);
         }
         let keys = named.as_ref().map_or(&[][..], |named| &named.keys);
-        let target = Target::new(selection, |row| anchor(row)?.point, None, keys, grid);
+        let target = Target::new(selection, |row| anchor(row)?.site(), None, keys, grid);
         let binding = Binding { target, cutoff, named: named.map(Into::into) };
         let is_whole = binding.anchors(selection).all(|row| anchor(row).is_some());
         is_whole.then_some(binding)

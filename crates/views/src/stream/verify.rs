@@ -11,9 +11,10 @@
 
 use super::binding::Target;
 use super::cut::Cut;
-use super::follow::{Anchor, Whereabouts, find_all, point_of};
+use super::follow::{Anchor, Whereabouts, find_all};
 use super::nearest::Nearest;
 use super::request::Stop;
+use super::rooms::site_of;
 use super::token::SEAL_LASTS;
 use super::{Request, Stream, Wait};
 use crate::Mirrors;
@@ -163,7 +164,9 @@ impl Stream {
             at => (anchor.row, at),
         };
         let values = find_all(self.anchors.iter().map(place), start);
-        self.anchors.iter_mut().for_each(|it| it.point = point_of(values.get(&it.row).copied()));
+        self.anchors
+            .iter_mut()
+            .for_each(|it| *it = Anchor::new(it.row, it.whereabouts, values.get(&it.row).copied()));
         let is_as_sealed =
             |it: &Anchor| matches!(it.whereabouts, Whereabouts::Gone(_)) != values.contains_key(&it.row);
         let read = |row| -> Result<Option<&Cells>, ()> {
@@ -179,7 +182,7 @@ impl Stream {
     /// It needs no mirrors but those of these rows.
     pub(super) fn find_centres(&mut self, mirrors: &dyn Mirrors) -> bool {
         let grid = mirrors.grid();
-        let point_of_row = |row| {
+        let site_of_row = |row| {
             let index = self.anchors.binary_search_by_key(&row, |anchor| anchor.row).ok()?;
             let whereabouts = self.anchors[index].whereabouts;
             if let Whereabouts::Gone(_) = whereabouts {
@@ -187,13 +190,13 @@ impl Stream {
             }
             let shards = whereabouts.shards(row, grid).map(|it| Some((it, self.frontier.get(it)?)));
             let cut = Cut::exactly(mirrors, &shards.collect::<Option<_>>()?)?;
-            whereabouts.find(row, &cut).map(|cells| point_of(Some(cells)))
+            whereabouts.find(row, &cut).map(|cells| site_of(Some(cells)))
         };
         let mut bindings =
             self.live.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
         bindings.all(|(selection, binding)| {
             let Some((row, _)) = selection.walks_with() else { return true };
-            let target = point_of_row(row).map(|point| Target::new(selection, |_| point, None, &[], grid));
+            let target = site_of_row(row).map(|site| Target::new(selection, |_| site, None, &[], grid));
             target.map(|target| binding.target = target).is_some()
         })
     }

@@ -68,7 +68,8 @@ impl Stream {
     /// The zones that a view could soon reach, if it goes on moving.
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let areas = self.bindings().filter_map(|(selection, binding)| {
-            let ((_, radius), (centre, _)) = selection.walks_with().zip(binding.target.region().circle)?;
+            let circle = binding.target.region().circle.filter(|_| binding.target.room().is_none());
+            let ((_, radius), (centre, _)) = selection.walks_with().zip(circle)?;
             Some(Rect::around(centre, radius + grid.zone_mm / LOOKAHEADS_A_ZONE))
         });
         areas.flat_map(|area| grid.shards_in(area))

@@ -11,7 +11,7 @@ function shuffle(ctx, of) {
   const length = oneOf(ctx, [0.001, 0.5, 1, 1, 8]);
   const offset = () => length * (below(ctx, 3) - 1);
   const at = isNear ? { x: row.at.x + offset(), y: Math.abs(row.at.y + offset()) } : nearBorder(ctx);
-  ctx.update(of, row.id, { at });
+  ctx.update(of, row.id, { at: walled(ctx, row.at, at) });
 }
 
 export const mill = call(player, {}, (ctx) => {

@@ -137,8 +137,12 @@ impl View<'_> {
             Scope::Around(centre, radius_mm) => {
                 let is_near = |zone: &ShardId| {
                     let centre = self.truth.centre(*centre, &binding_row);
-                    centre.is_some_and(|it| {
-                        it.distance_squared(GRID.area(*zone).nearest(it)) <= (*radius_mm as u64).pow(2)
+                    centre.is_some_and(|Location { room, point }| match room {
+                        Some(room) => GRID.home(room.key()) == *zone,
+                        None => {
+                            point.distance_squared(GRID.area(*zone).nearest(point))
+                                <= (*radius_mm as u64).pow(2)
+                        }
                     })
                 };
                 self.reached.extend(GRID.shards().filter(is_near));

@@ -1,4 +1,5 @@
 // A game whose calls do random things to a few rows, so that every kind of change meets every kind of query often.
+// `orIn` and `walled` are those of `rooms.ts`, and do nothing in a run without rooms.
 
 // eslint-disable-next-line @typescript-eslint/no-unused-vars -- The test appends its queries to this file.
 import { call, event, query, shared, t, table } from "zonedb";
@@ -7,12 +8,19 @@ const marks = { score: t.int(0, 4).optional(), secret: t.u8() };
 const key = t.key().optional();
 const keys = t.list(t.key());
 
-export const player = table({ id: t.key(), at: t.position(), ...marks, guild: key, pal: key, friends: keys });
-export const guild = table({ id: t.key(), at: t.position(), ...marks, friends: keys });
-export const thing = table({ id: t.key(), at: t.positionOrOwner(player), ...marks });
+export const player = table({
+  id: t.key(),
+  at: orIn(t.position()),
+  ...marks,
+  guild: key,
+  pal: key,
+  friends: keys,
+});
+export const guild = table({ id: t.key(), at: orIn(t.position()), ...marks, friends: keys });
+export const thing = table({ id: t.key(), at: orIn(t.positionOrOwner(player)), ...marks });
 export const line = table({ id: t.key(), at: t.owner(guild), ...marks });
 export const ware = shared({ id: t.key(), ...marks });
-export const shout = event({ at: t.position(), ...marks });
+export const shout = event({ at: orIn(t.position()), ...marks });
 export const whisper = event({ at: t.owner(player), ...marks });
 export const decree = event({ at: t.owner(guild), ...marks });
 
@@ -25,20 +33,31 @@ const someMarks = (ctx) => ({ score: orNull(ctx, below(ctx, 5)), secret: below(c
 const owner = (ctx) => ({ owner: someKey(ctx) });
 
 // Points are near borders and on a coarse grid, so that rows cross often and distances tie.
-const point = (ctx, border = 1 + below(ctx, 3)) => ({ x: border * 512 + 20 * (below(ctx, 8) - 4), y: 20 * below(ctx, 2) });
+const point = (ctx, border = 1 + below(ctx, 3)) => ({
+  x: border * 512 + 20 * (below(ctx, 8) - 4),
+  y: 20 * below(ctx, 2),
+});
 
 // One step in `ROOTEDNESS` may cross a border, or lead anywhere.
 function step(ctx, from) {
   const to = from.x && below(ctx, 4) ? point(ctx, Math.round(from.x / 512)) : point(ctx);
-  return !from.x || Math.floor(to.x / 512) === Math.floor(from.x / 512) || !below(ctx, ROOTEDNESS) ? to : step(ctx, from);
+  return !from.x || Math.floor(to.x / 512) === Math.floor(from.x / 512) || !below(ctx, ROOTEDNESS)
+    ? to
+    : step(ctx, from);
 }
 
 function change(ctx, of, row) {
   const { score, secret } = someMarks(ctx);
   const choices = [{ score }, { secret }];
-  if (of === player || of === guild) choices.push({ at: step(ctx, row.at) }, { friends: someKeys(ctx) });
-  if (of === player) choices.push({ at: step(ctx, row.at) }, { guild: orNull(ctx, someKey(ctx)) }, { pal: someKey(ctx) });
-  if (of === thing) choices.push({ at: step(ctx, row.at) }, { at: owner(ctx) });
+  if (of === player || of === guild)
+    choices.push({ at: walled(ctx, row.at, step(ctx, row.at)) }, { friends: someKeys(ctx) });
+  if (of === player)
+    choices.push(
+      { at: walled(ctx, row.at, step(ctx, row.at)) },
+      { guild: orNull(ctx, someKey(ctx)) },
+      { pal: someKey(ctx) },
+    );
+  if (of === thing) choices.push({ at: walled(ctx, row.at, step(ctx, row.at)) }, { at: owner(ctx) });
   if (of === line) choices.push({ at: owner(ctx) });
   return { ...oneOf(ctx, choices), ...(below(ctx, 3) ? {} : oneOf(ctx, choices)) };
 }
@@ -52,9 +71,10 @@ function touch(ctx, of) {
 
 const deeds = [
   ...[player, player, guild, thing, thing, line].flatMap((of) => Array(4).fill((ctx) => touch(ctx, of))),
-  (ctx) => ctx.insert(thing, { at: below(ctx, 2) ? point(ctx) : owner(ctx), ...someMarks(ctx) }),
+  (ctx) =>
+    ctx.insert(thing, { at: below(ctx, 2) ? walled(ctx, null, point(ctx)) : owner(ctx), ...someMarks(ctx) }),
   (ctx) => ctx.insert(line, { at: owner(ctx), ...someMarks(ctx) }),
-  (ctx) => ctx.emit(shout, { at: point(ctx), ...someMarks(ctx) }),
+  (ctx) => ctx.emit(shout, { at: walled(ctx, null, point(ctx)), ...someMarks(ctx) }),
   (ctx) => ctx.emit(whisper, { at: owner(ctx), ...someMarks(ctx) }),
   (ctx) => ctx.emit(decree, { at: owner(ctx), ...someMarks(ctx) }),
 ];
@@ -66,10 +86,15 @@ export const stir = call(player, {}, (ctx) => {
 
 const spawn = (of, more) =>
   call(of, {}, (ctx) => {
-    if (!ctx.get(of, ctx.key)) ctx.insert(of, { id: ctx.key, at: point(ctx), ...someMarks(ctx), ...more(ctx) });
+    if (!ctx.get(of, ctx.key))
+      ctx.insert(of, { id: ctx.key, at: point(ctx), ...someMarks(ctx), ...more(ctx) });
   });
 
-export const spawnPlayer = spawn(player, (ctx) => ({ guild: someKey(ctx), pal: someKey(ctx), friends: someKeys(ctx) }));
+export const spawnPlayer = spawn(player, (ctx) => ({
+  guild: someKey(ctx),
+  pal: someKey(ctx),
+  friends: someKeys(ctx),
+}));
 export const spawnGuild = spawn(guild, (ctx) => ({ friends: someKeys(ctx) }));
 export const spawnThing = spawn(thing, () => ({}));
 
@@ -79,4 +104,6 @@ export const restock = call(ware, { id: t.key() }, (ctx) => {
     if (ctx.get(ware, id)) touch(ctx, ware);
     else if (id === ctx.key) ctx.insert(ware, { id, ...someMarks(ctx) });
   } while (below(ctx, 3));
-}).addressedTo("id").requires("designer");
+})
+  .addressedTo("id")
+  .requires("designer");

@@ -14,12 +14,13 @@ mod queries;
 #[allow(dead_code)]
 #[path = "../../../gateway/tests/gateway/rig.rs"]
 mod rig;
+mod rooms;
 mod scenes;
 mod truth;
 mod world;
 
 use judge::Counts;
-use play::Play;
+use play::{Kind, Play};
 use rayon::prelude::*;
 use std::time::Duration;
 use zonedb_checker::{History, Rules, Setting, ShardLog, Violation};
@@ -41,18 +42,18 @@ fn first_violation(play: &Play) -> Option<Violation> {
 
 #[test]
 fn frames_hold_what_the_definition_says() {
-    try_seeds(false, false);
+    try_seeds(false, Kind::SPARSE);
 }
 
 #[test]
 fn frames_hold_it_in_a_crowd_that_takes_short_steps() {
-    try_seeds(false, true);
+    try_seeds(false, Kind::CROWDED);
 }
 
 /// The checker is left out, since it knows no frontiers but those of frames.
 #[test]
 fn a_made_up_frontier_gets_a_reset() {
-    try_seeds(true, false);
+    try_seeds(true, Kind::SPARSE);
 }
 
 #[test]
@@ -112,12 +113,13 @@ fn a_frame_does_not_stop_short_of_changes_outside_a_mirrors_window() {
     judge::judge(&Play::run(293, false, true), &mut Counts::default(), false).unwrap();
 }
 
-fn try_seeds(lies: bool, is_crowded: bool) {
-    let seeds = std::env::var("ORACLE_SEEDS").unwrap_or(if is_crowded { "0..20" } else { "0..100" }.into());
+fn try_seeds(lies: bool, kind: Kind) {
+    let seeds =
+        std::env::var("ORACLE_SEEDS").unwrap_or(if kind.is_crowded { "0..20" } else { "0..100" }.into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let try_seed = |seed| {
-        let (play, mut counts) = (Play::run(seed, lies, is_crowded), Counts::default());
+        let (play, mut counts) = (Play::run_of(kind, seed, lies), Counts::default());
         let violation = if lies { None } else { first_violation(&play) };
         match (judge::judge(&play, &mut counts, seeds.end - seeds.start == 1).err(), violation) {
             (None, None) => Ok(counts),

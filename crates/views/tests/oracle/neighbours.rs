@@ -2,7 +2,7 @@
 
 use crate::feeds::Feeds;
 use crate::judge::{Counts, judge};
-use crate::play::{Client, Play};
+use crate::play::{Client, Kind, Play};
 use crate::queries::queries_around;
 use crate::rig::{EDGE, Rig};
 use crate::world::{GRID, KEYS, SHARDS};
@@ -15,8 +15,8 @@ use zonedb_edge::Input;
 use zonedb_format::Message;
 use zonedb_format::request::Ask;
 use zonedb_gateway::{Config, ConnectionId};
+use zonedb_model::Moment;
 use zonedb_model::planted::{self, Bug};
-use zonedb_model::{Key, Moment};
 use zonedb_protocol::{Expander, Frame};
 
 const CLIENTS: u64 = 16;
@@ -24,20 +24,17 @@ const ROUNDS: usize = 150;
 
 impl Play {
     /// Each client watches the surroundings of one player or thing.
-    fn of_neighbours(seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
+    fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let anchors = (1..=KEYS).flat_map(|key| [("player", key), ("thing", key)]);
         let repertoires = Vec::from_iter(anchors.map(|(table, key)| queries_around(table, key, &mut random)));
         let (anchors, each) = (repertoires.len(), repertoires[0].len());
-        let mut play = Self::empty(random, repertoires.concat(), include_str!("crowd.ts"));
+        let mut play = Self::populated(random, repertoires.concat(), kind);
         (play.rig, play.feeds) = (
             Rig::among(vec![None; GRID.zone_count()], play.world.schema.clone(), configure),
             Feeds::default(),
         );
-        (play.world.is_crowded, play.clients) = (true, Vec::new());
-        for table in ["player", "guild", "thing"] {
-            (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
-        }
+        play.clients.clear();
         (0..150).for_each(|_| play.world.step(&mut play.random));
         play.rig.now = play.world.now;
         for caller in 1..=CLIENTS {
@@ -53,9 +50,9 @@ impl Play {
     }
 
     /// Feeds lag, the edge fills up, and clients are blocked, change their queries and resume.
-    fn run_neighbours(seed: u64) -> Self {
+    fn run_neighbours(kind: Kind, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(!seed);
-        let mut play = Self::of_neighbours(seed, |config| {
+        let mut play = Self::of_neighbours(kind, seed, |config| {
             config.slice = Duration::from_micros(*[5, 250, 250].choose(&mut random).unwrap());
             config.lane_connections = *[3, 32].choose(&mut random).unwrap();
             config.limits.changes_a_frame = *[8, 4096, 4096].choose(&mut random).unwrap();
@@ -117,8 +114,8 @@ impl Play {
     }
 
     /// Zones close their time and feeds arrive at once, so the gateway's choices change nothing of what it hears.
-    fn run_in_lockstep(seed: u64, parks: bool) -> Self {
-        let mut play = Self::of_neighbours(seed, |config| {
+    fn run_in_lockstep(kind: Kind, seed: u64, parks: bool) -> Self {
+        let mut play = Self::of_neighbours(kind, seed, |config| {
             (config.slice, config.entitlement) = (Duration::from_secs(1), Duration::from_secs(1));
             (config.shortest_tick, config.longest_tick) =
                 (Duration::from_millis(20), Duration::from_millis(20));
@@ -147,9 +144,13 @@ fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
 
 #[test]
 fn the_frames_of_groups_hold_what_the_definition_says() {
+    try_groups(Kind::CROWDED);
+}
+
+pub fn try_groups(kind: Kind) {
     let seeds = seeds(0..12);
     let run = |seed| {
-        let mut play = Play::run_neighbours(seed);
+        let mut play = Play::run_neighbours(kind, seed);
         assert_eq!(play.objections(seeds.end - seeds.start == 1), [None, None], "seed {seed}");
         let metrics = play.rig.gateway.metrics();
         [metrics.frames, metrics.frames_in_groups, metrics.groups]
@@ -163,14 +164,18 @@ fn the_frames_of_groups_hold_what_the_definition_says() {
 #[test]
 fn both_judges_find_a_fault_that_only_a_group_of_several_has() {
     for bug in [Bug::GroupWatchesOnlyItsFirst, Bug::GroupStartsAllTogether] {
-        let is_found = |seed: &u64| {
-            planted::plant(Some(bug));
-            let play = std::panic::catch_unwind(|| Play::run_neighbours(*seed));
-            planted::plant(None);
-            play.is_ok_and(|mut play| play.objections(false).iter().all(Option::is_some))
-        };
-        println!("{bug:?} is found in seed {}", (0..12).find(is_found).expect("a bug was not found"));
+        assert_both_judges_find(bug, Kind::CROWDED);
     }
+}
+
+pub fn assert_both_judges_find(bug: Bug, kind: Kind) {
+    let is_found = |seed: &u64| {
+        planted::plant(Some(bug));
+        let play = std::panic::catch_unwind(|| Play::run_neighbours(kind, *seed));
+        planted::plant(None);
+        play.is_ok_and(|mut play| play.objections(false).iter().all(Option::is_some))
+    };
+    println!("{bug:?} is found in seed {}", (0..12).find(is_found).expect("a bug was not found"));
 }
 
 /// The order of one transaction's changes is free, and so is that of the rows that enter and leave.
@@ -187,8 +192,12 @@ fn in_one_order(frame: &Frame) -> impl PartialEq + std::fmt::Debug {
 
 #[test]
 fn groups_make_the_frames_and_the_seals_that_single_streams_do() {
+    compare_with_single_streams(Kind::CROWDED);
+}
+
+pub fn compare_with_single_streams(kind: Kind) {
     seeds(0..4).into_par_iter().for_each(|seed| {
-        let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(seed, parks));
+        let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(kind, seed, parks));
         let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
         println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);
         assert!(with.frames_in_groups > 500 && without.frames_in_groups == 0);

@@ -17,13 +17,25 @@ use zonedb_model::*;
 use zonedb_protocol::{
     ClientMessage, Expander, Features, Frame, Hello, ServerMessage, Subscription, SubscriptionId, Token,
 };
-use zonedb_script::Sources;
+use zonedb_script::{Consent, Sources};
 
 const QUERIES: usize = 10;
 const ROUNDS: usize = 250;
 const CALLER: u64 = 1;
 /// In this many milliseconds a gateway takes in all that its feeds have queued.
 const SETTLES_WITHIN: u64 = 250;
+
+/// Which game a run has.
+#[derive(Clone, Copy)]
+pub struct Kind {
+    pub is_crowded: bool,
+    pub has_rooms: bool,
+}
+
+impl Kind {
+    pub const SPARSE: Self = Self { is_crowded: false, has_rooms: false };
+    pub const CROWDED: Self = Self { is_crowded: true, has_rooms: false };
+}
 
 /// What a client has between frames.
 #[derive(Clone)]
@@ -162,7 +174,11 @@ fn gateway(world: &World, random: &mut SmallRng) -> Rig {
 
 impl Play {
     pub fn run(seed: u64, lies: bool, is_crowded: bool) -> Self {
-        let mut play = Self::new(seed, is_crowded);
+        Self::run_of(Kind { is_crowded, has_rooms: false }, seed, lies)
+    }
+
+    pub fn run_of(kind: Kind, seed: u64, lies: bool) -> Self {
+        let mut play = Self::new(seed, kind);
         let (lags, resumes) = (play.random.random_bool(0.7), play.random.random_bool(0.7));
         for _ in 0..ROUNDS {
             match play.random.random_range(0..40) {
@@ -186,31 +202,54 @@ impl Play {
         play
     }
 
-    fn new(seed: u64, is_crowded: bool) -> Self {
+    fn new(seed: u64, kind: Kind) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let query = if is_crowded { query_of_crowd } else { query };
+        let query = if kind.is_crowded { query_of_crowd } else { query };
         let queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
-        let mut play = Self::empty(random, queries, if is_crowded { include_str!("crowd.ts") } else { "" });
-        play.world.is_crowded = is_crowded;
-        for table in ["player", "guild", "thing"] {
-            (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
-        }
+        let mut play = Self::populated(random, queries, kind);
         play.stir(100);
         play.connect();
         (0..play.random.random_range(1..7)).for_each(|_| play.subscribe());
         play
     }
 
-    /// A world without rows, and a client that has yet to connect. `calls` is more source for the game.
-    pub fn empty(mut random: SmallRng, queries: Vec<Vec<Select>>, calls: &str) -> Self {
+    /// A world with its first rows, and a client that has yet to connect.
+    pub fn populated(random: SmallRng, queries: Vec<Vec<Select>>, kind: Kind) -> Self {
+        let calls = if kind.is_crowded { include_str!("crowd.ts") } else { "" };
+        let mut play = match kind.has_rooms {
+            true => Self::with_rooms(random, queries, calls, kind),
+            false => Self::empty(random, queries, calls),
+        };
+        play.world.is_crowded = kind.is_crowded;
+        for table in ["player", "guild", "thing"] {
+            (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
+        }
+        play
+    }
+
+    /// A world without rows or rooms, and a client that has yet to connect. `calls` is more source for the game.
+    pub fn empty(random: SmallRng, queries: Vec<Vec<Select>>, calls: &str) -> Self {
+        Self::of_game(
+            random,
+            queries,
+            "const orIn = (place) => place, walled = (ctx, from, to) => to;",
+            calls,
+        )
+    }
+
+    /// `rooms` is source that comes before the game's.
+    pub fn of_game(mut random: SmallRng, queries: Vec<Vec<Select>>, rooms: &str, calls: &str) -> Self {
         let rootedness = *[1, 3, 10].choose(&mut random).unwrap();
-        let mut source =
-            format!("const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{}{calls}", include_str!("game.ts"));
+        let mut source = format!(
+            "const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{rooms}\n{}{calls}",
+            include_str!("game.ts")
+        );
         for (index, selects) in queries.iter().enumerate() {
             let selects = Vec::from_iter(selects.iter().map(Select::source)).join(", ");
             source += &format!("export const q{index} = query({{}}, (q) => [{selects}]);\n");
         }
-        let game = zonedb_script::compile(&Sources::single(&source), None).unwrap();
+        let game =
+            zonedb_script::compile_with_rooms(&Sources::single(&source), None, &Consent::default()).unwrap();
         let world = World::new(&game, &mut random);
         Self {
             rig: gateway(&world, &mut random),

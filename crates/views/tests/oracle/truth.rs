@@ -132,10 +132,10 @@ impl<'w> Truth<'w> {
         (keys, read)
     }
 
-    pub fn centre(&self, centre: Centre, state: &Rows) -> Option<Point> {
+    pub fn centre(&self, centre: Centre, state: &Rows) -> Option<Location> {
         match centre {
-            Centre::Point(point) => Some(point),
-            Centre::Row(table, key) => point_of(state.get(&self.row(table, key))?),
+            Centre::Point(point) => Some(point.into()),
+            Centre::Row(table, key) => state.get(&self.row(table, key))?.place().location(),
         }
     }
 
@@ -146,10 +146,12 @@ impl<'w> Truth<'w> {
     /// Whether a row or an event matches the select as `state` aims it, leaving aside its limit.
     pub fn matches(&self, select: &Select, state: &Rows, id: RowId, cells: &Cells) -> bool {
         let is_in_scope = || match &select.scope {
-            Scope::Around(centre, radius_mm) => (self.centre(*centre, state).zip(point_of(cells)))
-                .is_some_and(|(centre, point)| centre.distance_squared(point) <= (*radius_mm as u64).pow(2)),
-            Scope::Rect(min, max) => point_of(cells)
-                .is_some_and(|it| (min.x..max.x).contains(&it.x) && (min.y..max.y).contains(&it.y)),
+            Scope::Around(centre, radius_mm) => self
+                .centre(*centre, state)
+                .and_then(|centre| distance_squared(centre, cells))
+                .is_some_and(|squared| squared <= (*radius_mm as u64).pow(2)),
+            Scope::Rect(min, max) => matches!(cells.place(),
+                Place::At(it) if (min.x..max.x).contains(&it.x) && (min.y..max.y).contains(&it.y)),
             Scope::Keys(keys) => self.named(keys, state).0.contains(&id.key().0),
             Scope::OwnedBy(table, keys) => self
                 .named(keys, state)
@@ -168,7 +170,7 @@ impl<'w> Truth<'w> {
             Vec::from_iter(candidates.iter().filter(|(id, cells)| self.matches(select, state, **id, cells)));
         let rank = |id: RowId, cells: &Cells| match (select.order, &select.scope) {
             (Some(Order::Nearest), Scope::Around(centre, _)) => {
-                self.centre(*centre, state).unwrap().distance_squared(point_of(cells).unwrap()) as i64
+                distance_squared(self.centre(*centre, state).unwrap(), cells).unwrap() as i64
             }
             (Some(Order::Column { name, descends }), _) => self
                 .read(id, cells, name)
@@ -205,6 +207,11 @@ impl Entry {
     }
 }
 
-pub fn point_of(cells: &Cells) -> Option<Point> {
-    if let Place::At(point) = cells.place() { Some(point) } else { None }
+/// There is none through a wall.
+fn distance_squared(centre: Location, cells: &Cells) -> Option<u64> {
+    cells
+        .place()
+        .location()
+        .filter(|it| it.room == centre.room)
+        .map(|it| centre.point.distance_squared(it.point))
 }

@@ -25,6 +25,7 @@ pub struct World {
     pub now: Moment,
     /// Whether the game has the calls of `crowd.ts`.
     pub is_crowded: bool,
+    has_rooms: bool,
     /// The latest time that each shard has been asked to close.
     pub closings: Vec<Stamp>,
     logic: Box<dyn Logic>,
@@ -49,6 +50,7 @@ impl World {
             logs: vec![Vec::new(); SHARDS],
             now: Moment(0),
             is_crowded: false,
+            has_rooms: game.schema.rooms().is_some(),
             closings: vec![Stamp(0); SHARDS],
             logic: zonedb_script::load(game).unwrap(),
             skews: (0..SHARDS).map(|_| 1000 * random.random_range(0..=most)).collect(),
@@ -80,6 +82,7 @@ impl World {
             (8..10, Some(to)) => self.acknowledge(shard, to),
             (10..12, _) => self.tend(shard),
             (12 | 13, _) => self.spawn(["player", "guild", "thing"][random.random_range(0..3)], key),
+            (14, _) if self.has_rooms && random.random() => self.use_room(random.random(), key),
             (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
             _ => {
                 let absent = (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap();
@@ -95,6 +98,12 @@ impl World {
     pub fn spawn(&mut self, table: &str, key: Key) {
         let name = format!("spawn{}{}", table[..1].to_uppercase(), &table[1..]);
         self.call(GRID.home(key), &name, table, key, []);
+    }
+
+    /// Makes a den or a hut, or may delete it if it exists.
+    pub fn use_room(&mut self, is_den: bool, key: Key) {
+        let (name, table) = if is_den { ("useDen", "den") } else { ("useHut", "hut") };
+        self.call(GRID.home(key), name, table, key, [Value::Int(key.0 as i64)]);
     }
 
     /// The call is lost if the shard declines it.

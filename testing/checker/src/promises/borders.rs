@@ -5,7 +5,7 @@ use crate::truth::{Held, Timeline};
 use crate::{Promise, Verdict};
 use std::collections::BTreeSet;
 use zonedb_model::borders::{Search, checksum};
-use zonedb_model::{Position, Rect, Row, RowId};
+use zonedb_model::{Place, Position, Rect, Row, RowId};
 
 /// T3. A search over a border finds the rows of the neighbours that it read, as they were at the committed positions that
 /// it logged, with the rows in transit from those zones and from its own. It finds each row once, at its newest,
@@ -42,9 +42,9 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
     for &(timeline, position) in &read {
         let in_transit = timeline.in_transit(position).filter(|version| version.id.table() == search.table);
         ids.extend(in_transit.map(|version| version.id));
-        timeline
-            .plots
-            .within(search.table, position, area, |index, _| _ = ids.insert(timeline.version(index).id));
+        timeline.plots.within(search.table, position, area.into(), |index, _| {
+            _ = ids.insert(timeline.version(index).id)
+        });
     }
     let is_in_circle = |point| search.centre.distance_squared(point) <= (search.radius_mm as u64).pow(2);
     let is_found = |Held { timeline, version }: &Held| {
@@ -52,7 +52,7 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
             read.iter()
                 .any(|(there, position)| there.shard == to && seq <= there.reached(timeline.shard, *position))
         };
-        version.point().is_some_and(|point| in_reach.contains(point) && is_in_circle(point))
+        matches!(version.place(), Place::At(point) if in_reach.contains(point) && is_in_circle(point))
             && !version.bound().is_some_and(has_arrived)
     };
     let mut rows = Vec::new();

@@ -56,7 +56,7 @@ pub fn joining_shards(step: &Step) -> BTreeMap<ShardId, Stamp> {
                 {
                     let stamp = it.stamp().max(since);
                     places(it).for_each(|shard| join(shard, if is_traced { since } else { stamp }));
-                    let zones = lens.centred_on(it.version.point()).area.zones(grid);
+                    let zones = lens.centred_on(it.version.location()).area.zones(grid);
                     zones.into_iter().for_each(|zone| join(zone, stamp));
                     let end = it.version.ended_by().map(|edit| it.timeline.edit(edit));
                     if let Some(deletion) =

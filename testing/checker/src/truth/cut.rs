@@ -3,7 +3,7 @@
 
 use super::{History, Timeline, Version};
 use zonedb_format::log::Receipt;
-use zonedb_model::{Frontier, Place, Point, Position, Rect, RowId, Stamp, TableId};
+use zonedb_model::{Area, Frontier, Place, Point, Position, RowId, Stamp, TableId};
 use zonedb_protocol::At;
 
 /// A version, and the shard whose log has it.
@@ -94,15 +94,17 @@ impl<'a> Cut<'a> {
         })
     }
 
-    pub fn within(&self, table: TableId, area: Rect, mut each: impl FnMut(Held<'a>, Point)) {
+    pub fn within(&self, table: TableId, area: Area, mut each: impl FnMut(Held<'a>, Point)) {
         for &(timeline, position) in &self.shards {
             timeline.plots.within(table, position, area, |index, point| {
                 each(Held { timeline, version: timeline.version(index) }, point);
             });
         }
         for held in self.transits.iter().filter(|held| held.version.id.table() == table) {
-            if let Some(point) = held.version.point().filter(|point| area.contains(*point)) {
-                each(*held, point);
+            if let Some(it) =
+                held.version.location().filter(|it| it.room == area.room && area.bounds.contains(it.point))
+            {
+                each(*held, it.point);
             }
         }
     }

@@ -5,7 +5,7 @@ use super::{Cut, Held, Timeline, Version};
 use std::cmp::Ordering;
 use zonedb_model::query::{Centre, Filter, Operand, Scope, Select, Source, Test};
 use zonedb_model::schema::{Field, MinRevision, Schema};
-use zonedb_model::{ColumnSet, Grid, Key, Place, Point, Rect, RowId, ShardId, TableId, Value};
+use zonedb_model::{ColumnSet, Grid, Key, Location, Place, Point, Rect, RowId, ShardId, TableId, Value};
 use zonedb_protocol::Subscription;
 
 /// One select of a query, with its arguments filled in.
@@ -93,23 +93,29 @@ pub enum Area {
     Rect(Rect),
     /// `last` is the squared distance and id of the furthest row that is let in.
     Disc {
-        centre: Point,
+        centre: Location,
         radius_mm: i32,
         last: (u64, RowId),
     },
 }
 
 impl Area {
-    fn disc(centre: Point, radius_mm: i32) -> Self {
+    fn disc(centre: Location, radius_mm: i32) -> Self {
         Self::Disc { centre, radius_mm, last: (u64::from(radius_mm.unsigned_abs()).pow(2), RowId::LAST) }
     }
 
+    /// The room that it is in.
+    pub fn room(&self) -> Option<RowId> {
+        if let Self::Disc { centre, .. } = self { centre.room } else { None }
+    }
+
+    /// Whether it has a point on its own side of the walls.
     #[inline]
     pub fn covers(&self, id: RowId, point: Point) -> bool {
         match *self {
             Self::Nowhere => false,
             Self::Rect(rect) => rect.contains(point),
-            Self::Disc { centre, last, .. } => (centre.distance_squared(point), id) <= last,
+            Self::Disc { centre, last, .. } => (centre.point.distance_squared(point), id) <= last,
         }
     }
 
@@ -118,8 +124,9 @@ impl Area {
         match *self {
             Self::Nowhere => Vec::new(),
             Self::Rect(rect) => grid.shards_in(rect).collect(),
-            Self::Disc { centre, radius_mm, .. } => {
-                let whole = Self::disc(centre, radius_mm);
+            Self::Disc { centre: Location { room: Some(room), .. }, .. } => vec![grid.home(room.key())],
+            Self::Disc { centre: Location { point: centre, .. }, radius_mm, .. } => {
+                let whole = Self::disc(centre.into(), radius_mm);
                 let reached = |zone: &ShardId| whole.covers(RowId::LAST, grid.area(*zone).nearest(centre));
                 grid.shards_in(Rect::around(centre, radius_mm)).filter(reached).collect()
             }
@@ -275,7 +282,10 @@ impl Lens {
             Shape::Around { nearest: Some(0), .. } => false,
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
-            _ => point.is_some_and(|point| query_binding.area.covers(version.id, point)),
+            _ => {
+                point.is_some_and(|point| query_binding.area.covers(version.id, point))
+                    && version.place().room() == query_binding.area.room()
+            }
         }
     }
 
@@ -294,7 +304,7 @@ impl Lens {
     }
 
     /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.
-    pub fn centred_on(&self, centre: Option<Point>) -> QueryBinding {
+    pub fn centred_on(&self, centre: Option<Location>) -> QueryBinding {
         let area = match (&self.shape, centre) {
             (Shape::Around { radius_mm, .. }, Some(centre)) => Area::disc(centre, *radius_mm),
             _ => Area::Nowhere,
@@ -348,9 +358,9 @@ impl Lens {
         let named = self.reference.as_ref().map(|reference| self.named_by(reference, &row));
         let area = match self.shape {
             Shape::Rect(rect) => Area::Rect(rect),
-            Shape::Around { centre: Middle::Point(point), .. } => self.centred_on(Some(point)).area,
+            Shape::Around { centre: Middle::Point(point), .. } => self.centred_on(Some(point.into())).area,
             Shape::Around { centre: Middle::Row(id), .. } => {
-                self.centred_on(row(id).and_then(|held| held.version.point())).area
+                self.centred_on(row(id).and_then(|held| held.version.location())).area
             }
             Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => Area::Nowhere,
         };
@@ -403,13 +413,13 @@ impl Lens {
     }
 
     /// Any disc that holds K rows holds the nearest K, so small ones are tried first.
-    fn kth(&self, cut: &Cut, centre: Point, radius_mm: i32, count: usize) -> Option<(u64, RowId)> {
+    fn kth(&self, cut: &Cut, centre: Location, radius_mm: i32, count: usize) -> Option<(u64, RowId)> {
         let mut found = Vec::new();
         [radius_mm / 16, radius_mm / 8, radius_mm / 4, radius_mm / 2, radius_mm].into_iter().find_map(
             |reach| {
                 found.clear();
                 self.in_area(cut, &Area::disc(centre, reach), |held, point| {
-                    found.push((centre.distance_squared(point), held.version.id));
+                    found.push((centre.point.distance_squared(point), held.version.id));
                 });
                 let index = count.checked_sub(1).filter(|index| *index < found.len())?;
                 Some(*found.select_nth_unstable(index).1)
@@ -439,8 +449,11 @@ impl Lens {
         let bounds = match *query_binding {
             Area::Nowhere => return,
             Area::Rect(rect) => rect,
-            Area::Disc { centre, last: (squared, _), .. } => Rect::around(centre, squared.isqrt() as i32),
+            Area::Disc { centre, last: (squared, _), .. } => {
+                Rect::around(centre.point, squared.isqrt() as i32)
+            }
         };
+        let bounds = zonedb_model::Area { room: query_binding.room(), bounds };
         for shown in &self.tables {
             let admits_all = shown.tests.is_empty() && shown.min_revision.is_none();
             cut.within(shown.table, bounds, |held, point| {

@@ -6,7 +6,7 @@
 //! Nothing is kept from one frontier to the next: each result is worked out afresh.
 
 use super::Version;
-use zonedb_model::{FastMap, Grid, Point, Position, Rect, TableId};
+use zonedb_model::{Area, FastMap, Grid, Location, Point, Position, RowId, TableId};
 
 const STRIPS_IN_A_ZONE: i32 = 32;
 const VERSIONS_IN_AN_ERA_MIN: usize = 64;
@@ -15,7 +15,8 @@ const VERSIONS_IN_AN_ERA_MIN: usize = 64;
 pub struct Plots {
     strip_mm: i32,
     base: Position,
-    eras: FastMap<TableId, Vec<Era>>,
+    /// Each room has its own.
+    eras: FastMap<(TableId, Option<RowId>), Vec<Era>>,
 }
 
 struct Era {
@@ -39,13 +40,13 @@ struct Plot {
 impl Plots {
     pub fn new(versions: &[Version], base: Position, grid: &Grid) -> Self {
         let strip_mm = (grid.zone_mm / STRIPS_IN_A_ZONE).max(1);
-        let mut eras = FastMap::<TableId, Vec<Era>>::default();
+        let mut eras = FastMap::<_, Vec<Era>>::default();
         for (index, version) in versions.iter().enumerate().filter(|(_, version)| version.bound().is_none()) {
-            let Some(point) = version.point() else { continue };
+            let Some(Location { room, point }) = version.location() else { continue };
             let [from, until] = [version.from, version.until].map(|position| since(base, position));
             let plot =
                 Plot { point, strip: point.y.div_euclid(strip_mm), version: index as u32, from, until };
-            add(eras.entry(version.id.table()).or_default(), plot);
+            add(eras.entry((version.id.table(), room)).or_default(), plot);
         }
         for era in eras.values_mut().flatten() {
             era.plots.shrink_to_fit();
@@ -55,9 +56,9 @@ impl Plots {
     }
 
     /// Calls `each` with the index of every version of a table that is resident within `area` at a position.
-    pub fn within(&self, table: TableId, position: Position, area: Rect, mut each: impl FnMut(u32, Point)) {
-        let position = since(self.base, position);
-        let eras = self.eras.get(&table).map_or(&[][..], Vec::as_slice);
+    pub fn within(&self, table: TableId, position: Position, area: Area, mut each: impl FnMut(u32, Point)) {
+        let (position, Area { room, bounds: area }) = (since(self.base, position), area);
+        let eras = self.eras.get(&(table, room)).map_or(&[][..], Vec::as_slice);
         let Some(era) = eras[..eras.partition_point(|era| era.from <= position)].last() else { return };
         let (Some(first), Some(last)) = (era.plots.first(), era.plots.last()) else { return };
         let strip_of = |y: i32| y.div_euclid(self.strip_mm);

@@ -5,11 +5,12 @@
 //! transaction may have moved the aim, that is worked out again from the true state.
 
 use super::span::{EditAt, Span, Stage, Time};
+use super::timeline::Edit;
 use super::{Cut, Debt, Due, Held, Kind, Lens, Middle, QueryBinding, Shape, Verb};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use zonedb_model::{FastMap, Frontier, Place, Point, Rect, RowId, ShardId};
+use zonedb_model::{FastMap, Frontier, Location, Place, Point, Rect, RowId, ShardId};
 
 pub struct Walk<'a, 'b> {
     lens: &'b Lens,
@@ -18,8 +19,8 @@ pub struct Walk<'a, 'b> {
     /// The transactions yet to be visited, each with the index of one of its edits.
     agenda: BinaryHeap<Reverse<(Time, u32)>>,
     query_binding: QueryBinding,
-    /// For an area: a rectangle that has it throughout the frame.
-    sweep: Option<Rect>,
+    /// For an area: rectangles that have it throughout the frame, one for the open world or for each room.
+    sweep: BTreeMap<Option<RowId>, Rect>,
     /// The shards outside the first frontier that it has reached.
     reached: BTreeSet<ShardId>,
     /// Whether it has reached a shard since it last looked for its owner's rows.
@@ -73,23 +74,24 @@ impl<'a, 'b> Walk<'a, 'b> {
         self.debt
     }
 
-    fn sweep(&self) -> Option<Rect> {
+    fn sweep(&self) -> BTreeMap<Option<RowId>, Rect> {
         let (centre, radius_mm) = match self.lens.shape {
-            Shape::Rect(rect) => return Some(rect),
-            Shape::Around { nearest: Some(0), .. } => return None,
+            Shape::Rect(rect) => return [(None, rect)].into(),
+            Shape::Around { nearest: Some(0), .. } => return BTreeMap::new(),
             Shape::Around { centre: Middle::Point(point), radius_mm, .. } => {
-                return Some(Rect::around(point, radius_mm));
+                return [(None, Rect::around(point, radius_mm))].into();
             }
             Shape::Around { centre: Middle::Row(id), radius_mm, .. } => (id, radius_mm),
-            _ => return None,
+            _ => return BTreeMap::new(),
         };
         let next = |stage: &Stage<'a>| self.span.next(centre, *stage).map(Stage::after);
         let path = std::iter::successors(Some(self.followed[&centre]), next);
-        let squares = path.filter_map(|stage| Some(Rect::around(stage.held()?.version.point()?, radius_mm)));
-        squares.reduce(|one, other| Rect {
-            min: Point { x: one.min.x.min(other.min.x), y: one.min.y.min(other.min.y) },
-            max: Point { x: one.max.x.max(other.max.x), y: one.max.y.max(other.max.y) },
-        })
+        let mut sweep = BTreeMap::<_, Rect>::new();
+        for Location { room, point } in path.filter_map(|stage| stage.held()?.version.location()) {
+            let square = Rect::around(point, radius_mm);
+            sweep.entry(room).and_modify(|all| *all = all.joined(square)).or_insert(square);
+        }
+        sweep
     }
 
     fn plan_visit(&mut self, (timeline, index): EditAt<'a>) {
@@ -104,9 +106,15 @@ impl<'a, 'b> Walk<'a, 'b> {
         let edits = || timeline.edits_between(after, last);
         let indexes: Vec<_> = if self.lens.is_shared {
             edits().filter(|_| shard == self.span.history().setting.grid.shared_shard()).collect()
-        } else if let Some(sweep) = self.sweep {
-            let is_near = |point: &Option<Point>| point.is_some_and(|point| sweep.contains(point));
-            edits().filter(|index| timeline.edit(*index).points().iter().any(is_near)).collect()
+        } else if !self.sweep.is_empty() {
+            let is_near = |(point, version): (Option<Point>, Option<u32>)| {
+                let Some((point, version)) = point.zip(version) else { return false };
+                let its_room = || timeline.version(version).place().room();
+                self.sweep.iter().any(|(room, bounds)| bounds.contains(point) && *room == its_room())
+            };
+            let is_swept =
+                |edit: &Edit| edit.points().into_iter().zip([edit.before(), edit.after()]).any(is_near);
+            edits().filter(|index| is_swept(timeline.edit(*index))).collect()
         } else if let Some(owner) = self.owner {
             let made =
                 timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);

@@ -10,6 +10,7 @@ use super::Groups;
 use super::seal::Seal;
 use super::shape::Shape;
 use crate::Mirrors;
+use crate::mirror::{PLANE, Room};
 use crate::ring::distance;
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -57,6 +58,7 @@ pub struct Member {
     pub(super) shape: Arc<Shape>,
     pub(super) anchor: RowId,
     pub(super) centre: Point,
+    pub(super) room: Option<Room>,
     pub(super) at: Positions,
     pub(super) seal: Seal,
     pub(super) handles: Handles,
@@ -83,6 +85,9 @@ impl Member {
 
     /// Centres for which [`Stream::zones_ahead`] gives the same zones as for this one.
     pub fn same_zones_ahead(&self, centre: Point) -> Rect {
+        if PLANE.contains(centre) {
+            return PLANE;
+        }
         let zone = self.shape.grid.zone_mm;
         let reach = self.shape.radius + zone / LOOKAHEADS_A_ZONE;
         let room = |at: i32| {
@@ -181,7 +186,9 @@ impl Stream {
             (shards.0[index], at[index]) = (shard, position);
             if shard != grid.shared_shard() {
                 let is_far = shape.fixed.far_tables != 0
-                    && !Region::around(centre, shape.radius, None, grid).overlaps(shard, grid);
+                    && !Region::around(centre, shape.radius, None, grid)
+                        .in_room(anchor.room)
+                        .overlaps(shard, grid);
                 let needed = if is_far { shape.far_filter } else { FeedFilter::ALL };
                 mirrors.mirror(shard).filter(|it| it.feed_filter.includes(needed))?;
                 far_zones |= u8::from(is_far) << index;
@@ -203,6 +210,7 @@ impl Stream {
             shape,
             anchor: anchor.row,
             centre,
+            room: anchor.room,
             at,
             seal,
             handles: std::mem::take(handles),
@@ -216,7 +224,7 @@ impl Stream {
     /// Takes the stream to where its member is, and returns its client's handles.
     pub fn unpark(
         &mut self,
-        Member { shards, shape, centre, at, seal, ranks, handles, .. }: Member,
+        Member { shards, shape, centre, room, at, seal, ranks, handles, .. }: Member,
     ) -> Handles {
         self.take_seal_back(seal, shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
@@ -227,7 +235,8 @@ impl Stream {
                 let Some((_, radius)) = selection.walks_with() else { continue };
                 let rank = selection.nearest().and_then(|_| ranks.next());
                 let reach = rank.as_ref().and_then(|rank| rank.reach);
-                binding.target = Target::Area(Region::around(centre, radius, reach, &shape.grid));
+                binding.target =
+                    Target::Area(Region::around(centre, radius, reach, &shape.grid).in_room(room));
                 if let Some(band) = rank.and_then(|rank| rank.band) {
                     bands.resize_with(bands.len().max(index + 1), Default::default);
                     bands[index].set(Some(band));

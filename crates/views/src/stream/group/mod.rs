@@ -15,6 +15,7 @@ mod pass;
 mod seal;
 mod shape;
 mod transits;
+mod walls;
 mod window;
 
 pub use member::{Member, Shards};
@@ -24,7 +25,7 @@ use super::cut::Cut;
 use super::token::Horizons;
 use super::wants::LOOKAHEADS_A_ZONE;
 use super::{Closing, TokenKeys};
-use crate::mirror::Watch;
+use crate::mirror::{Mark, Watch};
 use crate::work::Step;
 use crate::{Limits, Mirrors};
 use member::{Positions, SHARDS_MAX};
@@ -38,7 +39,7 @@ use window::{Index, Window};
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::usage::Cost;
-use zonedb_model::{Frontier, Grid, Moment, Position, Rect, ShardId, rare};
+use zonedb_model::{Area, Frontier, Grid, Moment, Position, Rect, ShardId, rare};
 use zonedb_protocol::SubscriptionId;
 use zonedb_protocol::binary::{FrameHead, WrittenFrame};
 
@@ -50,6 +51,8 @@ const FRAME_BYTES_MAX: usize = 64 << 10;
 pub struct Groups {
     shapes: Shapes,
     index: Index,
+    /// See [`walls::mask_other_rooms`].
+    masked: Vec<(usize, Mark)>,
     sheet: Sheet,
     head: FrameHead,
     /// The sections of the frames on the sheet, each with its items.
@@ -82,7 +85,7 @@ impl Roster {
             shards: *shards,
             low: *at,
             high: *at,
-            watch: Watch { area, ..shape.fixed },
+            watch: Watch { area, room: first.room, ..shape.fixed },
             widest_radius: shape.radius,
             centres,
             far_zones: *far_zones,
@@ -91,10 +94,10 @@ impl Roster {
         }
     }
 
-    /// Returns false, and adds nothing, if the member reads other shards.
+    /// Returns false, and adds nothing, if the member reads other shards or is behind a wall.
     #[inline]
     pub fn add(&mut self, member: &Member) -> bool {
-        if member.shards != self.shards {
+        if member.shards != self.shards || member.room != self.watch.room {
             return false;
         }
         if member.at != self.low {
@@ -131,7 +134,8 @@ impl Roster {
 
     /// Zones among which are all that its members' views overlap, or could soon reach.
     pub fn zones_around(&self, grid: &Grid) -> impl Iterator<Item = ShardId> + use<> {
-        grid.shards_in(self.centres.grown(self.widest_radius + grid.zone_mm / LOOKAHEADS_A_ZONE))
+        let bounds = self.centres.grown(self.widest_radius + grid.zone_mm / LOOKAHEADS_A_ZONE);
+        grid.shards_in(Area { room: self.watch.room.map(|room| room.id()), bounds })
     }
 }
 
@@ -196,14 +200,14 @@ impl Groups {
         }
         let start = Frontier::from_iter(roster.shards().zip(roster.high));
         let cut = Cut::latest(mirrors, &start, &start, None, |_| true).ok();
-        let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?;
+        let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?.into_room(roster.watch.room);
         let (mut end, mut latest) = (Positions::default(), Horizons::default());
         for (index, (mirror, position)) in cut.iter().enumerate() {
             end[index] = position;
             latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
         }
-        let Self { index, sheet, head, sections, .. } = self;
-        let window = Window::new(index, &cut, &roster.low, roster.watch, grid, limits)?;
+        let Self { index, masked, sheet, head, sections, .. } = self;
+        let window = Window::new((index, masked), &cut, &roster.low, roster.watch, grid, limits)?;
         sheet.clear();
         sections.clear();
         head.set(&cut.frontier);

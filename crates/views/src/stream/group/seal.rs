@@ -91,6 +91,7 @@ impl Group<'_> {
                 row: member.anchor,
                 whereabouts: Whereabouts::Held(home),
                 point: Some(member.centre),
+                room: member.room,
             }],
             entangled: (0..self.cut.frontier.len()).map(|index| entangled >> index & 1 == 1).collect(),
         };

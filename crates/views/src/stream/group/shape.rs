@@ -98,7 +98,7 @@ impl Shapes {
                     Some(Kind::Anchor) => 1,
                     Some(Kind::Owned) => 2,
                     Some(Kind::Circle(radius) | Kind::Nearest(radius)) => 4 + radius as u64,
-                    Some(Kind::Fixed(Region { bounds, circle })) => {
+                    Some(Kind::Fixed(Region { bounds, circle, .. })) => {
                         let (centre, (squared, _)) = circle.unwrap_or((Point::default(), (u64::MAX, anchor)));
                         let words = [bounds.min, bounds.max, centre]
                             .map(|it| (it.x as u64) << 32 | u64::from(it.y as u32));

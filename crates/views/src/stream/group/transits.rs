@@ -4,10 +4,12 @@ use super::super::cut::Cut;
 use super::super::leaving::TRANSITS_MAX;
 use super::member::Member;
 use super::shape::{Form, Kind};
+use crate::mirror::{Room, on_plane};
 use zonedb_model::{Place, Row};
 
 pub struct Transits<'a> {
-    /// The rows on their way between the cut's zones, each with the bit of the zone that it has left.
+    /// The rows on their way between the cut's zones, each with the bit of the zone that it has left. A place in the group's
+    /// own room is given as its point on the plane of rooms.
     rows: Vec<(u8, Place, &'a Row)>,
     /// A bit for each zone that has too many to look at.
     crowded: u8,
@@ -22,7 +24,11 @@ impl<'a> Transits<'a> {
             }
             let mut all = mirror.transits_at(position, cut.work);
             let awaited = all.by_ref().take(TRANSITS_MAX).filter(|it| cut.awaits(mirror.shard, it));
-            rows.extend(awaited.map(|it| (1 << zone, it.row.cells.place(), &it.row)));
+            let place = |row: &Row| match row.cells.place() {
+                Place::In(room, point) if Some(Room::new(room)) == cut.room => Place::At(on_plane(point)),
+                place => place,
+            };
+            rows.extend(awaited.map(|it| (1 << zone, place(&it.row), &it.row)));
             crowded |= u8::from(all.next().is_some()) << zone;
         }
         Self { rows, crowded }

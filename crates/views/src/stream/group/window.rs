@@ -5,8 +5,9 @@ use super::super::cut::Cut;
 use super::super::reader::Time;
 use super::super::section::Change;
 use super::member::{Positions, SHARDS_MAX};
+use super::walls::mask_other_rooms;
 use crate::Limits;
-use crate::mirror::{Event, Kind, Mark, Packed, Spot, Watch};
+use crate::mirror::{Event, Kind, Mark, PLANE, Packed, Spot, Watch};
 use crate::plan::Selection;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use crate::work::{Step, Work};
@@ -97,14 +98,14 @@ pub struct Window<'a> {
 impl<'a> Window<'a> {
     /// The changes from `start` to `cut`, unless a stream would take more than one frame for so many.
     pub fn new(
-        index: &'a mut Index,
+        (index, masked): (&'a mut Index, &'a mut Vec<(usize, Mark)>),
         cut: &Cut<'a>,
         start: &Positions,
         watch: Watch,
         grid: &Grid,
         limits: Limits,
     ) -> Option<Self> {
-        let (world, work) = (grid.world(), cut.work);
+        let (world, work) = (if watch.room.is_some() { PLANE } else { grid.world() }, cut.work);
         let (watch, mut firsts) = (Watch { area: watch.area.within(world), ..watch }, [0; SHARDS_MAX]);
         let [mut entries, mut later] = [(); 2].map(|()| Vec::with_capacity(USUAL_ENTRIES));
         for (zone, (mirror, end)) in
@@ -131,6 +132,9 @@ impl<'a> Window<'a> {
             merge(&mut entries, &mut later);
         }
         work.add(Step::Change, entries.len());
+        if let Some(room) = watch.room {
+            mask_other_rooms(room, &mut entries, masked);
+        }
         index.fill(&entries);
         Some(Self { watch, world, firsts, entries, index, work })
     }

@@ -15,6 +15,7 @@ use super::follow::{Anchor, Whereabouts};
 use super::merge::Merge;
 use super::reader::{Reader, Time};
 use super::request::Stop;
+use super::rooms::clue_across;
 use super::scan::{Cuts, Scan};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
 use crate::mirror::{Clue, Event, Mark, Spot};
@@ -191,10 +192,13 @@ impl Walk {
                 Clue::Rows(&keys)
             }
             _ if cx.reader.is_probing() => return Ok(None),
-            Target::Area(_) if self.watched.size() > 0 => {
+            Target::Area(region) if region.room != self.base.target.room() => {
+                clue_across(selection, [&self.base, &self.binding], cx.reader.request.mirrors.grid())
+            }
+            Target::Area(region) if self.watched.size() > 0 => {
                 let ring = self.ring.sieve();
                 sieves = [ring, self.base_edge.unwrap_or(ring)];
-                Clue::Near(tables, &sieves[..1 + usize::from(self.base_edge.is_some())])
+                region.clue(tables, &sieves[..1 + usize::from(self.base_edge.is_some())])
             }
             Target::Owner(owner) => Clue::Owned(tables, *owner),
             Target::Shared => Clue::Tables(tables),
@@ -206,7 +210,7 @@ impl Walk {
         let mut least = 2 * (cx.reader.start.len() + self.joined.len());
         let (mut events, earlier_runs) = (Events::new(), cx.out.runs.len());
         loop {
-            if let Clue::Near(..) = clue {
+            if clue.has_ring() {
                 // The client holds each row inside the walk's ring, and its updates need no judging.
                 let mut most = COPIES_AT_ONCE;
                 merge.take_updates(|time, hits, update| {

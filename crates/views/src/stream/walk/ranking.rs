@@ -15,7 +15,7 @@ use crate::mirror::{Clue, Spot};
 use crate::work::Step;
 use std::ops::ControlFlow;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, RowId, rare};
+use zonedb_model::{Cells, Rect, RowId, rare};
 
 /// A search for a band, which may take several turns.
 pub enum Loader {
@@ -91,9 +91,13 @@ impl Walk {
         }
         let whole = self.binding.whole_region(selection, reader.request.mirrors.grid());
         let Some(area) = whole.map(|it| it.bounds).filter(|area| area.size() > 0) else { return false };
+        let clue = match self.binding.target.room() {
+            Some(room) => Clue::Across(&selection.tables, [Some(room), None], Rect::default()),
+            None => Clue::Area(&selection.tables, area),
+        };
         reader.start.shards().chain(self.joined()).all(|shard| {
             let [after, upto] = [time.just_before(), next].map(|time| reader.position(shard, time));
-            let (history, clue) = (&reader.end.at(shard).0.history, Clue::Area(&selection.tables, area));
+            let history = &reader.end.at(shard).0.history;
             !counted_marks(history, after, upto, clue, reader.end.work)
                 .any(|(mark, _)| selection.reads(mark.id) && (mark.from.is_in(area) || mark.to.is_in(area)))
         })

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
-use zonedb_model::{Cells, Point, Position, Rect, RowId, rare};
+use zonedb_model::{Cells, Position, Rect, RowId, rare};
 
 /// The base gets a ring of its own once it would make the walk's this many times wider.
 const LONG_STEP_TIMES: f64 = 1.25;
@@ -28,8 +28,8 @@ const LONG_STEP_TIMES: f64 = 1.25;
 /// A row that decides what a selection is about.
 pub struct BindingRow {
     pub anchor: Anchor,
-    /// Its next change that matters to the selection, with that change's position and its point after that.
-    next: Option<(Time, Position, Trace, Option<Point>)>,
+    /// Its next change that matters to the selection, with that change's position and the row after that.
+    next: Option<(Time, Position, Trace, Anchor)>,
 }
 
 impl BindingRow {
@@ -57,11 +57,11 @@ impl BindingRow {
             }
             let event = hits.event();
             let next = Anchor::after(mark, event);
-            let rebinds = next.point != self.anchor.point && selection.walks_with().is_some()
+            let rebinds = next.site() != self.anchor.site() && selection.walks_with().is_some()
                 || next.whereabouts == self.anchor.whereabouts
                     && columns().any(|(_, column, min_revision)| alters(event, column, *min_revision));
             if next.whereabouts != self.anchor.whereabouts || rebinds && !Bug::FramesPassPivots.is_planted() {
-                self.next = Some((Time::of(event), event.at.position, Trace::after(event), next.point));
+                self.next = Some((Time::of(event), event.at.position, Trace::after(event), next));
                 break;
             }
             (self.anchor, has_changed) = (next, true);
@@ -126,7 +126,7 @@ impl Walk {
         in_use.extend(named.iter().flat_map(|it| it.through.iter().copied()));
         let mut centre = None;
         if let Some((row, _)) = selection.walks_with() {
-            centre = self.bind_by(row, time, &cut, cx)?.and_then(|anchor| anchor.point);
+            centre = self.bind_by(row, time, &cut, cx)?.and_then(|anchor| anchor.site());
             in_use.push(row);
         }
         let keys = named.as_ref().map_or(&[][..], |it| &it.keys);
@@ -146,6 +146,11 @@ impl Walk {
         if next.named.is_some() && selection.is_filtered {
             self.once_named.extend(next.target.rows());
         }
+        if next.target.room() != self.binding.target.room() {
+            rare!("gateway: a view passes through a room's wall");
+            // Points tell no two rooms apart, so this says what a long step would: the client may lack any row.
+            (self.band, self.ring.inner) = (None, -1.0);
+        }
         self.binding = next;
         if let Target::Keys(_) = self.binding.target {
             for index in 0..self.keys.len() {
@@ -164,10 +169,11 @@ impl Walk {
     #[inline]
     fn step_within_zones(&self, cx: &Context) -> Option<Region> {
         let ((_, radius), grid) = (cx.selection.walks_with()?, cx.reader.request.mirrors.grid());
-        let (region, to) = (self.binding.target.region(), self.binding_row.first()?.anchor.point?);
+        let region = self.binding.target.region();
+        let (to, room) = self.binding_row.first()?.anchor.site().filter(|(_, room)| *room == region.room)?;
         let [old, new] = [region.circle?.0, to].map(|centre| Region::around(centre, radius, None, grid));
         (!cx.reader.findings.is_sifted && old.has_zones_of(&new, grid))
-            .then(|| Region::around(to, radius, region.reach(), grid))
+            .then(|| Region::around(to, radius, region.reach(), grid).in_room(room))
     }
 
     pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
@@ -188,10 +194,10 @@ impl Walk {
     /// Takes the changes that the aiming rows have at `time`.
     fn move_binding_rows(&mut self, time: Time, cx: &mut Context) -> Result<(), Wait> {
         for binding_row in &mut self.binding_row {
-            let Some((_, position, trace, point)) = binding_row.next.filter(|(at, ..)| *at == time) else {
+            let Some((_, position, trace, anchor)) = binding_row.next.filter(|(at, ..)| *at == time) else {
                 continue;
             };
-            binding_row.anchor = Anchor { row: trace.row, whereabouts: trace.whereabouts, point };
+            binding_row.anchor = anchor;
             cx.reader.findings.last_step = (time, position);
             cx.reader.follow(trace, time)?;
             binding_row.look_ahead(time, cx.selection, cx.reader);

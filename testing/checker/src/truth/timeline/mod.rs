@@ -7,7 +7,8 @@ use crate::ShardLog;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use zonedb_format::log::{Receipt, RowMessageId, Story, Txn};
 use zonedb_model::{
-    CallId, Cells, ColumnSet, FastMap, Place, Point, Position, RowId, Seq, ShardId, Stamp, Timestamp, codec,
+    CallId, Cells, ColumnSet, FastMap, Location, Place, Point, Position, RowId, Seq, ShardId, Stamp,
+    Timestamp, codec,
 };
 use zonedb_protocol::At;
 
@@ -49,8 +50,13 @@ impl Version {
         self.cells.place()
     }
 
+    /// Its point, in the open world or in its room.
     pub fn point(&self) -> Option<Point> {
-        if let Place::At(point) = self.place() { Some(point) } else { None }
+        self.location().map(|location| location.point)
+    }
+
+    pub fn location(&self) -> Option<Location> {
+        self.place().location()
     }
 
     pub fn is_resident_at(&self, position: Position) -> bool {
