@@ -41,7 +41,7 @@ impl Load {
             let at = At { shard: ShardId(5), position: Position(first + index + 1) };
             match round {
                 0 => Op::Enter { id: id(index), cells: row.view() }.pack(ColumnSet::ALL, &mut ops),
-                _ => prepare_update(at, id(first + index), row.view(), self.patch.view(), &mut ops),
+                _ => _ = prepare_update(at, id(first + index), row.view(), self.patch.view(), &mut ops),
             }
         }
         Frame {

@@ -5,8 +5,8 @@ use crate::resuming::{GAME, WEST, middle, shout, step};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_gateway::HistoryBudget;
-use zonedb_model::{Frontier, Key, RowId, ShardId};
-use zonedb_protocol::{Op, ServerMessage, SubscriptionId};
+use zonedb_model::{Frontier, Key, Point, RowId, ShardId, Value};
+use zonedb_protocol::{Op, PREPARED_BYTES, ServerMessage, SubscriptionId};
 
 const RADIUS: i32 = 30;
 const WORLD_METRES: i32 = 3 * 512;
@@ -198,4 +198,30 @@ fn it_is_told_of_a_stall_as_soon_as_one_that_is_not_parked() {
         });
         assert!(longest[1] <= longest[0] + 10, "{metres} {is_silent} {longest:?}");
     }
+}
+
+/// A step of over two metres with another column has no short form, and one text makes its op as long as one that has.
+#[test]
+fn a_long_step_that_writes_a_text_of_any_length_comes_as_it_was_made() {
+    let mut world = World::new(GAME, |_| {});
+    let place = |x| Value::Point(Point { x, y: 1000 });
+    world.insert(WEST, world.row("player", 1, &[("at", at(200))]));
+    world.insert(WEST, world.row("sign", 7, &[("at", at(200)), ("text", text("sign"))]));
+    world.subscribe("around", []);
+    world.pass(1);
+    let mut patches = Vec::new();
+    for length in 0..2 * PREPARED_BYTES {
+        let columns = [("at", place([190_001, 210_003][length % 2])), ("text", text(&"a".repeat(length)))];
+        let sign = world.row("sign", 7, &columns);
+        patches.push(sign.cells.clone());
+        world.update(sign);
+        world.pass_briefly(10);
+    }
+    let ops = world.frames().flat_map(|frame| &frame.sections).flat_map(|section| section.ops.iter());
+    let updates = ops.filter_map(|op| match op.unwrap() {
+        Op::Update { cells, .. } => Some(cells.to_cells()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(updates), patches);
+    assert!(world.rig.gateway.metrics().frames_in_groups as usize > PREPARED_BYTES);
 }

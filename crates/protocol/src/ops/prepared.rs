@@ -22,10 +22,12 @@ const TAG: u8 = 0b11100;
 /// Appends an update of a row that was `old`, in the form in which sections should hold it.
 ///
 /// `patch` must have only columns that the query shows. The bytes then depend on nothing that it hides.
+/// Returns whether it is a prepared update. A move that has no short form is written as a full op instead.
 #[inline]
-pub fn prepare_update(at: At, id: RowId, old: CellsRef, patch: CellsRef, out: &mut Vec<u8>) {
+pub fn prepare_update(at: At, id: RowId, old: CellsRef, patch: CellsRef, out: &mut Vec<u8>) -> bool {
     let Some((form, unit, step)) = choose_form(old, patch) else {
-        return Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, out);
+        Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, out);
+        return false;
     };
     let mut record = [0; PREPARED_BYTES];
     let name = Name { handle: Handle::of(id), shard: at.shard, unit };
@@ -38,6 +40,7 @@ pub fn prepare_update(at: At, id: RowId, old: CellsRef, patch: CellsRef, out: &m
     out.extend_from_slice(&record);
     out.resize(out.len().max(start + cells.len()), 0);
     out[start..][..cells.len()].copy_from_slice(cells);
+    true
 }
 
 #[inline]

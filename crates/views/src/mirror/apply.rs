@@ -103,10 +103,10 @@ impl Mirror {
         patched.patch(patch);
         let (at, new) = (self.next_at(), patched.view().to_cells());
         self.scratch.clear();
-        prepare_update(at, id, row.cells.view(), patch, &mut self.scratch);
+        let is_prepared = prepare_update(at, id, row.cells.view(), patch, &mut self.scratch);
         let (changed, update) = (
             patch.columns(),
-            Packed::try_from(&self.scratch[..]).ok().filter(|_| !patch.columns().is_empty()),
+            Packed::try_from(&self.scratch[..]).ok().filter(|_| is_prepared && !patch.columns().is_empty()),
         );
         let old = self.set(id, Some(Version { cells: new.clone(), since: at.position }));
         self.history

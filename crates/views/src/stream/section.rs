@@ -299,7 +299,7 @@ impl<'s> Section<'s> {
         match (was, is, update) {
             (true, true, Some(update)) if changed == event.changed => out.extend_from_slice(update),
             (true, true, _) => match event.old() {
-                Some(old) => prepare_update(at, id, old.view(), cells().only(changed).view(), out),
+                Some(old) => _ = prepare_update(at, id, old.view(), cells().only(changed).view(), out),
                 None => Op::Update { at, id, cells: cells() }.pack(changed, out),
             },
             (true, false, _) => Op::Remove { at, id }.pack(columns, out),
