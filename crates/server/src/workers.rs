@@ -12,6 +12,7 @@ use crate::clock::Clock;
 use crate::monitor::Monitor;
 use anyhow::{Context, Result, ensure};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
@@ -29,6 +30,8 @@ const HUB_SLICE: Duration = Duration::from_micros(300);
 const WAKE_EVERY: Duration = Duration::from_micros(500);
 /// So many wake-ups in a row are not delayed, so a quiet server answers at once.
 const WAKE_BURST: u32 = 8;
+/// A hub that keeps waking does so this many times in its slowest worker's beat. Otherwise each packet would wake it.
+const HUB_TURNS_A_BEAT: u32 = 2;
 
 /// The part of a process that its workers share.
 pub trait Hub {
@@ -107,8 +110,12 @@ async fn serve<H: Hub>(
     // The workers may keep every core busy, and each call passes through a hub several times.
     zonedb_storage::threads::go_before_others(HUB_SLICE);
     let (mut messages, mut next_publication) = (Vec::new(), inbox.clock.now());
+    let mut wake_ups = WakeUps { earned: Instant::now() };
     while !running.is_empty() {
-        if !inbox.is_empty() {
+        let beat = outboxes.queues.iter().map(|queue| queue.beat_micros.load(Relaxed)).max().unwrap_or(0);
+        let pause = wake_ups.pause(Instant::now(), Duration::from_micros(beat.into()) / HUB_TURNS_A_BEAT);
+        std::thread::sleep(pause);
+        if !pause.is_zero() || !inbox.is_empty() {
             // Only so does the runtime look at the sockets, while the workers keep the hub busy.
             tokio::task::yield_now().await;
         }
@@ -145,6 +152,7 @@ async fn serve<H: Hub>(
 pub struct Port<H: Hub> {
     route: Route<H>,
     wake_ups: WakeUps,
+    beat: Duration,
 }
 
 enum Route<H: Hub> {
@@ -159,12 +167,16 @@ enum Route<H: Hub> {
 
 impl<H: Hub> Port<H> {
     fn new(route: Route<H>) -> Self {
-        Self { route, wake_ups: WakeUps { earned: Instant::now(), beat: Duration::ZERO } }
+        Self { route, wake_ups: WakeUps { earned: Instant::now() }, beat: Duration::ZERO }
     }
 
     /// From now on a worker that keeps waking does so only once in `beat`, and what is due may wait that long.
     pub fn set_beat(&mut self, beat: Duration) {
-        self.wake_ups.beat = beat;
+        if std::mem::replace(&mut self.beat, beat) != beat
+            && let Route::Queued { inbox, .. } = &self.route
+        {
+            inbox.beat_micros.store(beat.as_micros() as u32, Relaxed);
+        }
     }
 
     /// Queues a message until the next `flush`.
@@ -199,7 +211,7 @@ impl<H: Hub> Port<H> {
             tokio::task::yield_now().await;
         } else {
             // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
-            std::thread::sleep(self.wake_ups.pause(now).min(due - now + self.wake_ups.beat));
+            std::thread::sleep(self.wake_ups.pause(now, WAKE_EVERY.max(self.beat)).min(due - now + self.beat));
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
@@ -230,17 +242,15 @@ impl<H: Hub> Port<H> {
     }
 }
 
-/// Limits the rate of a worker's wake-ups, as interrupt coalescing does for a network card.
+/// Limits the rate of a thread's wake-ups, as interrupt coalescing does for a network card.
 struct WakeUps {
     /// When all wake-ups so far will have been earned.
     earned: Instant,
-    beat: Duration,
 }
 
 impl WakeUps {
-    /// Counts a wake-up, and returns how long the worker must first sleep.
-    fn pause(&mut self, now: Instant) -> Duration {
-        let every = WAKE_EVERY.max(self.beat);
+    /// Counts a wake-up, and returns how long the thread must first sleep, if one is earned in `every`.
+    fn pause(&mut self, now: Instant, every: Duration) -> Duration {
         let burst_ends = now + every * WAKE_BURST;
         self.earned = self.earned.clamp(now, burst_ends) + every;
         self.earned.saturating_duration_since(burst_ends)
@@ -287,11 +297,13 @@ struct Queue<T> {
     messages: Mutex<(Vec<T>, QueueTimer)>,
     clock: Clock,
     filled: Notify,
+    /// The beat of the thread that takes them.
+    beat_micros: AtomicU32,
 }
 
 impl<T> Queue<T> {
     fn new() -> Self {
-        Self { messages: Mutex::default(), clock: Clock::start(), filled: Notify::new() }
+        Self { messages: Mutex::default(), clock: Clock::start(), filled: Notify::new(), beat_micros: AtomicU32::new(0) }
     }
 
     fn put(&self, batch: &mut Vec<T>) {
@@ -339,15 +351,15 @@ fn shift<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
 
 #[test]
 fn only_a_worker_that_keeps_waking_is_made_to_pause() {
-    for (beat, every) in [(Duration::ZERO, WAKE_EVERY), (WAKE_EVERY * 4, WAKE_EVERY * 4)] {
+    for every in [WAKE_EVERY, WAKE_EVERY * 4] {
         let start = Instant::now();
-        let (mut wake_ups, mut now) = (WakeUps { earned: start, beat }, start);
+        let (mut wake_ups, mut now) = (WakeUps { earned: start }, start);
         for _ in 0..WAKE_BURST + 1000 {
-            now += wake_ups.pause(now);
+            now += wake_ups.pause(now, every);
         }
         assert_eq!(now - start, every * 1000);
-        assert!((0..100).all(|_| wake_ups.pause(now) == every), "pauses that were cut short leave no debt");
+        assert!((0..100).all(|_| wake_ups.pause(now, every) == every), "pauses that were cut short leave no debt");
         now += every * (WAKE_BURST + 1);
-        assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now).is_zero()));
+        assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now, every).is_zero()));
     }
 }
