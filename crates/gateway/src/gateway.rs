@@ -33,7 +33,6 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, SessionId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 use zonedb_views::stream::{TokenKeys, Workbench};
-use zonedb_views::work::cost_of_feed;
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -112,11 +111,8 @@ impl Gateway {
         cx.cluster.hear(node);
         match (message, &mut self.services) {
             (Message::FeedEvent(event), Some(services)) => {
-                if let Some((zone, cost)) = cost_of_feed(&event) {
-                    cx.scheduler.charge_mirror(now, zone, cost);
-                }
                 self.door.note_feed(&event);
-                services.feeds.on_event(cx, node, event)
+                services.feeds.on_arrival(cx, node, event)
             }
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
             (Message::RowsFound(found), Some(services)) => services.router.on_rows_found(now, &found),

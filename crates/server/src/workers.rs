@@ -211,7 +211,9 @@ impl<H: Hub> Port<H> {
             tokio::task::yield_now().await;
         } else {
             // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
-            std::thread::sleep(self.wake_ups.pause(now, WAKE_EVERY.max(self.beat)).min(due - now + self.beat));
+            std::thread::sleep(
+                self.wake_ups.pause(now, WAKE_EVERY.max(self.beat)).min(due - now + self.beat),
+            );
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
@@ -303,7 +305,12 @@ struct Queue<T> {
 
 impl<T> Queue<T> {
     fn new() -> Self {
-        Self { messages: Mutex::default(), clock: Clock::start(), filled: Notify::new(), beat_micros: AtomicU32::new(0) }
+        Self {
+            messages: Mutex::default(),
+            clock: Clock::start(),
+            filled: Notify::new(),
+            beat_micros: AtomicU32::new(0),
+        }
     }
 
     fn put(&self, batch: &mut Vec<T>) {
@@ -358,7 +365,10 @@ fn only_a_worker_that_keeps_waking_is_made_to_pause() {
             now += wake_ups.pause(now, every);
         }
         assert_eq!(now - start, every * 1000);
-        assert!((0..100).all(|_| wake_ups.pause(now, every) == every), "pauses that were cut short leave no debt");
+        assert!(
+            (0..100).all(|_| wake_ups.pause(now, every) == every),
+            "pauses that were cut short leave no debt"
+        );
         now += every * (WAKE_BURST + 1);
         assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now, every).is_zero()));
     }

@@ -82,11 +82,16 @@ pub fn time_to_apply(batch: &Batch) -> Duration {
     Step::Lookup.times(2 * changes)
 }
 
+/// What taking a batch into a mirror costs.
+pub fn cost_of_batch(batch: &Batch) -> Cost {
+    Cost { time: Step::Lookup.times(2 * batch.count as usize), bytes: batch.txns.len() as u64 }
+}
+
 /// The zone whose mirror a feed's event is for, and what taking it costs.
 pub fn cost_of_feed(event: &FeedEvent) -> Option<(ShardId, Cost)> {
     let of_batch = |batch: &Batch| (batch.count as usize, batch.txns.len());
     let (feed, (rows, bytes)) = match event {
-        FeedEvent::Batch { feed, batch, .. } => (feed, of_batch(batch)),
+        FeedEvent::Batch { feed, batch, .. } => return Some((feed.shard, cost_of_batch(batch))),
         FeedEvent::Part { feed, part: Part::Rows(rows) | Part::Condemned(rows), .. } => {
             (feed, (rows.len(), 0))
         }

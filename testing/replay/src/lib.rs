@@ -28,6 +28,8 @@ pub struct Options {
     pub beat: Duration,
     /// Takes the place of the gateway's longest tick. A long one shows what the rounds of an overloaded gateway cost.
     pub tick: Option<Duration>,
+    /// Whether each measured turn is followed by a sleep for the rest of its beat.
+    pub is_paced: bool,
 }
 
 /// What the gateway did in the measured part.
@@ -95,7 +97,11 @@ pub fn replay(tape: &[u8], options: &Options, mut listing: Option<&mut dyn Write
         if before.is_some() {
             let began = thread_time();
             player.measured_turn(now);
-            took += thread_time() - began;
+            let spent = thread_time() - began;
+            took += spent;
+            if options.is_paced {
+                std::thread::sleep(options.beat.saturating_sub(spent));
+            }
         } else {
             player.turn(now);
         }

@@ -28,6 +28,9 @@ struct Args {
     /// The longest tick, if not the gateway's own. A long one shows what the rounds of an overloaded gateway cost.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(2..))]
     tick: Option<u64>,
+    /// Takes as long as the tape did, so that other processes spoil the caches between turns, as they do for a live gateway.
+    #[arg(long)]
+    paced: bool,
     /// Lists each measured frame here, with its client and its time. Sort two listings to compare them.
     #[arg(long, value_name = "FILE")]
     frames: Option<PathBuf>,
@@ -38,7 +41,7 @@ fn main() -> Result<()> {
     let tape = std::fs::read(&args.tape).with_context(|| format!("cannot read {}", args.tape.display()))?;
     let [from, until] = [args.from, args.until].map(|seconds| Duration::from_secs(seconds.into()));
     let (beat, tick) = (Duration::from_micros(args.beat), args.tick.map(Duration::from_millis));
-    let options = Options { measured: from..until, beat, tick };
+    let options = Options { measured: from..until, beat, tick, is_paced: args.paced };
     let mut listing = args.frames.map(File::create).transpose().context("--frames")?.map(BufWriter::new);
     let report = replay(&tape, &options, listing.as_mut().map(|it| it as &mut dyn Write))?;
     listing.iter_mut().try_for_each(Write::flush)?;

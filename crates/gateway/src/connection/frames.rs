@@ -290,6 +290,7 @@ impl Connection {
                 .extend((!std::mem::replace(&mut self.standing.is_postponed, true)).then_some(self.client));
             return Ok(());
         }
+        self.catch_up_mirrors(cx, &mut services.feeds);
         // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
         let is_owed = self.pace.rhythm.is_beat_due(cx.now) && self.pace.rhythm.is_ahead_of_client
             || self.pace.waiting.is_some();
@@ -307,6 +308,16 @@ impl Connection {
             self.pace.rhythm.beat = cx.now;
         }
         self.hand_over_after_frame(cx, services)
+    }
+
+    /// Gives the mirrors that its next frame may read all that has come for them.
+    fn catch_up_mirrors(&self, cx: &mut Context, feeds: &mut Feeds) {
+        if self.stream.is_starting() || !self.pace.is_plain(cx.now) {
+            return feeds.catch_up_all(cx);
+        }
+        let grid = feeds.world().grid;
+        let known = self.stream.frontier().shards().chain(self.pace.unclosed.iter().copied());
+        known.chain(self.stream.zones_ahead(&grid)).for_each(|shard| feeds.catch_up(cx, shard));
     }
 
     pub(super) fn hand_over_after_frame(

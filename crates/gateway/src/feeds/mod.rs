@@ -5,6 +5,7 @@
 //! `fetches` and `history_budget` bound what all the mirrors together cost the nodes and the process, and `warming`
 //! spends what is left on the zones that the thread stands by for.
 
+mod arrivals;
 #[cfg(test)]
 mod budget_tests;
 mod closing;
@@ -71,6 +72,7 @@ pub struct Feeds {
     supplied: BTreeSet<ShardId>,
     /// The shards that may have a feed snapshot to develop.
     developing: BTreeSet<ShardId>,
+    arrivals: arrivals::Arrivals,
     fetches: Fetches,
     /// The version of the map by which the supplies' distances were found.
     map_version: u64,
@@ -118,6 +120,7 @@ impl Feeds {
             supplies,
             supplied: BTreeSet::new(),
             developing: BTreeSet::new(),
+            arrivals: Default::default(),
             fetches: Fetches::default(),
             map_version: 0,
             warming: Warming::default(),
@@ -187,6 +190,7 @@ impl Feeds {
     pub fn wake_when(&mut self, shard: ShardId, awaited: Awaited, client: ClientId) {
         if let Some(supply) = self.supply(shard) {
             supply.waiters.add(awaited, client);
+            self.arrivals.expect(shard);
         }
     }
 
@@ -201,8 +205,9 @@ impl Feeds {
         for _ in 0..Step::Message.within(cx.config.slice) {
             let Some(&(_, zone)) = self.closings.first().filter(|(due, _)| *due <= cx.now) else { break };
             self.closings.pop_first();
-            let pace = self.closing_pace;
-            let turn = |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp(), pace);
+            let (pace, held) = (self.closing_pace, self.arrivals.stamp(zone));
+            let turn =
+                |it: &mut Supply| it.closer.take_turn(cx.now, it.mirror()?.head_stamp().max(held), pace);
             match self.supply(zone).and_then(turn) {
                 Some(Turn::Ask(stamp)) => router.start(cx, ASKER, RowId::default(), Ask::Close(zone, stamp)),
                 Some(Turn::Wait(until)) => _ = self.closings.insert((until, zone)),
@@ -403,6 +408,7 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep, and
     /// between their turns if that is long.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
+        self.catch_up_all(cx);
         let (now, round) = (cx.now, round.min(cx.config.long_round()));
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
         self.closing_pace = cx.scheduler.tick.closing_pace();
@@ -438,6 +444,7 @@ impl Feeds {
             &idle[..idle.len().div_ceil(if is_full { DROPPED_FOR_ROOM_ONE_IN } else { DROPPED_ONE_IN })]
         {
             self.supplied.remove(&shard);
+            self.arrivals.forget(shard);
             let supply = self.supplies[usize::from(shard.0)].take().expect("it was supplied");
             self.fetches.replace(shard, supply.noted_fetch, None);
             supply.close(cx);

@@ -208,13 +208,18 @@ impl Reading {
     }
 
     pub fn on_batch(&mut self, cx: &mut Context, batch: &Batch) {
+        self.on_batches(cx, batch, &[(batch.last(), cx.now)]);
+    }
+
+    /// Takes some batches that have been joined. `came` has the last position of each, and when it came.
+    pub fn on_batches(&mut self, cx: &mut Context, batch: &Batch, came: &[(Position, Moment)]) {
         if self.head().is_none_or(|head| batch.first > head.next()) {
             rare!("gateway: a gap in a feed");
             return self.reopen(cx);
         }
         self.trouble = None;
         if self.head() < Some(batch.first) {
-            self.lag.on_batch(cx.now, batch.stamp);
+            self.lag.on_batch(came.last().map_or(cx.now, |(_, came)| *came), batch.stamp);
             self.intake.add(batch.last(), batch.txns.len(), cx.config.long_history_bytes);
         }
         self.tip = self.tip.max(Some((batch.last(), batch.stamp)));
@@ -222,7 +227,7 @@ impl Reading {
             return self.development.as_mut().expect("it has a head").add(batch);
         };
         let head = mirror.head();
-        let outcome = mirror.take(cx.now, batch);
+        let outcome = mirror.take_joined(batch, came);
         cx.metrics.mirrored_txns += mirror.head().0 - head.0;
         if outcome.is_err() {
             self.fail(cx, None);

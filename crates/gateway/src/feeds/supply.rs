@@ -108,6 +108,12 @@ impl Supply {
         self.serving.as_ref()?.mirror.as_ref()
     }
 
+    /// Whether this feed has brought its mirror to `head`, and nothing waits for it to go further.
+    pub fn only_follows(&self, feed: FeedId, head: Position) -> bool {
+        let is_there = |it: &Reading| it.id == feed && it.is_open() && it.head() == Some(head);
+        self.coming.is_none() && self.waiters.is_empty() && self.serving.as_ref().is_some_and(is_there)
+    }
+
     pub fn readings(&mut self) -> impl Iterator<Item = &mut Reading> {
         self.serving.iter_mut().chain(self.coming.as_deref_mut())
     }

@@ -23,6 +23,10 @@ pub struct Waiters {
 const WAITERS_MAX: usize = 256;
 
 impl Waiters {
+    pub fn is_empty(&self) -> bool {
+        self.for_mirror.is_empty() && self.for_stamps.is_empty()
+    }
+
     pub fn add(&mut self, awaited: Awaited, client: ClientId) {
         if self.for_mirror.len() + self.for_stamps.len() < WAITERS_MAX {
             match awaited {

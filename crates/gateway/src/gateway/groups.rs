@@ -97,6 +97,7 @@ impl Gateway {
         let (roster, mut served) = agenda.enrol(cx, clients, run, occasion);
         let (mut spent, mut closing) = (Duration::ZERO, None);
         if let Some(roster) = roster {
+            roster.shards().for_each(|shard| feeds.catch_up(cx, shard));
             let is_troubled = roster.shards().any(|it| feeds.is_late(it) || feeds.is_lagging(cx.now, it));
             let is_guest = clients.parked(agenda.members[0].1).expect("it is enrolled").standing.is_guest;
             let limits = cx.config.limits_of(is_guest).of_views();

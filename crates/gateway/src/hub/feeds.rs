@@ -13,11 +13,11 @@ use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest,
 use zonedb_format::log::Batch;
 use zonedb_format::sifting::{Digest, Sifted};
 use zonedb_format::{FeedFilter, Message, Peer};
-use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
 
 pub struct Feeds {
     /// No list is empty.
-    zones: BTreeMap<(NodeId, ShardId), Vec<Upstream>>,
+    zones: FastMap<(NodeId, ShardId), Vec<Upstream>>,
     openings: u64,
     /// For each thread, the size of the batches that it has been given and has not taken.
     backlogs: Vec<usize>,
@@ -46,7 +46,7 @@ struct Reader {
 
 impl Feeds {
     pub fn new(threads: usize, backlog_bytes: usize) -> Self {
-        let (zones, backlogs) = (BTreeMap::new(), vec![0; threads]);
+        let (zones, backlogs) = (FastMap::default(), vec![0; threads]);
         Self { zones, openings: 0, backlogs, backlog_bytes, next_expiry: Moment(0) }
     }
 
@@ -320,7 +320,7 @@ fn split(start: Start) -> (Start, Option<Stamp>) {
 
 /// `None` for a feed that has been closed or opened again since.
 fn find(
-    zones: &mut BTreeMap<(NodeId, ShardId), Vec<Upstream>>,
+    zones: &mut FastMap<(NodeId, ShardId), Vec<Upstream>>,
     node: NodeId,
     feed: FeedId,
 ) -> Option<&mut Upstream> {

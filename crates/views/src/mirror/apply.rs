@@ -11,6 +11,17 @@ use zonedb_protocol::{At, prepare_update};
 impl Mirror {
     /// Takes what is new in a batch, which begins no later than just after the head.
     pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
+        self.take_joined(batch, &[(NEVER, now)])
+    }
+
+    /// The same for batches that have been joined. `came` has the last position of each, and when it came.
+    pub fn take_joined(&mut self, batch: &Batch, mut came: &[(Position, Moment)]) -> Result<(), Malformed> {
+        let mut came_after = |head: Position| {
+            while came.len() > 1 && came[0].0 <= head {
+                came = &came[1..];
+            }
+            came[0].1
+        };
         let (mut txns, mut next) = (&batch.txns[..], batch.first);
         while self.head() >= next && !txns.is_empty() {
             codec::take::<Txn>(&mut txns)?;
@@ -20,14 +31,14 @@ impl Mirror {
             let updates: smallvec::SmallVec<[_; 16]> =
                 std::iter::from_fn(|| LoneUpdate::take(&mut txns)).take(16).collect();
             if updates.is_empty() {
-                self.apply(now, codec::take(&mut txns)?);
+                self.apply(came_after(self.head()), codec::take(&mut txns)?);
             }
             // Lookups that follow each other closely wait for memory together.
             let rows = updates.iter().filter_map(|update| self.rows.get(&update.id));
             rows.for_each(|row| prefetch(row.cells.view().bytes()));
             for update in updates {
                 self.update(update.stamp, update.id, update.new);
-                self.history.end_txn(update.stamp, now);
+                self.history.end_txn(update.stamp, came_after(self.head()));
             }
         }
         Ok(())

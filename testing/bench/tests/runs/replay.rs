@@ -39,7 +39,12 @@ fn a_replay_serves_the_recorded_clients_and_makes_the_same_frames_each_time() {
     let tape = std::fs::read(path).unwrap();
     let play = |beat_ms| {
         let measured = Duration::ZERO..Duration::from_secs(600);
-        replay(&tape, &Options { measured, beat: Duration::from_millis(beat_ms), tick: None }, None).unwrap()
+        replay(
+            &tape,
+            &Options { measured, beat: Duration::from_millis(beat_ms), tick: None, is_paced: false },
+            None,
+        )
+        .unwrap()
     };
     let Report { metrics: [_, counts], digest, .. } = play(2);
     assert!(counts.answers > 100 && counts.mirrored_txns > 100 && counts.frames > 100, "{counts:?}");
