@@ -1,22 +1,21 @@
-# x-new-seeds: A few new seeds break C8, ST1 or L1
-
-**Status:** open
-
-## How it showed
-
-Developers (models) met these in sweeps that looked for other things.
-
-| Focus | Seeds | Commit | Broken |
-|---|---|---|---|
-| `timed-kicks` | 96400177 and 96420194, of 1,040 | `c64b8c62` | C8 |
-| `timed-kicks` | 96400201 and 96420079 | `5c238f79` | C8 |
-| `timed-kicks` | 96400092 | `5c238f79` | ST1 |
-| `ticks` | 115, of 300. None of 400 failed at `5c238f79` | `a0b1ffd2` and its neighbours | L1: "`prowl` has stopped after 831 of its 840 runs" |
-
 ## Cause
 
-None has been traced. In the last, the tick still ran at the end, but seldom, and the nodes' clocks differed by over a second. We guess that a row which keeps crossing from a zone whose clock is ahead waits for that time at each crossing.
+**C8.** In seed 96400177 the directory and the player's zone had stopped. A call lacked its role, so it waited for the nodes' word on a newer game, and the next waited behind it.
+The connection then expired at that gateway, which refuses the calls that are under way before it hands a client back. It overlooked those two, which it had not yet taken up.
+The edge gave them to the next gateway, where they waited another 1.5 s for `onAdmit`. Their client gave them up as unknown after 2 s. No answer was wrong.
+
+**L1.** The tick had not stopped. Two writers' clocks differed by 3.9 s, and a wolf kept crossing between their zones. Its first run in the zone that was ahead stood for 4 s, so on its return it had no turn for 4 s.
+T4 requires that, or those periods would count twice. The simulator counts runs, and expects a fixed number within 28 s.
+
+**ST1.** That seed no longer fails, and has not been traced.
+
+## Fix
+
+An expiring connection now refuses the waiting calls too. Seeds 96400177 and 96420194 failed just before that change, and pass with it. The other two had stopped failing earlier.
+
+T4 now states the wait. The simulator's count is unchanged, so a seed with such clocks may again raise this false alarm.
 
 ## Test
 
-None pins them, since seeds change with the code.
+`so_are_those_that_wait_to_hear_of_a_newer_game`, in `crates/gateway/tests/gateway/presence.rs`, fails without the fix.
+`a_row_that_has_visited_a_zone_whose_clock_is_ahead_skips_the_periods_that_its_run_there_stood_for`, in `crates/shard/tests/shard/ticks.rs`, requires the wait.

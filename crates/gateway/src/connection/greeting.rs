@@ -144,6 +144,9 @@ impl Connection {
 
     /// Call it often while the gateway is not known to every node. On `Err` the connection is to be closed.
     pub fn renew_lease(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        if self.is_expiring(cx) {
+            self.refuse_unfit_calls(cx, services)?;
+        }
         if self.is_expiring(cx) && (!self.has_unanswered_calls() || cx.now >= self.expiry(cx)) {
             rare!("gateway: neither the directory nor a player's shard confirms its connection");
             let why = "this gateway can reach neither the directory nor this player's zone";

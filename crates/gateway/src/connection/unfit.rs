@@ -55,6 +55,20 @@ impl Connection {
         Ok(())
     }
 
+    /// Takes up the waiting calls of an expiring connection, which refuses them. Its next gateway would make them wait
+    /// again (C8). The other messages stay, since its edge repeats those. On `Err` the connection is to be closed.
+    pub(super) fn refuse_unfit_calls(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+    ) -> Result<(), Error> {
+        let Some(unfit) = &mut self.unfit else { return Ok(()) };
+        let calls: VecDeque<_>;
+        (calls, unfit.messages) =
+            unfit.messages.drain(..).partition(|(_, message)| matches!(message, ClientMessage::Call(_)));
+        calls.into_iter().try_for_each(|(_, call)| self.take_up_message(cx, services, call, None))
+    }
+
     /// How long a message may wait for the nodes' word, if it may need a later game.
     #[inline]
     fn patience_for(&self, cx: &Context, came: Moment, message: &ClientMessage) -> Option<Duration> {

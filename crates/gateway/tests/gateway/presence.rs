@@ -334,6 +334,34 @@ fn the_calls_of_a_player_that_a_gateway_must_give_up_are_refused_first() {
     assert!(goodbye(&told).is_some() && told.iter().any(is_refusal), "{told:?}");
 }
 
+/// The bug x-new-seeds. The next gateway would keep them waiting for as long again (C8).
+#[test]
+fn so_are_those_that_wait_to_hear_of_a_newer_game() {
+    let calls = vec![CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() }];
+    for connection in [1, 2] {
+        let mut rig = Rig::new(
+            Schema { presence: Some(TableId(0)), calls: calls.clone(), ..Schema::default() },
+            |_| {},
+        );
+        list(&mut rig);
+        answer_report(&mut rig);
+        rig.connection = connection;
+        let id = rig.connect(1, None);
+        rig.pass(Duration::from_secs(5), |_| Ok(done()));
+        (rig.acks_as_directory, rig.vouches) = (None, false);
+        assert_eq!(goodbye(&rig.pass(Duration::from_secs(2), |_| Err(Decline::Early))), None);
+        for (number, name) in [(1, "unknown"), (2, "own")] {
+            let (name, args) = (name.into(), Cells::default());
+            let call = Call { number, name, args, settled_below: 1, born: Timestamp(0) };
+            rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        }
+        let told = rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
+        let is_refusal =
+            |it: &&_| matches!(it, ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. });
+        assert!(goodbye(&told).is_some() && told.iter().filter(is_refusal).count() == 2, "{told:?}");
+    }
+}
+
 /// The gateway is cut off with a node that has no zone, or else the directory and the player's zone have both stopped.
 #[test]
 fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it() {
