@@ -17,9 +17,19 @@ Gateways grant a rate of openings, edges hold the queue, and a gateway judges ea
 | Who may skip | Whoever a gateway finds to be an operator, or to have its own recent token | An edge has no secrets. Believing any token would let a newcomer jump the queue, and so would believing an old one |
 | The place | That in the thread's own queue, with openings shared by the queues' lengths | An estimate for the whole world can rise while a player watches it |
 
-A client without an opening is shown to a gateway at once. That costs one check of its credential, and a client that could not sign in never takes a place. New guests were at first spared that check, which was [a mistake](bugs/logins-2-anybody-can-fill-the-queue.md).
+A client without an opening is shown to a gateway. That costs one check of its credential, and a client that could not sign in never takes a place. New guests were at first spared that check, which was [a mistake](bugs/logins-2-anybody-can-fill-the-queue.md).
 A waiting client is told something once a second, and not every 450 ms like a player, since each write costs what a frame does.
 A token's age is measured in logical timestamps, against the latest that the gateway has mirrored, because those need not follow the wall clock.
+
+### Screenings give way
+
+A gateway reads about 120 hellos at a time, and all routes on a link took equal turns. So 10,000 guests who came at once held up an operator, a resume and every player's call on that link for about 82 reads. All three now take under five, in the edge's unit tests.
+
+A newcomer without a token is *deferred*: its hello goes only while no other record waits, and at most 128 are in flight. Those with a credential go before new guests, since an operator is among them.
+One takes an ordinary turn at each flush, so that a full link still screens. A new guest is refused at once if the queue and the unscreened together would fill the queue.
+
+The first attempt let deferred hellos fill half of the link's window. That was still over five reads, because a hello costs the window one unit and the gateway seventeen.
+An operator still waits behind newcomers who have credentials, and a resume behind forged tokens, since an edge can check neither.
 
 ## Measurements
 

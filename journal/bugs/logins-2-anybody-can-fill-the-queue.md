@@ -20,7 +20,7 @@ The edge does the counting, since it alone sees a waiting client leave, and its 
 
 One client too many is refused with `Overloaded`, and tries again. Closing the oldest instead, as `--connections-each` does, would let anybody behind a shared address throw its neighbours out of the queue.
 
-A new guest now costs a full gateway one screening, as any other newcomer does, and a resume on the same link waits behind those. In the edge's unit test, 10,000 that come at once take about 82 of the gateway's reads.
+A new guest now costs a full gateway one screening, as any other newcomer does. At first, resumes, operators and players' calls waited behind those, which took about 82 of the gateway's reads for 10,000 guests. Now [screenings give way](../queue-of-logins.md#screenings-give-way).
 
 Clients that could all get in can still fill a thread's queue. By the defaults that takes 313 identities with JWTs, 2,500 guests, or new guests from 84 addresses. A player whom `onAdmit` will refuse also holds its places, since the hook runs only at the front.
 

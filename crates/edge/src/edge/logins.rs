@@ -6,7 +6,8 @@
 //! Only a gateway can check a credential or a token. So a client with a ticket is still shown to one, which takes it if
 //! it is an operator or has just been playing, refuses it if it could not sign in, and otherwise sends it back to wait.
 //! It then names the *payer* of the place, who holds no more places than it could use. A client that has been welcomed
-//! never needs an opening, wherever it moves. See `journal/queue-of-logins.md`.
+//! never needs an opening, wherever it moves. Those without a token are shown only as the link has room to spare, so that
+//! they delay neither players nor resumes. See `journal/queue-of-logins.md`.
 
 use super::Edge;
 use super::table::Slot;
@@ -20,7 +21,7 @@ use crate::{Payer, Places};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, Moment, rare};
+use zonedb_model::{FastMap, FastSet, Moment, rare};
 use zonedb_protocol::{Error, ErrorCode, Features, ServerMessage};
 
 /// Openings that nobody takes are kept for this long.
@@ -38,6 +39,8 @@ pub struct Logins {
     queue: BTreeMap<Ticket, (Slot, Moment, Payer)>,
     /// How many of those places each payer holds.
     held: FastMap<Payer, u32>,
+    /// The tickets of the clients that have yet to be screened.
+    unscreened: FastSet<Ticket>,
     last_ticket: Ticket,
     /// The openings that are left, or `None` while nothing limits them.
     openings: Option<f64>,
@@ -74,8 +77,17 @@ impl FramePace {
 
 impl Logins {
     pub fn new(least_clients: usize) -> Self {
-        let (queue, held, last_ticket, openings, free_sockets, frames) = Default::default();
-        Self { queue, held, last_ticket, openings, free_sockets, own: Throttle::new(least_clients), frames }
+        let (queue, held, unscreened, last_ticket, openings, free_sockets, frames) = Default::default();
+        Self {
+            queue,
+            held,
+            unscreened,
+            last_ticket,
+            openings,
+            free_sockets,
+            own: Throttle::new(least_clients),
+            frames,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -91,8 +103,15 @@ impl Logins {
         ticket.is_some_and(|ticket| self.queue.contains_key(&ticket))
     }
 
+    /// The most clients that may wait.
+    fn capacity(&self) -> usize {
+        LOGINS_WAITING_MAX.min(self.free_sockets.unwrap_or(usize::MAX))
+    }
+
     pub fn leave(&mut self, ticket: Option<Ticket>) {
-        let Some((.., payer)) = ticket.and_then(|ticket| self.queue.remove(&ticket)) else { return };
+        let Some(ticket) = ticket else { return };
+        self.unscreened.remove(&ticket);
+        let Some((.., payer)) = self.queue.remove(&ticket) else { return };
         let held = self.held.get_mut(&payer).expect("every place is counted");
         *held -= 1;
         if *held == 0 {
@@ -150,8 +169,16 @@ impl Edge {
     /// Takes a client that has just said hello.
     pub(super) fn log_in(&mut self, slot: Slot) {
         if !(self.logins.queue.is_empty() && self.logins.take_opening()) {
+            let session = self.sessions.get(slot).expect("it has just come");
+            // No gateway would let it skip the queue, and those who came earlier may take all the places.
+            if session.is_new_guest()
+                && self.logins.len() + self.logins.unscreened.len() >= self.logins.capacity()
+            {
+                return self.refuse_for_full_queue(slot);
+            }
             self.logins.last_ticket += 1;
-            self.sessions.get(slot).expect("it has just come").ticket = Some(self.logins.last_ticket);
+            session.ticket = Some(self.logins.last_ticket);
+            self.logins.unscreened.insert(self.logins.last_ticket);
         }
         self.attach_anywhere(slot);
     }
@@ -176,15 +203,21 @@ impl Edge {
                 },
             );
         }
-        if self.logins.len() >= LOGINS_WAITING_MAX.min(self.logins.free_sockets.unwrap_or(usize::MAX)) {
-            rare!("edge: the queue of logins is full");
-            let why = "the world is full, and so is this server's queue of logins: try again later";
-            return self.refuse_login(slot, why);
+        if self.logins.len() >= self.logins.capacity() {
+            return self.refuse_for_full_queue(slot);
         }
         rare!("edge: a newcomer joins the queue of logins");
         self.metrics.logins_queued += 1;
         self.logins.queue.insert(ticket, (slot, self.now + TELL_PLACE_AFTER, payer));
         *self.logins.held.entry(payer).or_default() += 1;
+    }
+
+    fn refuse_for_full_queue(&mut self, slot: Slot) {
+        rare!("edge: the queue of logins is full");
+        self.refuse_login(
+            slot,
+            "the world is full, and so is this server's queue of logins: try again later",
+        );
     }
 
     fn refuse_login(&mut self, slot: Slot, why: &str) {

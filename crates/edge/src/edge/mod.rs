@@ -479,6 +479,7 @@ impl Edge {
         let is_welcome = matches!(message, ServerMessage::Welcome(_));
         if is_welcome && let Some(session) = self.sessions.get(route.slot) {
             session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
+            self.logins.leave(session.ticket);
             self.end_runner_up(route.slot, false);
         }
         let schema = self.gateways.get(from).filter(|_| is_welcome).map(|gateway| gateway.schema.clone());

@@ -20,7 +20,7 @@ pub use records::{
     Admission, Down, EdgeLoad, EncodedFrame, Open, Openings, Reach, Route, Up, Waiting, frame_bytes,
     packed_frame,
 };
-pub use sender::Sender;
+pub use sender::{Deferral, Sender};
 
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
 use std::collections::{BTreeSet, VecDeque};

@@ -10,6 +10,9 @@ use zonedb_model::{FastMap, codec, rare};
 use zonedb_protocol::binary::WrittenFrame;
 use zonedb_protocol::{Frame, ServerMessage};
 
+/// Any other record may have to wait for this many deferred ones. A gateway reads about as many `Open`s at a time.
+const DEFERRED_IN_FLIGHT: u32 = 128;
+
 /// Puts records into packets. Each route's records keep their order, and routes that have to wait take turns.
 pub struct Sender {
     /// The units of frames that may be in flight. Other records have a second window of this size, so that neither
@@ -36,8 +39,19 @@ pub struct Sender {
     /// The routes whose next record is short, and those whose next is long. Some may have been abandoned.
     awaiting_window: VecDeque<Route>,
     awaiting_chunk: VecDeque<Route>,
+    /// The routes whose first record gives way to all others, by [`Deferral`]. Some may have been abandoned.
+    deferred: [VecDeque<Route>; 2],
     /// The routes whose last waiting frame has gone, for `next_freed`.
     freed: Vec<Route>,
+}
+
+/// How far a route's first record gives way.
+#[derive(Clone, Copy)]
+pub enum Deferral {
+    /// To the records of routes that are not deferred.
+    Behind,
+    /// Also to those that are `Behind`.
+    Last,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,6 +59,8 @@ struct Cost {
     frame_units: u32,
     units: u32,
     chunks: u32,
+    /// The routes that began with a deferred record.
+    deferred: u32,
 }
 
 #[derive(Default)]
@@ -85,6 +101,7 @@ impl Sender {
             queued_bytes: 0,
             awaiting_window: VecDeque::new(),
             awaiting_chunk: VecDeque::new(),
+            deferred: Default::default(),
             freed: Vec::new(),
         }
     }
@@ -153,12 +170,32 @@ impl Sender {
 
     /// Sends a route's record when the window has room for it.
     pub fn send_in_turn(&mut self, route: Route, record: &impl Record) {
-        self.send_or_queue(route, record, !self.has_room() || !self.awaiting_window.is_empty());
+        self.send_or_queue(route, record, !self.has_room() || !self.awaiting_window.is_empty(), None);
+    }
+
+    /// Sends a route's first record when the window has room to spare, so that a crowd of such routes delays no other.
+    pub fn send_deferred(&mut self, route: Route, record: &impl Record, deferral: Deferral) {
+        let must_wait = !self.has_spare_room() || self.deferred.iter().any(|line| !line.is_empty());
+        self.send_or_queue(route, record, must_wait, Some(deferral));
+        self.charge(Cost { deferred: (!self.is_queued(route)).into(), ..Cost::default() });
+    }
+
+    fn has_spare_room(&self) -> bool {
+        self.has_room() && self.in_flight.deferred < DEFERRED_IN_FLIGHT && self.awaiting_window.is_empty()
+    }
+
+    /// Gives the next deferred route its turns. Returns whether there was one.
+    fn promote_deferred(&mut self) -> bool {
+        let mut routes = std::iter::from_fn(|| self.deferred.iter_mut().find_map(VecDeque::pop_front));
+        let Some(route) = routes.find(|route| self.queues.contains_key(route)) else { return false };
+        self.await_turn(route);
+        self.charge(Cost { deferred: 1, ..Cost::default() });
+        true
     }
 
     /// Sends a route's record even if the window is full. The caller must bound such records by other means.
     pub fn send(&mut self, route: Route, record: &impl Record) {
-        self.send_or_queue(route, record, false);
+        self.send_or_queue(route, record, false, None);
     }
 
     /// The same as `send`, for a frame that takes `bytes` of credit.
@@ -194,7 +231,13 @@ impl Sender {
         }
     }
 
-    fn send_or_queue(&mut self, route: Route, record: &impl Record, must_wait: bool) {
+    fn send_or_queue(
+        &mut self,
+        route: Route,
+        record: &impl Record,
+        must_wait: bool,
+        deferral: Option<Deferral>,
+    ) {
         let start = self.packet.len();
         self.send_control(record);
         let bytes = self.packet.len() - start;
@@ -214,8 +257,10 @@ impl Sender {
         queue.records.push_back((self.checks, record));
         queue.bytes += bytes;
         self.queued_bytes += bytes;
-        if queue.records.len() == 1 {
-            self.await_turn(route);
+        match deferral {
+            _ if queue.records.len() > 1 => {}
+            Some(deferral) => self.deferred[deferral as usize].push_back(route),
+            None => self.await_turn(route),
         }
     }
 
@@ -232,6 +277,17 @@ impl Sender {
 
     /// Moves as much as there is room for from the queues to the packet.
     pub fn release(&mut self) {
+        // A link that never has room to spare must not keep the deferred routes waiting for ever.
+        if self.in_flight.deferred < DEFERRED_IN_FLIGHT {
+            self.promote_deferred();
+        }
+        self.release_turns();
+        while self.has_spare_room() && self.promote_deferred() {
+            self.release_turns();
+        }
+    }
+
+    fn release_turns(&mut self) {
         loop {
             let chunk =
                 self.awaiting_chunk.pop_front_if(|_| self.in_flight.chunks < self.limits.chunk_window);
@@ -298,6 +354,7 @@ impl Sender {
             sum.frame_units += cost.frame_units;
             sum.units += cost.units;
             sum.chunks += cost.chunks;
+            sum.deferred += cost.deferred;
         }
     }
 
@@ -306,6 +363,7 @@ impl Sender {
             self.in_flight.frame_units -= cost.frame_units;
             self.in_flight.units -= cost.units;
             self.in_flight.chunks -= cost.chunks;
+            self.in_flight.deferred -= cost.deferred;
         }
     }
 
@@ -314,12 +372,13 @@ impl Sender {
         self.recent_ops.clear();
         self.last_run = None;
         let cost = std::mem::take(&mut self.packet_cost);
-        let has_cost = cost.frame_units + cost.units + cost.chunks > 0;
+        let has_cost = cost.frame_units + cost.units + cost.chunks + cost.deferred > 0;
         self.unacknowledged.extend(has_cost.then_some((self.sequence, self.checks, cost)));
         let records = Bytes::copy_from_slice(&self.packet);
         self.packet.clear();
         self.packet.shrink_to(self.limits.chunk_window as usize * self.limits.chunk_bytes);
         let is_filling = self.in_flight.chunks > 0
+            || self.in_flight.deferred >= DEFERRED_IN_FLIGHT / 4
             || self.in_flight.units.max(self.in_flight.frame_units) >= self.window / 4;
         Packet {
             channel,

@@ -11,7 +11,7 @@ use crate::limits::{
     ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, RENEW_CREDENTIAL_AFTER,
     UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
 };
-use crate::link::{Admission, EncodedFrame, Open, Route, Sender, Up, frame_bytes};
+use crate::link::{Admission, Deferral, EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
 use std::mem::offset_of;
 use std::net::{IpAddr, Ipv6Addr};
@@ -312,6 +312,11 @@ impl Session {
         !self.was_redirected || self.stream.has_had_frame()
     }
 
+    /// Whether it has come without a credential, and has not been given one.
+    pub fn is_new_guest(&self) -> bool {
+        self.credential.is_empty()
+    }
+
     /// Whether it could show another server that it has been playing.
     pub fn has_token(&self) -> bool {
         self.stream.token().is_some()
@@ -410,7 +415,13 @@ impl Session {
         let (address, admission, lacks_opening) =
             (self.client.address, self.admission, self.ticket.is_some());
         let open = Open { address, hello, unsubscribed, abandoned, admission, lacks_opening };
-        out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
+        let (sender, open) = (out.sender.as_mut().expect("it is attached"), Up::Open(route, Box::new(open)));
+        // Only one with a token can be resuming, and only one with a credential can be an operator.
+        match (lacks_opening, self.is_new_guest()) {
+            (true, true) => sender.send_deferred(route, &open, Deferral::Last),
+            (true, false) if !self.has_token() => sender.send_deferred(route, &open, Deferral::Behind),
+            _ => sender.send_in_turn(route, &open),
+        }
         self.stream.open_requests().for_each(|request| self.send(request, out));
         self.send_calls(out);
         Ok(())

@@ -4,7 +4,7 @@ use super::*;
 use crate::limits::LOGINS_WAITING_MAX;
 use crate::{Dismissal, Openings, Payer, Places, Waiting};
 use std::collections::BTreeMap;
-use zonedb_protocol::Features;
+use zonedb_protocol::{Features, Token};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The gateways let a client with this credential skip the queue.
@@ -23,6 +23,8 @@ struct World {
     told: BTreeMap<u64, Vec<(Moment, ServerMessage)>>,
     calls: usize,
     waiting: Waiting,
+    /// The next client comes with it.
+    token: Option<Token>,
 }
 
 impl World {
@@ -33,8 +35,9 @@ impl World {
         let mut links =
             Vec::from_iter((0..gateways).map(|id| EdgeLinks::new(GatewayId(id as u64), entry(id), limits)));
         links.iter_mut().for_each(|links| links.set_state(None, true));
-        let (welcomed, told, calls, waiting) = Default::default();
-        let mut world = Self { now, edge: Edge::new(config, now), links, welcomed, told, calls, waiting };
+        let (welcomed, told, calls, waiting, token) = Default::default();
+        let mut world =
+            Self { now, edge: Edge::new(config, now), links, welcomed, told, calls, waiting, token };
         world.run(SECOND / 5);
         world
     }
@@ -64,7 +67,7 @@ impl World {
             known: None,
             floors,
             answered,
-            token: None,
+            token: self.token.take(),
             features,
         };
         let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: speaks_json };
@@ -229,11 +232,44 @@ fn the_queue_is_bounded_and_leaves_sockets_for_those_who_resume() {
         world.edge.set_free_sockets(free_sockets);
         (0..=most).for_each(|id| world.connect(id, "", Features::ALL, false));
         world.connect(most + 1, PRIVILEGED, Features::ALL, false);
-        // Each is shown to the gateway, which reads about 120 of them in a step.
-        world.run(Duration::from_millis(5 + most / 120));
+        world.run(Duration::from_millis(5));
         assert!(is_turned_away(&world, most) && !is_turned_away(&world, most - 1));
         assert_eq!((world.sessions(), world.edge.metrics().logins_refused), (vec![most + 1], 1));
     }
+}
+
+#[test]
+fn a_resume_and_a_players_call_do_not_wait_for_the_screening_of_a_crowd() {
+    let mut world = World::new(1);
+    world.connect(0, "a player", Features::ALL, false);
+    world.grant(&[Some(0)], 0);
+    let last = LOGINS_WAITING_MAX as u64;
+    world.crowd(1..last);
+    world.token =
+        Some(Token { subscriptions: Vec::new(), frontier: Default::default(), seal: Default::default() });
+    world.connect(last, PRIVILEGED, Features::ALL, false);
+    world.call(0, 1);
+    world.run(Duration::from_millis(5));
+    assert_eq!((world.sessions(), world.calls), (vec![0, last], 1));
+    world.run(SECOND);
+    assert_eq!(world.edge.metrics().logins_waiting, last - 1);
+}
+
+#[test]
+fn newcomers_are_screened_while_calls_fill_the_link() {
+    let mut world = World::new(1);
+    (0..2000).for_each(|id| world.connect(id, "a player", Features::ALL, false));
+    world.run(SECOND);
+    world.grant(&[Some(0)], 0);
+    for number in 1..=40 {
+        (0..2000).for_each(|id| (2 * number - 1..=2 * number).for_each(|number| world.call(id, number)));
+        if number <= 20 {
+            world.connect(2000 + number, "", Features::ALL, false);
+        }
+        world.run(Duration::from_millis(1));
+    }
+    assert!(world.calls < 60 * 2000, "the link has room");
+    assert_eq!(world.edge.metrics().logins_waiting, 20);
 }
 
 #[test]
