@@ -405,6 +405,19 @@ fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
     }
 }
 
+/// Frames cost the edges and the clients too, so their rate is bounded from both sides.
+#[test]
+fn the_default_configuration_keeps_the_rate_of_frames_within_bounds() {
+    let mut crowd = Crowd::new();
+    for (step_every_ms, slowness, frames_a_second) in
+        [(600, 0, 70..=80), (50, 0, 70..=80), (600, 12, 13..=14), (600, 0, 70..=80)]
+    {
+        crowd.measure(step_every_ms, 1, slowness);
+        crowd.measure(step_every_ms, 1, slowness);
+        assert!(frames_a_second.contains(&(crowd.frames / PLAYERS)), "{} frames", crowd.frames);
+    }
+}
+
 /// Here each player weighs as ten, so that no room could shorten the tick.
 #[test]
 fn the_longest_tick_follows_how_often_players_call() {
