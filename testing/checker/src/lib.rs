@@ -24,6 +24,7 @@ mod record;
 mod stream;
 mod transcript;
 mod truth;
+mod unmigrated;
 mod verdict;
 
 pub use deliveries::{Deed, Deeds, Delivery, Owed};

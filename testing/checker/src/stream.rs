@@ -172,7 +172,7 @@ pub struct Stream<'h> {
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
     /// or so that they failed.
     was_redefined: Vec<SubscriptionId>,
-    /// The subscriptions that the present frame ends or replaces, of whose tables a row has changed before its migration
+    /// The subscriptions that the present frame ends or replaces, in whose scope a row has changed before its migration
     /// since the last frame.
     pub unreadable: Vec<SubscriptionId>,
     /// Whether its last hello asked for partial resets.
@@ -280,14 +280,6 @@ impl<'h> Stream<'h> {
     pub fn may_replace(&self, id: SubscriptionId) -> bool {
         self.takes_partial_resets
             && (self.redefined().any(|other| other == id) || self.unreadable.contains(&id))
-    }
-
-    fn has_missed_unreadable_change(&self, watch: &Watch, now: Moment) -> bool {
-        self.history.timelines().any(|timeline| {
-            let (from, to) = self.missed(timeline, now);
-            let mut edits = timeline.edits_between(from, to).map(|index| timeline.edit(index));
-            edits.any(|edit| watch.lenses_within_frames.iter().any(|lens| lens.cannot_read(timeline, edit)))
-        })
     }
 
     /// The position that its frontier stands for in any shard, and the last that a gateway can have heard by `now`.
@@ -447,7 +439,9 @@ impl<'h> Stream<'h> {
         let renewed =
             frame.sections.iter().filter(|it| it.fresh).map(|it| &it.subscription).chain(&frame.ended);
         let is_unreadable = |id: &&SubscriptionId| {
-            self.watches.get(id).is_some_and(|(watch, _)| self.has_missed_unreadable_change(watch, now))
+            let mut lenses =
+                self.watches.get(id).into_iter().flat_map(|(watch, _)| &watch.lenses_within_frames);
+            lenses.any(|lens| crate::unmigrated::has_missed_change(self, lens, now))
         };
         self.unreadable = renewed.filter(is_unreadable).copied().collect();
         let mut put_off = Vec::new();

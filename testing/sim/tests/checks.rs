@@ -933,3 +933,29 @@ fn s6_allows_a_reset_after_a_late_commit_only_if_a_zone_that_joins_has_lost_the_
         assert_eq!(scene.breaks(Promise::S6), busy != joins);
     }
 }
+
+/// Whether S6 is broken by a reset of this query after a row of its table has changed before its migration.
+fn forbids_reset_for_unmigrated(query: &str, changed: Key, zone: ShardId) -> bool {
+    let game = GAME
+        .replace("onAdmit, ", "migrate, onAdmit, ")
+        .replace("optional() }", "optional(), xp: t.u32().default(0) }")
+        + "export const near = query({}, (q) => q.from(player).within(0.2).of(player, q.caller));";
+    let migrating = format!("{game} export const double = migrate(player, (old) => ({{ xp: 2 * old.xp }}));");
+    let mut scene = Scene::new(&game);
+    let before = zonedb_script::compile(&Sources::single(&game), None).unwrap();
+    scene.0.setting.schema =
+        zonedb_script::compile(&Sources::single(&migrating), Some(&before)).unwrap().schema;
+    let row = player(changed, zone);
+    scene.commit(ms(2), zone, Change::Insert(row.clone()));
+    scene.subscribe(query);
+    scene.commit(ms(50), zone, Change::Delete(row));
+    scene.snapshot(ms(100), query, Some(Reset::Redefined));
+    scene.breaks(Promise::S6)
+}
+
+#[test]
+fn s6_allows_a_reset_only_for_an_unmigrated_row_that_the_query_chooses_among() {
+    assert!(forbids_reset_for_unmigrated("me", Key(7), ZONES[0]));
+    assert!(forbids_reset_for_unmigrated("near", Key(7), ZONES[1]));
+    assert!(!forbids_reset_for_unmigrated("near", Key(7), ZONES[0]));
+}
