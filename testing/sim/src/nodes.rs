@@ -110,6 +110,7 @@ impl Sim {
 
     pub fn tell_node(&mut self, index: usize, from: Peer, message: Message) {
         if self.nodes[index].core.is_some() {
+            crate::rollbacks::overhear(&mut self.unnoticed_rollbacks, index, &message);
             self.nodes[index].inbox.push((from, message));
             self.poll_soon(Host::Node(index));
         }

@@ -179,7 +179,7 @@ impl Sim {
             let from = Trust::restore(&disk.read()).version();
             disk.harm(harm, &mut self.dice);
             let to = Trust::restore(&disk.read()).version();
-            self.unnoticed_rollbacks.push(Rollback { node: index, from, to });
+            self.unnoticed_rollbacks.push(Rollback { node: index, from, to, is_shown: false });
         }
         true
     }
