@@ -178,14 +178,17 @@ pub enum Bug {
     IgnoreEarlierAdmission,
     /// Edges empty each gateway that is slower than the others, and late gateways shed single clients from their regions.
     MoveClientsOffSlowGateways,
+    /// A node whose logical clock runs ignores every later timeline.
+    KeepEarlierClock,
 }
 
 thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+    static HAS_JUST_STRUCK: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 impl Bug {
-    pub const ALL: [Self; 88] = [
+    pub const ALL: [Self; 89] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -274,11 +277,18 @@ impl Bug {
         Self::NeverSearchForRows,
         Self::IgnoreEarlierAdmission,
         Self::MoveClientsOffSlowGateways,
+        Self::KeepEarlierClock,
     ];
 
     #[inline(always)]
     pub fn is_planted(self) -> bool {
         ARE_COMPILED && PLANTED.get() == Some(self)
+    }
+
+    /// The same for a bug that strikes only at every other chance, beginning with the first after `plant`.
+    #[inline(always)]
+    pub fn strikes_by_turns(self) -> bool {
+        self.is_planted() && !HAS_JUST_STRUCK.replace(!HAS_JUST_STRUCK.get())
     }
 }
 
@@ -286,4 +296,20 @@ impl Bug {
 pub fn plant(bug: Option<Bug>) {
     assert!(ARE_COMPILED || bug.is_none(), "a release build has no planted bugs");
     PLANTED.set(bug);
+    HAS_JUST_STRUCK.set(false);
+}
+
+#[cfg(all(test, debug_assertions))]
+mod tests {
+    use super::*;
+
+    /// A thread runs many seeds, and each must fail as it would alone.
+    #[test]
+    fn a_bug_that_strikes_by_turns_begins_afresh_when_it_is_planted() {
+        let bug = Bug::MigrateWithoutMarking;
+        for _ in 0..2 {
+            plant(Some(bug));
+            assert_eq!([(); 3].map(|()| bug.strikes_by_turns()), [true, false, true]);
+        }
+    }
 }

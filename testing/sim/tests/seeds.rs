@@ -314,6 +314,11 @@ fn it_finds_rows_that_are_migrated_never_twice_or_too_late() {
 }
 
 #[test]
+fn it_finds_a_commit_by_an_earlier_logical_clock() {
+    is_found_with(Some(Focus::Healing), Bug::KeepEarlierClock, &["committed by an earlier logical clock"]);
+}
+
+#[test]
 fn it_finds_a_game_that_is_older_than_its_rows() {
     is_found_with(Some(Focus::Growth), Bug::RunOlderGame, &["a row of a later game"]);
 }

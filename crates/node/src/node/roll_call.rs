@@ -28,6 +28,7 @@ use zonedb_format::backup::TimelineStart;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Item, Reading, RollEntry};
+use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Moment, NodeId, Stamp, TimelineId, rare};
 
 /// Even a node that a roll call can do without is given this long to get in touch. It may have the clock, or the highest stamp.
@@ -293,7 +294,8 @@ impl ClockSeeker<'_> {
     fn give_way_to(&mut self, timeline: TimelineId) -> bool {
         let node = &mut *self.context;
         let running = node.peers.clock.timeline();
-        if !node.peers.clock.give_way_to(timeline) {
+        if running.is_some() && Bug::KeepEarlierClock.is_planted() || !node.peers.clock.give_way_to(timeline)
+        {
             return false;
         }
         if let Some(running) = running {

@@ -133,8 +133,8 @@ impl Run<'_> {
             let patch = revision.migration.as_ref().zip(bound.as_ref()).map(change).transpose()?;
             Ok(revision.reset(&cells).view().patch(patch.unwrap_or_default().view()))
         });
-        let is_unmarked =
-            Bug::MigrateWithoutMarking.is_planted() && self.entry == Entry::Migration && every_other_time();
+        // If it left every row unmarked, the sweep would write until the simulator ran out of memory.
+        let is_unmarked = self.entry == Entry::Migration && Bug::MigrateWithoutMarking.strikes_by_turns();
         let result = result
             .map(|cells| if is_unmarked { cells } else { revisions.evolution.marked(&table.table, cells) });
         let result = result.and_then(|cells| self.convert.check_size(&table.shape, &cells).map(|()| cells));
@@ -197,10 +197,4 @@ impl Run<'_> {
             None => Ok(patch),
         }
     }
-}
-
-/// A planted bug that left every row unmarked would keep the sweep writing until the simulator ran out of memory.
-fn every_other_time() -> bool {
-    thread_local!(static IS_DUE: std::cell::Cell<bool> = const { std::cell::Cell::new(true) });
-    IS_DUE.replace(!IS_DUE.get())
 }
