@@ -662,7 +662,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [groups-1](bugs/groups-1-guests-delay-bystanders.md) | With groups, guests delay bystanders by over a third of their own delay | open |
-| [x-new-seeds](bugs/x-new-seeds.md) | A few new seeds break C8, ST1 or L1 | open |
+| [x-new-seeds](bugs/x-new-seeds.md) | A few new seeds break C8, ST1 or L1 | partly fixed |
 | [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | open |
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |
 | [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
@@ -966,6 +966,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
 | [queries-3001](bugs/queries-3001-needless-reset-after-an-outage.md) | A needless snapshot after an outage longer than the retention | open |
 | [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | partly fixed |
+| [x-agent-stays-with-an-old-clock](bugs/x-agent-stays-with-an-old-clock.md) | The backup stands still while its agent reaches a node that has an earlier logical clock | open |
 | [access-3000](bugs/access-3000-first-slices-exhaust-a-gateway.md) | The first slices of many snapshots use up a gateway's memory | fixed |
 | [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
 | [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |

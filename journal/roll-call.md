@@ -70,6 +70,7 @@ It leaves out elections, uncommitted entries, clones, the operator's names and a
 - Silent nodes get half a second, and nodes in touch two seconds a round. So an ordinary restart still hears every log, and a hung disk holds nothing up for long.
 - A name now ends when its holder hears of a later timeline. That replaced the list of callers, the message `Named`, each process's `life`, and the rule that an answer voids a node's questions.
 - The simulator required that no two holders ever had different timelines. It now requires that no leader with an earlier one commits an entry from after the later one started. `--focus healing` has these sequences.
+  That check finds the planted bug `KeepEarlierClock` in seed 20. It sees only a node that keeps its clock and then leads a shard, and only one of the first 20 seeds has a node give up a running clock. So the weaker rules above are left to the model.
 
 **Figures.** On real processes, in a debug build on a busy machine, the three sequences healed in 2.4 to 2.5 s, in one run each. On the simulated network they take 1.8 to 2.0 s, of which a second is the jury's wait for the silent machine.
 
@@ -78,7 +79,7 @@ Each leaves the caller the same input as a harmless power cut, and none loses a 
 
 ### Not done
 
-By reading, a backup agent that still reaches a node with the old clock stays on the old timeline, and stores nothing, until that node hears the others or stops. The status shows the backup as behind.
+A backup agent that still reaches a node with the old clock [stays on the old timeline](bugs/x-agent-stays-with-an-old-clock.md), and stores nothing, until that node hears the others or stops.
 
 The caller is the directory's writer, and with three replicas the directory cannot start after a power cut that destroys one of its machines. Five replicas would heal that, but a group's size is fixed at its founding, since memberships change only by swaps.
 A world that was founded on five machines could then never be drained to four, and grown or upgraded worlds would gain nothing. It needs steps that add and remove a voter, in the membership model first.

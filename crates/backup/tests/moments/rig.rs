@@ -95,6 +95,8 @@ pub struct Rig {
     pub address: &'static str,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
+    /// A further node of the map, which is cut off from the rest, and its answer to every survey.
+    pub stray: Option<(NodeId, Survey)>,
 }
 
 impl Rig {
@@ -151,6 +153,7 @@ impl Rig {
             address: "",
             last_runs: BTreeMap::new(),
             early_answer: None,
+            stray: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
         rig.run(4);
@@ -340,7 +343,15 @@ impl Rig {
             match effect {
                 Effect::Send(..) if self.is_silent => {}
                 Effect::Send(node, message) => {
-                    let answer = self.answer(message);
+                    let mut answer = self.answer(message);
+                    if let Message::Response {
+                        response: Response::Backup(BackupResponse::Survey(survey)),
+                        ..
+                    } = &mut answer
+                        && let Some((_, own)) = self.stray.as_ref().filter(|(stray, _)| *stray == node)
+                    {
+                        *survey = own.clone().into();
+                    }
                     self.agent.on_message(self.now, Peer::Node(node), answer);
                 }
                 Effect::Upload(upload) if upload.is_segment() => assert!(segment.replace(upload).is_none()),
