@@ -1,6 +1,6 @@
 # x-sent-away-for-a-verdict: In one seed, an edge sent a client away although a gateway was usable
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,9 +8,15 @@ In a developer's (a model) sweep, `zonedb-sim --focus timed-kicks --seed 9630021
 
 ## Cause
 
-In that seed the player's zone had no writer, since every node had restarted 1.7 s earlier, and both gateways asked it in vain. The simulator held that the first gateway could by then have gone by its record of the admission.
-So, by reading, a gateway that has begun to ask for a verdict does not look at its records again. No fix has been tried. The report resembles [checks-5](checks-5-a-move-needs-the-players-shard.md).
+The simulator was wrong. The client was new, and every node had restarted 1.7 s earlier, so its zone had no writer. L4 lets such a client be sent away.
+The simulator takes a shard for reachable if it has lately committed, and dates a commit by when it is first fed. Two transactions from just before the restart were fed 0.9 s after it, so no gap between commits reached a second.
+
+Our first reading was that a gateway does not look at its records of admissions again. That was wrong: it does so at every turn, and this client had none.
+
+## Fix
+
+A shard does not count as reachable during an outage of its own, in which the checker requires it to refuse calls (C8). With only that change, the seed passes on `a46db5e3`.
 
 ## Test
 
-None shows it now. The seed passes since the tick began to follow the processor's room, which changed every run's timing, and 1,040 new seeds did not show it.
+`a_shard_is_not_reached_during_its_outage_whatever_has_just_been_fed`, in `testing/sim/src/continuity.rs`.

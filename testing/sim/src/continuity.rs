@@ -237,8 +237,16 @@ impl Sim {
             .filter(|log| log.shard == map.world.grid.home(player) || has_had_row(log));
         let has_twin_led =
             |shard: ShardId| self.twin_led_at.get(&shard.into()).is_some_and(|at| !is_calm(*at));
+        // Transactions from before an outage may be fed only during it, and then look like new commits.
+        let is_stopped = |shard: ShardId| {
+            self.outages
+                .record
+                .iter()
+                .any(|it| it.shard == Some(shard) && (it.from..it.until).contains(&self.now))
+        };
         logs.all(|log| {
             is_committing(log)
+                && !is_stopped(log.shard)
                 && !has_twin_led(log.shard)
                 && map.placement(log.shard).nodes().all(is_reachable)
         })
@@ -280,5 +288,21 @@ mod tests {
         }
         assert_eq!([50, 200].map(|dialled_at| sent.may_end(player, Moment(dialled_at))), [true, false]);
         assert!(!sent.may_end(Key(2), Moment(50)));
+    }
+
+    /// The bug x-sent-away-for-a-verdict.
+    #[test]
+    fn a_shard_is_not_reached_during_its_outage_whatever_has_just_been_fed() {
+        let mut sim =
+            Sim::new(1, crate::Options { focus: Some(crate::Focus::TimedKicks), ..Default::default() });
+        sim.run();
+        sim.now = sim.now + millis(10_000);
+        let (now, player) = (sim.now, Key(1));
+        sim.auditor.logs.iter_mut().flat_map(|log| &mut log.commit_times).for_each(|(_, time)| *time = now);
+        let shard = Some(sim.scenario.grid.home(player));
+        for (until, is_reached) in [(now, true), (now + millis(1), false)] {
+            sim.outages.record.push(zonedb_checker::Outage { shard, from: Moment(0), until });
+            assert_eq!(sim.reaches_shard_of(Host::Gateway(0), player), is_reached);
+        }
     }
 }
