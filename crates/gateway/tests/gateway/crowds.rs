@@ -539,9 +539,8 @@ fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_la
     guests_leave_others_prompt(true, 52);
 }
 
-/// Bug groups-1.
+/// groups-1.
 #[test]
-#[should_panic(expected = "bystanders wait")]
 fn guests_in_groups_that_just_overload_a_gateway_cannot_make_others_late() {
     guests_leave_others_prompt(true, 42);
 }

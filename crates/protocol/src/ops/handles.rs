@@ -7,7 +7,7 @@
 use super::names::Names;
 use super::prepared::{PREPARED_BYTES, Prepared};
 use super::short::{Handle, POSITION_SPAN};
-use super::{NAMING_UPDATE, Op, Ops, SKIP};
+use super::{At, EVENT, INSERT, NAMING_UPDATE, Op, Ops, SKIP, UPDATE};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -127,6 +127,15 @@ impl SectionWriter<'_> {
                 None => copy_full(&mut ops, self.names.as_deref_mut(), &mut self.cursors, out).expect(PACKED),
             }
         }
+    }
+
+    /// Appends one full or prepared op. Since its length is known, its cells are not read.
+    #[inline(never)]
+    pub fn put_op(&mut self, op: &[u8], out: &mut Vec<u8>) {
+        let [INSERT | UPDATE | EVENT, ref rest @ ..] = *op else { return self.put_ops(op, out) };
+        let at = At::take(&mut &*rest).expect(PACKED);
+        *self.cursors.of(at.shard) = at.position;
+        out.extend_from_slice(op);
     }
 
     /// Appends a prepared update, whose shard has this place in the last frame's frontier.

@@ -28,6 +28,14 @@ pub struct At {
     pub position: Position,
 }
 
+impl At {
+    #[inline(always)]
+    fn take(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let shard = ShardId(take_varint(bytes)?.try_into().map_err(|_| Malformed)?);
+        Ok(Self { shard, position: Position(take_varint(bytes)?) })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Op<'a> {
     /// A change made the row match.
@@ -138,11 +146,8 @@ impl<'a> Op<'a> {
 
     #[inline(always)]
     fn take_fields(kind: u8, bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let mut at = At { shard: ShardId(0), position: Position(0) };
-        if !matches!(kind, ENTER | LEAVE) {
-            at.shard.0 = take_varint(bytes)?.try_into().map_err(|_| Malformed)?;
-            at.position.0 = take_varint(bytes)?;
-        }
+        let is_timed = !matches!(kind, ENTER | LEAVE);
+        let at = if is_timed { At::take(bytes)? } else { At { shard: ShardId(0), position: Position(0) } };
         let id = take_varint(bytes)?.into();
         Ok(match kind {
             INSERT => Self::Insert { at, id, cells: CellsRef::take(bytes)? },

@@ -1,5 +1,6 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
+use super::Tally;
 use super::index::Stripes;
 use super::verdicts::Verdicts;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
@@ -192,6 +193,40 @@ impl Buckets {
         });
         found.iter().for_each(|(bucket, slot)| visit(bucket.get(*slot)));
         tested
+    }
+
+    /// Counts the rows that are surely inside all the sieves, and lists the others that may be near any. Returns how many
+    /// blocks it tested, unless the tally has come to list more than `most` rows.
+    pub fn census<const N: usize>(
+        &self,
+        area: Rect,
+        sieves: &[Sieve; N],
+        most: usize,
+        tally: &mut Tally,
+    ) -> Option<usize> {
+        let mut tested = 0;
+        dispatch!(Level::new(), simd => for buckets in self.near(area) {
+            for bucket in buckets {
+                tested += bucket.blocks.len();
+                for (word, blocks) in bucket.blocks.chunks(64 / Points::COUNT).enumerate() {
+                    let (mut inside, mut near) = (lowest(bucket.len - 64 * word), 0);
+                    let slots = inside;
+                    for sieve in sieves {
+                        let sifted = sieve.sift(simd, blocks.iter().map(|block| &block.points));
+                        (inside, near) = (inside & sifted.inside, near | sifted.near);
+                    }
+                    tally.inside += inside.count_ones() as usize;
+                    for bit in bits(slots & near & !inside) {
+                        let (block, index) = (&blocks[bit / Points::COUNT], bit % Points::COUNT);
+                        tally.added.push((block.rows[index].0, block.points.get(index)));
+                    }
+                    if tally.added.len() > most {
+                        return;
+                    }
+                }
+            }
+        });
+        (tally.added.len() <= most).then_some(tested)
     }
 
     /// About how many rows are in `area`. The rows of an overfull bucket may be on one spot, so they all count.

@@ -7,6 +7,7 @@
 
 mod apply;
 mod buckets;
+mod census;
 mod history;
 mod index;
 mod keyframes;
@@ -23,6 +24,7 @@ mod timeline;
 mod unmigrated;
 mod verdicts;
 
+pub use census::Tally;
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
 pub use index::{Clue, Watch};
 pub use lifetimes::Whose;

@@ -3,25 +3,27 @@
 use super::area::{Reach, Region, search, top_strip};
 use super::cut::Cut;
 use super::section::{Change, Side};
-use crate::mirror::{Kind, plane_of};
+use crate::mirror::{Kind, Spot, plane_of};
 use crate::plan::Selection;
 use crate::ring::{Ring, distance};
 use std::ops::RangeInclusive;
-use zonedb_model::{Grid, Point, Rect, RowId, prefetch};
+use zonedb_model::{Grid, Point, Rect, RowId, TableId, prefetch};
 
 /// Without a filter no row is looked up, so this many times more fit in a step.
 const UNFILTERED_TIMES: usize = 5;
 /// One bucket of a mirror's index may hold this many, and thinner strips would only read it again.
 const STRIP_ROWS_MIN: usize = 64;
 
+/// More rows than this may take a sort by insertion too long, if many are equally far.
+const SORTED_BY_BINS_MAX: usize = 128;
 const SORTED_BY_INSERTION: usize = 48;
 
 /// A row, by its squared distance and its id, and where it is.
-type Ranked = (Reach, Point);
+pub type Ranked = (Reach, Point);
 
 /// How many rows a rim has on each side of the K-th when it is loaded. A wider one needs fewer searches, but more
 /// changes have to be ranked.
-fn margin(count: usize) -> usize {
+pub fn margin(count: usize) -> usize {
     6 + count.min(4096) / 16
 }
 
@@ -98,20 +100,90 @@ impl Nearest {
             high = rows.select_nth_unstable_by_key(end - core - 1, key).1.0;
             rows = &mut rows[..end - core];
         }
-        rows.sort_unstable_by_key(key);
-        Rim { count, radius, origin: centre, low, high, core, centre, exact: 0..=high.0, rows: rows.to_vec() }
+        let mut rim = Rim { radius, ..Rim::empty(count, 0) };
+        sort_into(&mut rim.rows, rows, [low.0, high.0]);
+        rim.set_edges(centre, core, [low, high]);
+        rim
     }
 }
 
-#[inline]
-fn key((reach, _): &Ranked) -> Reach {
-    *reach
+/// Where a nearest K ends. It covers the same rows as its `region`, and is quicker to make and to ask.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Edge {
+    pub centre: Point,
+    pub last: Reach,
+}
+
+impl Edge {
+    #[inline(always)]
+    pub fn new(centre: Point, radius: i32, reach: Option<Reach>) -> Self {
+        Self { centre, last: reach.unwrap_or(((radius as u64).pow(2), RowId::LAST)) }
+    }
+
+    pub fn of(region: Region) -> Self {
+        let (centre, last) = region.circle.expect("it is a circle");
+        Self { centre, last }
+    }
+
+    /// Where the K-th row is, if there is one.
+    #[inline(always)]
+    pub fn reach(&self) -> Option<Reach> {
+        Some(self.last).filter(|(_, last)| *last != RowId::LAST)
+    }
+
+    #[inline]
+    pub fn region(&self, radius: i32, grid: &Grid) -> Region {
+        Region::around(self.centre, radius, self.reach(), grid)
+    }
+
+    /// A point north of the world stands for none.
+    #[inline(always)]
+    pub fn covers(&self, id: RowId, point: Point) -> bool {
+        (point.y >= 0) & (wide((self.centre.distance_squared(point), id)) <= wide(self.last))
+    }
+}
+
+/// It has the order of a `Reach`. Comparing one wide number takes no branch.
+#[inline(always)]
+fn wide((squared, id): Reach) -> u128 {
+    u128::from(squared) << 64 | u128::from(id.key().0 * TableId::LIMIT as u64 + u64::from(id.table().0))
+}
+
+#[inline(always)]
+fn key((reach, _): &Ranked) -> u128 {
+    wide(*reach)
 }
 
 /// Moves the last row to its place among rows that are otherwise in order.
 #[inline]
 fn sink_last(rows: &mut [Ranked]) {
-    super::merge::replace_last(rows, rows[rows.len() - 1], |earlier, last| earlier.0 > last.0);
+    super::merge::replace_last(rows, rows[rows.len() - 1], |earlier, last| key(earlier) > key(last));
+}
+
+/// Puts rows in order. Their squared distances are spread about evenly from `low` to `high`, so dealing them into bins
+/// leaves little to do.
+#[inline(never)]
+fn sort_into(sorted: &mut Vec<Ranked>, rows: &[Ranked], [low, high]: [u64; 2]) {
+    const BINS: usize = 64;
+    sorted.clear();
+    sorted.extend_from_slice(rows);
+    if rows.len() > SORTED_BY_BINS_MAX {
+        return sorted.sort_unstable_by_key(key);
+    }
+    let shift = (u64::BITS - (high - low).leading_zeros()).saturating_sub(BINS.ilog2());
+    let bin = |((squared, _), _): &Ranked| ((squared.saturating_sub(low) >> shift) as usize).min(BINS - 1);
+    let (mut places, mut count) = ([0u8; BINS], 0);
+    rows.iter().for_each(|row| places[bin(row)] += 1);
+    places.iter_mut().for_each(|place| count += std::mem::replace(place, count));
+    for row in rows {
+        sorted[usize::from(places[bin(row)])] = *row;
+        places[bin(row)] += 1;
+    }
+    for last in 1..sorted.len() {
+        if key(&sorted[last - 1]) > key(&sorted[last]) {
+            sink_last(&mut sorted[..=last]);
+        }
+    }
 }
 
 /// The band of a nearest K: the few rows around the K-th, and a count of the *core* within them.
@@ -122,7 +194,8 @@ pub struct Rim {
     count: usize,
     /// The selection's radius, squared.
     radius: u64,
-    origin: Point,
+    /// Its centre is the origin, and its radii are those of `low` and `high`.
+    ring: Ring,
     /// It lists the rows from `low` to `high` as seen from the origin, and `core` rows are nearer.
     low: Reach,
     high: Reach,
@@ -135,18 +208,64 @@ pub struct Rim {
 }
 
 impl Rim {
+    /// For the nearest `count` rows within a radius. It can tell nothing until it is filled.
+    pub fn empty(count: usize, radius: i32) -> Self {
+        let (ring, low, high, centre, rows) = Default::default();
+        Self {
+            count,
+            radius: (radius as u64).pow(2),
+            ring,
+            low,
+            high,
+            core: count,
+            centre,
+            exact: 0..=0,
+            rows,
+        }
+    }
+
+    /// `rows` are all those from one squared distance to another, in any order. Fewer than K are nearer, the `core`.
+    pub fn fill(&mut self, centre: Point, core: usize, rows: &[Ranked], [low, high]: [u64; 2]) {
+        sort_into(&mut self.rows, rows, [low, high]);
+        let (mut low, mut high) = ((low, RowId::default()), (high, RowId::LAST));
+        let (inside, margin) = (self.count - core, margin(self.count));
+        if rows.len() > inside.saturating_add(margin) {
+            self.rows.truncate(inside + margin);
+            high = self.rows[inside + margin - 1].0;
+        }
+        let dropped = inside.min(rows.len()).saturating_sub(margin);
+        if dropped > 0 {
+            low = self.rows[dropped].0;
+            self.rows.drain(..dropped);
+        }
+        self.set_edges(centre, core + dropped, [low, high]);
+    }
+
+    fn set_edges(&mut self, centre: Point, core: usize, [low, high]: [Reach; 2]) {
+        self.ring = Ring { centre, inner: (low.0 as f64).sqrt(), outer: (high.0 as f64).sqrt() };
+        (self.low, self.high, self.core, self.centre, self.exact) = (low, high, core, centre, 0..=high.0);
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn squared_radius(&self) -> u64 {
+        self.radius
+    }
+
     pub fn prefetch(&self) {
         prefetch(&self.rows[..]);
     }
 
     #[inline]
     pub fn ring(&self) -> Ring {
-        Ring { centre: self.origin, inner: (self.low.0 as f64).sqrt(), outer: (self.high.0 as f64).sqrt() }
+        self.ring
     }
 
     /// The area in which it must be told of every change.
     pub fn bounds(&self, grid: &Grid) -> Rect {
-        Rect::around(self.origin, self.ring().outer as i32 + 1).within(plane_of(self.origin, grid))
+        Rect::around(self.ring.centre, self.ring.outer as i32 + 1).within(plane_of(self.ring.centre, grid))
     }
 
     /// The reach of the K-th row, if there is one. The outer `None` says that it cannot tell.
@@ -154,17 +273,19 @@ impl Rim {
     pub fn last(&self) -> Option<Option<Reach>> {
         match self.rows.get((self.count - 1).checked_sub(self.core)?) {
             Some((reach, _)) => self.exact.contains(&reach.0).then_some(Some(*reach)),
-            None => (self.centre == self.origin && self.high == (self.radius, RowId::LAST)).then_some(None),
+            None => {
+                (self.centre == self.ring.centre && self.high == (self.radius, RowId::LAST)).then_some(None)
+            }
         }
     }
 
     /// The same range as `exact`, for any centre. It is empty if the rim reaches beyond the selection's radius from there,
     /// since the mirrors need not have those rows.
     fn exact_from(&self, centre: Point) -> RangeInclusive<u64> {
-        if centre == self.origin {
+        if centre == self.ring.centre {
             return self.low.0..=self.high.0;
         }
-        let (Ring { inner, outer, .. }, apart) = (self.ring(), distance(self.origin, centre) + 1.0);
+        let (Ring { inner, outer, .. }, apart) = (self.ring(), distance(self.ring.centre, centre) + 1.0);
         let is_mirrored = (outer + apart).powi(2) <= self.radius as f64;
         let least = if is_mirrored { (inner + apart).powi(2) as u64 } else { u64::MAX };
         least..=(outer - apart).max(0.0).powi(2) as u64
@@ -185,22 +306,31 @@ impl Rim {
     /// Takes one transaction's changes. After `None` the rim is of no more use.
     #[inline]
     pub fn apply(&mut self, changes: &[Change]) -> Option<()> {
-        let point = |side: &Option<Side>| Some(side.as_ref()?.value.spot.point()).filter(|it| it.y >= 0);
+        let point = |side: &Option<Side>| side.as_ref().map_or(Spot::NOWHERE, |it| it.value.spot).point();
         let mut moves = changes.iter().filter(|change| change.event.kind != Kind::Emit);
         moves.try_for_each(|Change { event, old, new, .. }| self.shift(event.id, point(old), point(new)))
     }
 
-    /// Takes a row's move. A side is `None` if the selection cannot have it there. After `None` the rim is of no more use.
-    #[inline]
-    pub fn shift(&mut self, id: RowId, from: Option<Point>, to: Option<Point>) -> Option<()> {
-        let (origin, centre, listed) = (self.origin, self.centre, self.low..=self.high);
-        let is_in_core =
-            |point: Option<Point>| point.is_some_and(|it| (origin.distance_squared(it), id) < self.low);
-        self.core = (self.core + usize::from(is_in_core(to))).checked_sub(usize::from(is_in_core(from)))?;
-        let rank = |point: Option<Point>| {
-            let point = point.filter(|it| listed.contains(&(origin.distance_squared(*it), id)))?;
-            Some(((centre.distance_squared(point), id), point))
-        };
+    /// Takes a row's move. A point is north of the world if the selection cannot have the row there. After `None` the rim
+    /// is of no more use.
+    #[inline(always)]
+    pub fn shift(&mut self, id: RowId, from: Point, to: Point) -> Option<()> {
+        let (low, high) = (wide(self.low), wide(self.high));
+        let [(was_in_core, was_listed), (is_in_core, is_listed)] = [from, to].map(|point| {
+            let reach = wide((self.ring.centre.distance_squared(point), id));
+            ((point.y >= 0) & (reach < low), (point.y >= 0) & (reach >= low) & (reach <= high))
+        });
+        self.core = (self.core + usize::from(is_in_core)).checked_sub(usize::from(was_in_core))?;
+        if was_listed | is_listed {
+            self.relist(id, was_listed.then_some(from), is_listed.then_some(to))?;
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn relist(&mut self, id: RowId, from: Option<Point>, to: Option<Point>) -> Option<()> {
+        let centre = self.centre;
+        let rank = |point: Option<Point>| point.map(|point| ((centre.distance_squared(point), id), point));
         let rows = &mut self.rows;
         match (rank(from), rank(to)) {
             (Some(old), new) => {
@@ -210,7 +340,7 @@ impl Rim {
                     return Some(());
                 };
                 rows[place] = new;
-                while rows.get(place + 1).is_some_and(|next| next.0 < new.0) {
+                while rows.get(place + 1).is_some_and(|next| key(next) < key(&new)) {
                     rows.swap(place, place + 1);
                     place += 1;
                 }
@@ -222,14 +352,37 @@ impl Rim {
         (self.rows.len() <= 4 * margin(self.count)).then_some(())
     }
 
+    /// Whether it lists every row that is in only one of an earlier result and the present one.
+    #[inline]
+    fn lists_changes_since(&self, Edge { centre, last }: Edge) -> bool {
+        match centre == self.ring.centre {
+            true => (self.low..=self.high).contains(&last),
+            false => self.exact_from(centre).contains(&last.0),
+        }
+    }
+
+    /// Lists just those rows, if it can. `present` is where the result ends now.
+    #[inline]
+    pub fn list_difference(&self, earlier: Edge, present: Edge, out: &mut Vec<(RowId, Point)>) -> Option<()> {
+        self.lists_changes_since(earlier).then_some(())?;
+        let row = |((_, id), point): &Ranked| (*id, *point);
+        out.clear();
+        if earlier.centre == present.centre {
+            let [was, is] =
+                [earlier, present].map(|it| self.rows.partition_point(|row| key(row) <= wide(it.last)));
+            out.extend(self.rows[was.min(is)..was.max(is)].iter().map(row));
+        } else {
+            let differs = |it: &&Ranked| earlier.covers(it.0.1, it.1) != (key(it) <= wide(present.last));
+            out.extend(self.rows.iter().filter(differs).map(row));
+        }
+        Some(())
+    }
+
     /// Rows among which are all that are in only one of `earlier` and the present result, if it lists them all.
     #[inline]
     pub fn rows_since(&self, earlier: &Region) -> Option<impl Iterator<Item = (RowId, Point)>> {
-        let (centre, reach) = earlier.circle?;
-        let is_listed = match centre == self.origin {
-            true => (self.low..=self.high).contains(&reach),
-            false => self.exact_from(centre).contains(&reach.0),
-        };
+        let (centre, last) = earlier.circle?;
+        let is_listed = self.lists_changes_since(Edge { centre, last });
         is_listed.then(|| self.rows.iter().map(|((_, id), point)| (*id, *point)))
     }
 }

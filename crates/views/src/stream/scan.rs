@@ -22,7 +22,7 @@ use smallvec::{SmallVec, smallvec};
 use std::ops::ControlFlow;
 use std::time::Duration;
 use zonedb_model::order::Rank;
-use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
+use zonedb_model::{Cells, Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
 /// After a short step few rows enter or leave, and testing the others is cheap, so a strip may have this many times more.
@@ -300,11 +300,17 @@ pub fn read_rim(
             section.leave(id);
             continue;
         }
-        let zone = after.shard_at(point, grid).and_then(|zone| after.get(zone));
-        let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, after.work));
-        let moving = || after.frontier.shards().find_map(|from| Some(&after.transit_of(from, id)?.row.cells));
-        section.enter(id, held.or_else(moving).expect("a rim lists only rows that exist"));
+        section.enter(id, cells_at(after, grid, id, point));
     }
+}
+
+/// The value of a row that is known to be at this point in a cut's true state.
+#[inline]
+pub fn cells_at<'a>(cut: &Cut<'a>, grid: &Grid, id: RowId, point: Point) -> &'a Cells {
+    let zone = cut.shard_at(point, grid).and_then(|zone| cut.get(zone));
+    let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, cut.work));
+    let moving = || cut.frontier.shards().find_map(|from| Some(&cut.transit_of(from, id)?.row.cells));
+    held.or_else(moving).expect("a search lists only rows that exist")
 }
 
 /// Whether the rows that enter and leave as a circle moves can be read in one turn, with this budget.

@@ -115,7 +115,7 @@ pub struct Exceptions {
 impl Exceptions {
     #[inline]
     pub fn contains(&self, id: RowId) -> bool {
-        self.rows.contains_key(&id)
+        !self.rows.is_empty() && self.rows.contains_key(&id)
     }
 
     pub fn len(&self) -> usize {
@@ -178,6 +178,18 @@ impl<'a> Change<'a> {
         let old = Side::new(selection, mark.id, spot, cells, || in_state(from, true));
         let new = Side::new(selection, mark.id, mark.to, event.new.as_ref(), || in_state(to, false));
         (old.is_some() || new.is_some()).then(|| Self { event, update: mark.update(), old, new })
+    }
+
+    /// A row that was in the state while in transit is the same after its arrival.
+    #[inline(always)]
+    fn is_same(&self) -> bool {
+        self.event.is_arrival() && self.old.is_some()
+    }
+
+    /// Whether it alters a column that a selection shows.
+    #[inline(always)]
+    pub fn is_altered(&self, selection: &Selection) -> bool {
+        !self.is_same() && !(selection.columns(self.event.id) & self.event.changed).is_empty()
     }
 }
 
@@ -253,9 +265,7 @@ impl<'s> Section<'s> {
         let noted =
             |it: &Exception| it.held_of(old.as_ref().map(|side| side.value.cells), selection.columns(id));
         let mut held = self.exceptions.rows.get(&id).map_or_else(|| by_rule(old), noted);
-        // A row that was in the state while in transit is the same after its arrival.
-        let is_same = event.is_arrival() && old.is_some();
-        let is_altered = || !is_same && !(selection.columns(id) & event.changed).is_empty();
+        let (is_same, is_altered) = (change.is_same(), || change.is_altered(selection));
         if !is_same && was.is_some() != is || is && is_altered() {
             if held == Held::Outdated || held == Held::Current && was.is_none() {
                 self.write_leave(id);
@@ -287,8 +297,9 @@ impl<'s> Section<'s> {
         }
     }
 
+    /// Writes the op of a change whose row `was` in the result or `is`, for a client that has followed it so far.
     #[inline]
-    fn send(&mut self, &Change { event, update, .. }: &Change, was: bool, is: bool) {
+    pub fn send(&mut self, &Change { event, update, .. }: &Change, was: bool, is: bool) {
         self.out.changes += 1;
         if self.is_full() {
             return;

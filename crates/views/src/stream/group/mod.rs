@@ -8,11 +8,13 @@
 //! changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
 //! it may refuse any frame at any point. The stream then takes an ordinary turn.
 
+mod census;
 mod circle;
 mod member;
 mod nearest;
 mod pass;
 mod seal;
+mod seen;
 mod shape;
 mod transits;
 mod walls;
@@ -29,7 +31,7 @@ use crate::mirror::{Mark, Watch};
 use crate::work::Step;
 use crate::{Limits, Mirrors};
 use member::{Positions, SHARDS_MAX};
-use pass::{Pass, Sheet};
+use pass::{Content, Pass, Sheet};
 use shape::{Shape, Shapes};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -367,12 +369,14 @@ impl Group<'_> {
             frame.section(*id, |out| {
                 let mut writer = member.handles.section(*id);
                 for item in &self.sheet.items[items.start as usize..items.end as usize] {
-                    match self.sheet.ops_of(item) {
-                        Some(ops) => writer.put_ops(ops, out),
-                        None => {
+                    match item.content {
+                        Content::Copy => {
                             let (index, update) = self.window.update(item.entry);
                             writer.put_update(index, update, out)
                         }
+                        Content::Ops => writer.put_ops(self.sheet.ops_of(item), out),
+                        Content::OneOp => writer.put_op(self.sheet.ops_of(item), out),
+                        Content::Entering => out.extend_from_slice(self.sheet.ops_of(item)),
                     }
                 }
             });

@@ -1,29 +1,36 @@
 //! Reads the nearest K rows around a member's anchor, and keeps their rim exact through each transaction.
+//!
+//! Nearly every change is judged by the frame's first region as by the present one. The client then holds just what the
+//! rule of `section.rs` says, and the op is the same for all members. Only the others need a `Section`.
 
 use super::super::area::{Reach, Region};
 use super::super::band::Band;
 use super::super::binding::Binding;
-use super::super::nearest::{Nearest, Rim};
-use super::super::scan::{Cuts, read_rim};
-use super::super::section::{Bindings, Change, Exceptions};
+use super::super::nearest::{Edge, Nearest, Rim};
+use super::super::scan::cells_at;
+use super::super::section::{Bindings, Exceptions};
 use super::member::Rank;
 use super::pass::{CLOSING, Pass};
+use super::seen::{Role, Seen};
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
-use crate::ring::{Ring, bits, lowest};
+use crate::ring::{Ring, lowest};
 use crate::work::Step;
 use smallvec::SmallVec;
-use std::ops::Range;
-use zonedb_model::rare;
+use zonedb_model::{Point, prefetch, rare};
+use zonedb_protocol::Op;
+
+const ENTERING_AT_ONCE: usize = 16;
 
 /// How far a nearest K has got within a frame.
 struct Progress<'r> {
     selection: &'r Selection,
+    sight: Sight,
     radius: i32,
     rim: &'r mut Rim,
-    /// The region of the frame's start, and the present one.
-    base: Region,
-    region: Region,
+    /// Where the result ended at the frame's start, and where it does now.
+    base: Edge,
+    edge: Edge,
     /// Nothing outside it matters, and the client holds every row inside it.
     ring: Ring,
     exceptions: Exceptions,
@@ -32,7 +39,14 @@ struct Progress<'r> {
     next_step: usize,
 }
 
-impl<'a> Pass<'_, 'a> {
+impl<'r> Progress<'r> {
+    #[inline(always)]
+    fn reader(&self) -> (&'r Selection, Sight) {
+        (self.selection, self.sight)
+    }
+}
+
+impl Pass<'_, '_> {
     /// Returns where the result ends after the frame.
     #[inline(never)]
     pub(super) fn read_nearest(
@@ -45,57 +59,59 @@ impl<'a> Pass<'_, 'a> {
         if !has_changed && self.sheet.steps.is_empty() {
             return Some(rank.reach);
         }
-        let base = Region::around(self.centre, radius, rank.reach, self.grid);
+        let base = Edge::new(self.centre, radius, rank.reach);
         if rank.band.is_none() {
-            rank.band = Some(Band::Nearest(self.load_rim(selection, base, self.first)?).into());
+            let mut rim = Rim::empty(selection.nearest()?, radius);
+            self.load_rim((selection, sight), radius, &mut rim, base, self.first)?;
+            rank.band = Some(Band::Nearest(rim).into());
         }
         let Band::Nearest(rim) = &mut **rank.band.as_mut()? else { return None };
         let (ring, exceptions, next) = (rim.ring(), Exceptions::default(), self.first);
-        let mut it =
-            Progress { selection, radius, rim, base, region: base, ring, exceptions, next, next_step: 0 };
-        while !self.read_while_rim_lasts(&mut it, sight)? {}
-        let Progress { rim, region, mut exceptions, .. } = it;
-        let (cut, grid) = (self.cut, self.grid);
-        match rim.rows_since(&base) {
-            _ if region == base && exceptions.len() == 0 => {}
-            Some(rows) => self.write(CLOSING, selection, &mut exceptions, |section| {
-                read_rim(
-                    [base, region],
-                    rows,
-                    Cuts { before: cut, after: cut, is_reshaped: false, grid },
-                    section,
-                );
-                section.settle(&region.into(), usize::MAX);
-            })?,
-            None => self.close_step(selection, [base, region], &mut exceptions)?,
+        let mut it = Progress {
+            selection,
+            sight,
+            radius,
+            rim,
+            base,
+            edge: base,
+            ring,
+            exceptions,
+            next,
+            next_step: 0,
+        };
+        let items = self.sheet.items.len();
+        while !self.read_while_rim_lasts(&mut it)? {}
+        // A crowd's tables of names do not fit in the cache, so each op waits for memory when it is written.
+        self.cut.work.add(Step::Point, 8 * (self.sheet.items.len() - items));
+        if it.edge != base || it.exceptions.len() > 0 {
+            self.close(&mut it)?;
         }
-        Some(region.reach())
+        Some(it.edge.reach())
     }
 
     /// Returns true at the window's end, and false once the ring has changed.
     #[inline(always)]
-    fn read_while_rim_lasts(&mut self, it: &mut Progress, sight: Sight) -> Option<bool> {
+    fn read_while_rim_lasts(&mut self, it: &mut Progress) -> Option<bool> {
         let watched = it.rim.ring();
         self.window.holds(watched.centre, watched.outer as i32 + 1).then_some(())?;
-        self.window.sift(it.selection, sight, &it.ring.sieve(), it.next, &mut self.sheet.hits);
-        for step in &self.sheet.steps[it.next_step..] {
-            let (hits, bit) = (&mut self.sheet.hits[step.entry / 64], 1 << (step.entry % 64));
-            (hits.near, hits.moves, hits.inside) = (hits.near | bit, hits.moves & !bit, hits.inside & !bit);
-        }
-        for block in 0..self.sheet.hits.len() {
+        self.window.sift(it.selection, it.sight, &it.ring.sieve(), it.next, &mut self.sheet.hits);
+        for block in it.next / 64..self.sheet.hits.len() {
             let (Hits { near, moves, inside }, lone) = (self.sheet.hits[block], self.window.lone(block));
-            for bit in bits(near & !lowest(it.next.saturating_sub(64 * block))) {
-                let index = 64 * block + bit;
-                if index < it.next {
-                    continue;
+            let steps = self.sheet.steps[it.next_step..].iter().take_while(|step| step.entry / 64 <= block);
+            let steps = steps.fold(0, |all, step| all | 1 << (step.entry % 64));
+            loop {
+                let rest = (near | steps) & !lowest(it.next.saturating_sub(64 * block));
+                let plain = if it.exceptions.may_be_anywhere { 0 } else { inside & lone & !steps };
+                let bit = (rest & !plain).trailing_zeros() as usize;
+                self.sheet.copy_all(block, rest & lowest(bit));
+                if bit == 64 {
+                    break;
                 }
-                if (inside & lone) >> bit & 1 == 1 && !it.exceptions.may_be_anywhere {
-                    self.sheet.copy(index);
-                    continue;
-                }
-                let is_taken =
-                    if (moves & lone) >> bit & 1 == 1 { self.take_short_move(it, index) } else { None };
-                if is_taken != Some(true) && !self.take_transaction(it, index, is_taken.is_none())? {
+                let has_lasted = match (lone & !steps) >> bit & 1 == 1 {
+                    true => self.take_lone(it, 64 * block + bit, moves >> bit & 1 == 1)?,
+                    false => self.take_transaction(it, 64 * block + bit)?,
+                };
+                if !has_lasted {
                     return Some(false);
                 }
             }
@@ -103,89 +119,194 @@ impl<'a> Pass<'_, 'a> {
         Some(true)
     }
 
-    /// Takes a move that crosses neither the result's edge nor the base's. Returns whether the rim has lasted, if it is such.
+    /// Takes a change that is alone in its transaction, and is no step. Returns whether the rim has lasted, and has
+    /// otherwise loaded another.
     #[inline(always)]
-    fn take_short_move(&mut self, it: &mut Progress, index: usize) -> Option<bool> {
-        let mark = self.window.entries[index].mark;
-        let is_within =
-            it.region.side_of_short_move(&it.base, mark).filter(|_| !it.exceptions.contains(mark.id))?;
-        let has_lasted = it.rim.shift(mark.id, Some(mark.from.point()), Some(mark.to.point())).is_some();
-        if has_lasted && is_within {
-            self.sheet.copy(index);
-        }
-        self.cut.work.add(Step::Change, 1);
+    fn take_lone(&mut self, it: &mut Progress, index: usize, is_move: bool) -> Option<bool> {
+        let (change, before) = (self.seen(it.reader(), index, is_move), it.edge);
+        it.next = index + 1;
+        let has_lasted = it.rim.shift(change.id, change.from, change.to).is_some();
+        let has_lasted = self.find_edge(it, before.centre, has_lasted)?;
+        self.take_change(it, index, change, before)?;
         Some(has_lasted)
     }
 
-    /// Takes an entry's transaction. Returns whether the rim has lasted, and has otherwise loaded another.
+    /// The same for all the changes of an entry's transaction.
     #[inline(never)]
-    fn take_transaction(&mut self, it: &mut Progress, index: usize, has_rim: bool) -> Option<bool> {
-        let (entries, before, selection) = (self.window.transaction(index), it.region, it.selection);
+    fn take_transaction(&mut self, it: &mut Progress, index: usize) -> Option<bool> {
+        let (entries, before) = (self.window.transaction(index), it.edge);
+        let (mut centre, mut has_lasted) = (before.centre, true);
         it.next = entries.end;
-        let hits = &self.sheet.hits;
-        let mut changes =
-            self.changes(entries.clone(), selection, |index| hits[index / 64].near >> (index % 64) & 1 == 1);
-        let (mut centre, mut has_lasted) = (before.circle?.0, has_rim);
         while let Some(step) = self.sheet.steps.get(it.next_step).filter(|step| step.entry < it.next) {
             (centre, it.next_step) = (step.to, it.next_step + 1);
             has_lasted = has_lasted && it.rim.move_centre(centre).is_some();
             self.cut.work.add(Step::Lookup, 1);
         }
-        has_lasted = has_lasted && it.rim.apply(&changes).and_then(|()| it.rim.last()).is_some();
-        if !has_lasted {
-            *it.rim = self.load_rim(
-                selection,
-                Region::around(centre, it.radius, before.reach(), self.grid),
-                it.next,
-            )?;
-            let ring = it.rim.ring();
-            it.ring =
-                Ring { inner: it.ring.joined(ring).inner, outer: it.base.edge().joined(ring).outer, ..ring };
-            if entries.len() > 1 {
-                changes = self.changes(entries, selection, |_| true);
+        for index in entries.clone() {
+            if has_lasted && let Some(change) = self.seen_if_near(it, index) {
+                has_lasted = it.rim.shift(change.id, change.from, change.to).is_some();
             }
         }
-        let last = it.rim.last()?;
-        if (centre, last) != (before.circle?.0, before.reach()) {
-            it.region = Region::around(centre, it.radius, last, self.grid);
+        let has_lasted = self.find_edge(it, centre, has_lasted)?;
+        self.cut.work.add(Step::Point, 2 * entries.len());
+        for index in entries {
+            // Another rim may reach changes that the last did not.
+            let change = self.seen_if_near(it, index);
+            if let Some(change) =
+                change.or_else(|| (!has_lasted).then(|| self.seen(it.reader(), index, false)))
+            {
+                self.take_change(it, index, change, before)?;
+            }
         }
-        let [base, before, after] = &[it.base, before, it.region].map(Binding::from);
-        self.cut.work.add(Step::Change, 2 * changes.len());
-        self.judge(index, selection, &changes, Bindings { base, before, after }, &mut it.exceptions)?;
         Some(has_lasted)
     }
 
     #[inline(always)]
-    fn changes(
-        &self,
-        entries: Range<usize>,
-        selection: &Selection,
-        is_wanted: impl Fn(usize) -> bool,
-    ) -> SmallVec<[Change<'a>; 2]> {
-        let mut changes = SmallVec::new();
-        for index in entries.filter(|it| is_wanted(*it) && selection.reads(self.window.entries[*it].mark.id))
-        {
-            self.window
-                .change(index, selection, self.cut)
-                .into_iter()
-                .for_each(|change| changes.push(change));
-        }
-        changes
+    fn seen_if_near(&mut self, it: &Progress, index: usize) -> Option<Seen> {
+        let (Hits { near, moves, .. }, bit) = (self.sheet.hits[index / 64], index % 64);
+        (near >> bit & 1 == 1).then(|| self.seen(it.reader(), index, moves >> bit & 1 == 1))
     }
 
-    /// Searches for the rim around a region's centre, as it was just before the entry `next`.
+    /// Finds where the result ends after a transaction that the rim has taken. Returns whether it could still tell that.
+    #[inline(always)]
+    fn find_edge(&mut self, it: &mut Progress, centre: Point, has_rim: bool) -> Option<bool> {
+        let last = it.rim.last().filter(|_| has_rim);
+        let reach = match last {
+            Some(reach) => reach,
+            None => self.replace_rim(it, centre)?,
+        };
+        it.edge = Edge::new(centre, it.radius, reach);
+        Some(last.is_some())
+    }
+
     #[inline(never)]
-    fn load_rim(&mut self, selection: &Selection, region: Region, next: usize) -> Option<Rim> {
+    fn replace_rim(&mut self, it: &mut Progress, centre: Point) -> Option<Option<Reach>> {
+        self.load_rim(it.reader(), it.radius, it.rim, Edge { centre, ..it.edge }, it.next)?;
+        let (ring, base) = (it.rim.ring(), it.base.region(it.radius, self.grid).edge());
+        it.ring = Ring { inner: it.ring.joined(ring).inner, outer: base.joined(ring).outer, ..ring };
+        self.check_budget().and(it.rim.last())
+    }
+
+    /// Lists the ops of a change, whose transaction has led from `before` to the present edge.
+    #[inline(always)]
+    fn take_change(&mut self, it: &mut Progress, index: usize, change: Seen, before: Edge) -> Option<()> {
+        let Seen { id, from, to, role } = change;
+        let (was, is) = (before.covers(id, from), it.edge.covers(id, to));
+        self.cut.work.add(Step::Change, 1);
+        if (it.base.covers(id, from) != was) | (it.base.covers(id, to) != is) || it.exceptions.contains(id) {
+            return self.judge_exception(it, index, before);
+        }
+        match role {
+            Role::Move if was & is => self.sheet.copy(index),
+            Role::Move if was | is => {
+                self.seen(it.reader(), index, false);
+                self.send(it.reader(), index, [was, is])?
+            }
+            Role::Row { is_altered } if was != is || is && is_altered => {
+                self.send(it.reader(), index, [was, is])?
+            }
+            Role::Event(point) if it.edge.covers(id, point) => {
+                self.send(it.reader(), index, [false, true])?
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn judge_exception(&mut self, it: &mut Progress, index: usize, before: Edge) -> Option<()> {
+        let binding = |edge: Edge| Binding::from(edge.region(it.radius, self.grid));
+        let (base, before, after) = (&binding(it.base), &binding(before), &binding(it.edge));
+        let is_read = it.selection.reads(self.window.entries[index].mark.id);
+        let change = is_read.then(|| self.window.change(index, it.selection, self.cut)).flatten();
+        self.cut.work.add(Step::Lookup, 1);
+        self.judge(
+            index,
+            it.selection,
+            change.as_slice(),
+            Bindings { base, before, after },
+            &mut it.exceptions,
+        )
+    }
+
+    /// Searches for the rim around an edge's centre, as it was just before the entry `next`.
+    #[inline(never)]
+    fn load_rim(
+        &mut self,
+        (selection, sight): (&Selection, Sight),
+        radius: i32,
+        rim: &mut Rim,
+        edge: Edge,
+        next: usize,
+    ) -> Option<()> {
         rare!("gateway: a group searches for a nearest K");
+        let expected = (edge.centre, edge.last.0);
+        if self.count_rim((selection, sight), rim, expected, next).is_some() {
+            return Some(());
+        }
+        rare!("gateway: a group's nearest K needs a general search");
         let time = (next > self.first).then(|| self.window.entries[next - 1].time());
         let positions = self.cut.iter().zip(*self.at).map(|((mirror, end), start)| {
             (mirror.shard, time.map_or(start, |time| time.position_in(mirror, start, end)))
         });
-        let (cut, mut search) =
-            (self.cut.back_to(&positions.collect()), Nearest::new(selection, region, self.grid));
+        let cut = self.cut.back_to(&positions.collect());
+        let mut search = Nearest::new(selection, edge.region(radius, self.grid), self.grid);
         while !search.step(selection, &cut, self.grid, Step::Lookup.within(self.budget)) {
             self.check_budget()?;
         }
-        Some(search.rim())
+        *rim = search.rim();
+        Some(())
+    }
+
+    /// Lists the rows that enter and leave at the frame's end.
+    #[inline(never)]
+    fn close(&mut self, it: &mut Progress) -> Option<()> {
+        let (selection, cut, grid, edge) = (it.selection, self.cut, self.grid, it.edge);
+        let region = |edge: Edge| -> Region { edge.region(it.radius, grid) };
+        if it.rim.list_difference(it.base, edge, &mut self.sheet.census.tally.added).is_none() {
+            let regions = [region(it.base), region(edge)];
+            if self.count_difference(selection, regions).is_none() {
+                return self.close_step(selection, regions, &mut it.exceptions);
+            }
+        }
+        let mut rows = std::mem::take(&mut self.sheet.census.tally.added);
+        if it.exceptions.len() > 0 {
+            let all = self.write(CLOSING, selection, &mut it.exceptions, |section| {
+                rows.retain(|&(id, point)| {
+                    let is_exception = section.exceptions.contains(id);
+                    match is_exception.then(|| edge.covers(id, point)) {
+                        Some(true) => section.enter(id, cells_at(cut, grid, id, point)),
+                        Some(false) => section.leave(id),
+                        None => {}
+                    }
+                    !is_exception
+                });
+                cut.work.add(Step::Lookup, section.exceptions.len());
+                section.settle(&region(edge).into(), usize::MAX);
+            });
+            all?;
+        }
+        let start = self.sheet.ops.bytes.len();
+        rows.retain(|&(id, point)| {
+            edge.covers(id, point)
+                || (Op::Leave { id }.pack(Default::default(), &mut self.sheet.ops.bytes), false).1
+        });
+        self.sheet.list_ops(CLOSING, start);
+        let start = self.sheet.ops.bytes.len();
+        // Rows that enter have long left the cache, so several are fetched before any is written.
+        for rows in rows.chunks(ENTERING_AT_ONCE) {
+            let cells = rows.iter().map(|&(id, point)| cells_at(cut, grid, id, point).view());
+            let cells =
+                SmallVec::<[_; ENTERING_AT_ONCE]>::from_iter(cells.inspect(|it| prefetch(it.bytes())));
+            for (&(id, _), cells) in rows.iter().zip(cells) {
+                Op::Enter { id, cells }.pack(selection.columns(id), &mut self.sheet.ops.bytes);
+                (self.sheet.ops.bytes.len() <= self.room).then_some(())?;
+            }
+            cut.work.add(Step::Lookup, rows.len());
+            self.check_budget()?;
+        }
+        self.sheet.list_entering(start);
+        self.sheet.census.tally.added = rows;
+        Some(())
     }
 }

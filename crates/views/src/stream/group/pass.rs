@@ -5,7 +5,9 @@ use super::super::binding::{Binding, Keys, Target};
 use super::super::cut::Cut;
 use super::super::reader::Time;
 use super::super::section::{Bindings, Change, Exceptions, Output, Section};
+use super::census::Census;
 use super::member::{Positions, Rank};
+use super::seen::Memo;
 use super::shape::{Form, Kind};
 use super::window::{Entry, Hits, Window};
 use crate::mirror::{self, Packed, Spot};
@@ -13,6 +15,7 @@ use crate::plan::Selection;
 use crate::ring::bits;
 use crate::work::Step as Price;
 use smallvec::SmallVec;
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::{Grid, Point, RowId};
 
@@ -24,9 +27,21 @@ pub const CLOSING: usize = u32::MAX as usize;
 pub struct Item {
     /// An entry of their transaction, or `CLOSING`.
     pub entry: u32,
-    /// Where they are among the sheet's ops. If that is empty, the one op is the entry's update.
+    pub content: Content,
+    /// Where they are among the sheet's ops.
     start: u32,
     end: u32,
+}
+
+/// It says how little a client's writer need read of an item.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Content {
+    /// The entry's update, which is not among the sheet's ops.
+    Copy,
+    Ops,
+    OneOp,
+    /// Only rows that enter.
+    Entering,
 }
 
 /// A step of a member's centre.
@@ -41,8 +56,10 @@ pub struct Step {
 #[derive(Default)]
 pub struct Sheet {
     pub items: Vec<Item>,
-    /// The ops that have been judged for one member, and are no copies.
-    ops: Output,
+    /// The ops that are no copies.
+    pub ops: Output,
+    pub memo: Memo,
+    pub census: Census,
     /// For the present member: the steps of its centre, and the entries of its anchor and of the rows which that owns.
     pub steps: Vec<Step>,
     own: Vec<usize>,
@@ -54,6 +71,8 @@ impl Sheet {
     pub fn clear(&mut self) {
         self.items.clear();
         self.ops.clear();
+        self.memo.clear();
+        self.census.clear();
     }
 
     /// Returns how long the ops may get, if a frame may have so many bytes.
@@ -67,7 +86,7 @@ impl Sheet {
     /// Sends an entry's update as it is.
     #[inline(always)]
     pub fn copy(&mut self, entry: usize) {
-        self.items.push(Item { entry: entry as u32, start: 0, end: 0 });
+        self.items.push(Item { entry: entry as u32, content: Content::Copy, start: 0, end: 0 });
     }
 
     /// The same for some of a block's entries.
@@ -76,10 +95,35 @@ impl Sheet {
         bits(entries).for_each(|bit| self.copy(64 * block + bit));
     }
 
-    /// `None` for a copy.
+    /// Sends one of the sheet's ops, which other members may send too.
     #[inline(always)]
-    pub fn ops_of(&self, item: &Item) -> Option<&[u8]> {
-        (item.end > 0).then(|| &self.ops.bytes[item.start as usize..item.end as usize])
+    pub fn share(&mut self, entry: usize, Range { start, end }: Range<u32>) {
+        self.items.push(Item { entry: entry as u32, content: Content::OneOp, start, end });
+    }
+
+    /// Sends the ops from `start` on, if there are any.
+    #[inline(always)]
+    pub fn list_ops(&mut self, entry: usize, start: usize) {
+        self.list(entry, Content::Ops, start);
+    }
+
+    /// The same for rows that enter at the frame's end.
+    #[inline(always)]
+    pub fn list_entering(&mut self, start: usize) {
+        self.list(CLOSING, Content::Entering, start);
+    }
+
+    #[inline(always)]
+    fn list(&mut self, entry: usize, content: Content, start: usize) {
+        let (start, end) = (start as u32, self.ops.bytes.len() as u32);
+        if end > start {
+            self.items.push(Item { entry: entry as u32, content, start, end });
+        }
+    }
+
+    #[inline(always)]
+    pub fn ops_of(&self, item: &Item) -> &[u8] {
+        &self.ops.bytes[item.start as usize..item.end as usize]
     }
 }
 
@@ -203,16 +247,13 @@ impl<'a> Pass<'_, 'a> {
         exceptions: &mut Exceptions,
         write: impl FnOnce(&mut Section),
     ) -> Option<()> {
-        let Sheet { items, ops, .. } = &mut *self.sheet;
-        let start = ops.bytes.len();
+        let (start, ops) = (self.sheet.ops.bytes.len(), &mut self.sheet.ops);
         write(&mut Section {
             is_closing: entry == CLOSING,
             ..Section::new(selection, ops, self.room, exceptions)
         });
-        if ops.bytes.len() > start {
-            items.push(Item { entry: entry as u32, start: start as u32, end: ops.bytes.len() as u32 });
-        }
-        (ops.bytes.len() <= self.room).then_some(()).and(self.check_budget())
+        self.sheet.list_ops(entry, start);
+        (self.sheet.ops.bytes.len() <= self.room).then_some(()).and(self.check_budget())
     }
 
     #[inline(always)]
@@ -239,7 +280,7 @@ impl<'a> Pass<'_, 'a> {
     /// The updates that the items from `first` on copy.
     #[inline(always)]
     pub fn copies_from(&self, first: usize) -> impl Iterator<Item = &'a Packed> {
-        let copies = self.sheet.items[first..].iter().filter(|item| item.end == 0);
+        let copies = self.sheet.items[first..].iter().filter(|item| item.content == Content::Copy);
         copies.map(|item| self.window.update(item.entry).1)
     }
 }

@@ -74,6 +74,14 @@ struct Masks {
 #[derive(Clone, Copy)]
 pub struct Sight(usize);
 
+impl Sight {
+    /// A small number that is another for each projection and entry.
+    #[inline(always)]
+    pub fn slot_of(self, entry: usize) -> usize {
+        64 * self.0 + entry
+    }
+}
+
 /// A bit for each of 64 entries, as one ring sees them.
 #[derive(Clone, Copy)]
 pub struct Hits {

@@ -276,7 +276,7 @@ impl Walk {
             return None;
         }
         if let Some(Band::Nearest(rim)) = self.band.as_deref_mut()
-            && rim.shift(id, Some(from), Some(to)).is_none()
+            && rim.shift(id, from, to).is_none()
         {
             self.band = None;
         }
