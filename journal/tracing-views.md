@@ -27,3 +27,23 @@ By estimate only one mark in seventy is used among 400,000 players, which is why
 
 **A slow host need not show stolen time,** as when it shares a core's other hardware thread. A gateway's time for each unit of counted work cannot show it either, because towns cost 2.5 to 5 times their counted work.
 So each machine times one fixed sort a second. The thresholds of the causes are guesses, and the report prints the figures beside each verdict.
+
+## Checking it
+
+`workloads/slice.toml` on one machine of 32 cores, with 19,000 players and N at 191, made about 220 MB of marks. All 38,701 sampled views were traced.
+
+| Milliseconds | Typical | Slowest 1% |
+|---|--:|--:|
+| All 7.4 million views, by the bots | 94.8 (p50) | 265 (p99), 321 (p99.9) |
+| The traces | 94.1 | 290 |
+| Of that, the wait for the watcher's turn | 59.9 | 237 |
+| Gateway to the watching bot | 20.2 | 38 |
+| The seven other phases | 14.0 | 14.5 |
+
+The histogram of "oldest change to frame" had a mean of 120 ms in that run, which is more than the whole mean view of 105 ms. It times a frame's oldest change, and not its average one.
+
+The cost of marks to the servers has not been measured by itself.
+
+## A wrong guess
+
+The first log of starved streams took a parked stream's last frame or heartbeat for its last progress. But a stalled stream stays parked and keeps its heartbeats, so the log would have missed just the streams that it was for. Its test showed that.

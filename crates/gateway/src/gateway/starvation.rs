@@ -9,12 +9,13 @@ impl Gateway {
     /// It reads every connection, so call it seldom.
     pub fn starved_streams(&mut self, now: Moment, limit: Duration) -> Option<(usize, Duration, String)> {
         let feeds = &self.services.as_ref()?.feeds;
-        let waits =
-            self.clients.read_each(|it| (it.wait(now), it.client), |it| (it.wait(now, feeds), it.client));
+        let waits = self
+            .clients
+            .read_each(|it| (it.wait(now, feeds), it.client), |it| (it.wait(now, feeds), it.client));
         let starved = Vec::from_iter(waits.filter(|(wait, _)| *wait > limit));
         let &(wait, client) = starved.iter().max_by_key(|(wait, _)| *wait)?;
         let state = match self.clients.parked(client) {
-            Some(parked) => parked.describe_wait(now),
+            Some(parked) => parked.describe_wait(now, feeds),
             None => self.clients.peek(client)?.describe_wait(now, feeds),
         };
         Some((starved.len(), wait, state))

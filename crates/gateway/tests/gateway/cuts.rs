@@ -154,6 +154,21 @@ fn a_stream_goes_on_once_it_has_unsubscribed_from_the_zone_that_stalls_it() {
     assert_eq!((world.heard().len(), stalls(&world)), (5000, vec![&[EAST][..], &[]]));
 }
 
+#[test]
+fn a_stream_that_has_long_gone_without_its_news_is_described() {
+    let (mut world, limit) = (watching_both_ends(), Duration::from_secs(30));
+    world.pass(40);
+    assert_eq!(world.rig.gateway.starved_streams(world.rig.now, limit), None, "it has had no news");
+    world.stopped.push(EAST);
+    shout(&mut world, 256, "held up");
+    world.pass(25);
+    assert_eq!(world.rig.gateway.starved_streams(world.rig.now, limit), None);
+    world.pass(10);
+    let (streams, wait, state) = world.rig.gateway.starved_streams(world.rig.now, limit).unwrap();
+    assert_eq!((streams, wait.as_secs_f64().round()), (1, 35.0));
+    assert!(state.starts_with("client=1 zone=Some(ShardId(0)) at/head=[0@1/2 2@"), "{state}");
+}
+
 /// The west changes several times while the east closes once.
 #[test]
 fn a_busy_subscription_does_not_outrun_the_closing_that_a_snapshot_waits_for() {

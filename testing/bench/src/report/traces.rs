@@ -121,3 +121,42 @@ impl<'a> Index<'a> {
         times.get(times.partition_point(|(time, _)| *time < at)).or(times.last()).map(|(_, server)| *server)
     }
 }
+
+#[test]
+fn each_phase_ends_at_its_mark_and_belongs_to_its_server() {
+    use crate::trade::Trade::{Edge, Gateway, Node};
+    let server = |trade, lines: &[&str]| {
+        let mut footprint = Footprint::new(String::new(), trade);
+        lines.iter().for_each(|line| footprint.marks.add(line, 0));
+        footprint
+    };
+    let mut servers = [
+        // The call is sent again later, and answered with the same position.
+        server(Gateway, &["call 3 8 1 1000", "call 3 8 0 900000"]),
+        server(Node, &["commit 3 8 3000 10000", "commit 3 8 901000 901000"]),
+        server(Node, &["commit 4 16 0 20000"]),
+        // Watcher 6 comes to this thread after the commit.
+        server(Gateway, &["frame 3 8 2 5 4 15000 21000 0 29000", "frame 3 8 2 6 4 15000 21000 25000 29000"]),
+        server(Edge, &[]),
+    ];
+    servers[4].address = Some(([127, 0, 0, 1], 1).into());
+    let view = |watcher| SampledView {
+        transaction: (3, 8),
+        watcher,
+        group: 0,
+        front: servers[4].address,
+        weight: 1,
+        scheduled: 0.0,
+        ran_by_wall: 6000,
+        applied: Some(0.038),
+    };
+    let [stayed, moved] = &traces(&[5, 6, 7].map(view), &servers)[..] else {
+        panic!("watcher 7 has no mark")
+    };
+    assert_eq!(stayed.phases.map(f64::round), [1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 0.0, 8.0, 9.0]);
+    assert_eq!(moved.phases.map(f64::round), [1.0, 2.0, 3.0, 4.0, 0.0, 0.0, 15.0, 4.0, 9.0]);
+    let (writer, thread) = (Place(1, None), Place(3, Some(2)));
+    let places =
+        [Place(0, Some(1)), writer, writer, writer, thread, Place(2, None), thread, thread, Place(4, None)];
+    assert_eq!(stayed.places, places);
+}

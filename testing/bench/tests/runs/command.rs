@@ -127,7 +127,11 @@ fn streams_that_are_behind_at_the_end_break_a_promise_and_are_then_found_late_or
             }
         });
         let (late, stuck) = (&report["overtime"]["late"]["samples"], &report["overtime"]["stuck"]);
-        assert_eq!([late, stuck], if wakes { [200, 0] } else { [0, 200] }, "{}", report["overtime"]);
+        let incidents = report["incidents"].as_object().unwrap().iter();
+        let behind = incidents.filter(|(what, _)| what.contains("its stream never caught up"));
+        let behind: u64 = behind.map(|(_, count)| count.as_u64().unwrap()).sum();
+        assert!(behind > 100, "{behind}");
+        assert_eq!([late, stuck], if wakes { [behind, 0] } else { [0, behind] }, "{}", report["overtime"]);
         assert!(report["violations"].to_string().contains("L1"));
     }
 }

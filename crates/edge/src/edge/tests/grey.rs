@@ -157,6 +157,7 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     rig.paused.clear();
     rig.run(Duration::from_millis(5));
     assert_eq!((rig.gateway_in_use(), rig.closed), (slow, None));
+    assert_eq!(rig.edge.metrics().moves, [0, 1, 0, 0, 0, 1], "one was declined, and one given up");
 }
 
 #[test]

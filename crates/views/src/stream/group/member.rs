@@ -79,6 +79,11 @@ impl Member {
         self.shards
     }
 
+    /// How far it has come in each of its shards.
+    pub fn positions(&self) -> impl Iterator<Item = (ShardId, Position)> {
+        self.shards.iter().zip(self.at)
+    }
+
     pub fn centre(&self) -> Point {
         self.centre
     }
