@@ -44,6 +44,8 @@ The histogram of "oldest change to frame" had a mean of 120 ms in that run, whic
 
 The cost of marks to the servers has not been measured by itself.
 
-## A wrong guess
+## Wrong guesses
+
+The calm window first took every call that was scheduled in it. In the next run of 400,000 players, 70% of its slowest views had been held up during the first fault, just after the window. It now takes only views that ended before that fault.
 
 The first log of starved streams took a parked stream's last frame or heartbeat for its last progress. But a stalled stream stays parked and keeps its heartbeats, so the log would have missed just the streams that it was for. Its test showed that.

@@ -3,7 +3,7 @@
 use super::causes::{Cause, Condition, Conditions};
 use super::ranked;
 use super::traces::{PHASES, Place, Trace};
-use crate::measure::Outcome;
+use crate::measure::{Outcome, SampledView};
 use crate::plan::Plan;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -102,7 +102,13 @@ impl<'a> Weighed<'a> {
 impl Phases {
     /// For the calls that were scheduled in a window. `None` if none of their views was traced.
     pub(super) fn of(plan: &Plan, outcome: &Outcome, traces: &[Trace], window: &Range<f64>) -> Option<Self> {
-        let traces = traces.iter().filter(|it| window.contains(&it.view.scheduled.into()));
+        // A view that ran into the first fault would fill the calm window's slowest.
+        let is_calm = window.end < plan.workload.duration;
+        let counts = |view: &SampledView| {
+            window.contains(&view.scheduled.into())
+                && !(is_calm && view.applied.is_some_and(|at| f64::from(at) > window.end))
+        };
+        let traces = traces.iter().filter(|it| counts(&it.view));
         let mut all = Weighed(traces.map(|it| (it, it.view.weight as f64)).collect());
         all.0.sort_by(|a, b| a.0.total.total_cmp(&b.0.total));
         all.0.first()?;
@@ -130,7 +136,7 @@ impl Phases {
             phases: std::array::from_fn(|phase| traces.mean(|it| it.phases[phase])),
             slowest: slowest.mean(|it| (it.view.group == group).into()),
         });
-        let sampled = outcome.sums.sampled_views.iter().filter(|it| window.contains(&it.scheduled.into()));
+        let sampled = outcome.sums.sampled_views.iter().filter(|it| counts(it));
         let (causes, holders) = explain(&slowest, holding, outcome);
         Some(Self {
             sampled: sampled.clone().count(),
