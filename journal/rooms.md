@@ -2,7 +2,7 @@
 
 **The problem.** A studio could not make a dungeon for each party, or a house for each player. A trial from the documents took 60 lines and half the grid, and gave 16 rooms for ever.
 
-**Where it stands.** The model, the script, the shard, loads, exports, backups, SQL, the checker and the simulator have rooms. Queries and clients do not, so `check_released` in `script/src/rooms.rs` refuses such a game wherever one is compiled.
+**Where it stands.** The model, the script, the shard, loads, exports, backups, SQL, [views and gateways](rooms-in-views.md), the checker and the simulator have rooms. Clients do not, so `check_released` in `script/src/rooms.rs` refuses such a game wherever one is compiled.
 Tests pass it by with `compile_with_rooms`. The types are in `script/js/rooms.d.ts`, which no project is given yet. [What remains](#what-remains) is listed below.
 
 ## The design
@@ -131,33 +131,19 @@ export const view = query({}, (q) => q.from(hero, mob).within(30).of(hero, q.cal
 
 ## What remains
 
-**The oracle first,** since a missed case shows only as an empty view. That is `views/tests/oracle` (`truth.rs`, `definition.rs`), the checker's `truth/` (`Version::point`, `lens.rs`, `plots.rs`, `walk.rs`, `cut.rs`), `promises/joining.rs`, `promises/results.rs` and `frames.md`.
-Today both take a row in a room for one without a position, and the simulator holds the views to that.
-
-**Views.**
-
-1. `Spot::of` gives `NOWHERE` for `Place::In`. Give it a spot of its room. `Spot::with(room)` will not do as it is, because a room can own rows too, and `.ownedBy(room)` must not show its contents.
-2. A step within a room then changes no spot. `steady.rs`, `merge.rs` and `mirror/index.rs` must not take it for an update that stays inside or outside a view.
-3. The mirror needs its rows by room: `mirror/apply.rs` (`reindex`), `keyframes.rs`, `lifetimes.rs`, `losses.rs` and `unmigrated.rs`, and an `Extent` in `sorted.rs` for `.orderBy()`.
-4. Add `Target::Room(room, Region)`, bound when a centre is in a room: `binding.rs`, `follow.rs` (`point_of`), `walk/`, `scan.rs`, `nearest.rs`, `band.rs`, `ordered.rs` and `migrations.rs`. Its one shard is `Grid::shards_in(Area)`, for `area.rs`, `wants.rs` and `plan.rs`.
-5. A row in transit to a room must keep its source in the frontier: `resolution.rs` and `leaving.rs` (`may_show`).
-6. An event in a room is logged in the room's shard, and must reach that target.
-7. A token's bindings must have the centre's room, which needs a new label in `sealer.rs`.
-8. `.inside()` and a centre that is a point mean the open world. A scope for a whole room by its key would serve spectators, and is not designed.
-
-**Gateways.** `FeedFilter`'s windows carry no row of a room, so a stream that is aimed at one needs the whole feed. Check that steering follows the centre to the room's zone. Measure a dungeon that shares its feed with a festival.
+**Views.** `.inside()` and a centre that is a point mean the open world. A scope for a whole room by its key would serve spectators, and is not designed.
 
 **Protocol.**
 
 1. Binary clients must decode tag 13: the room's id as a varint, and then x and y as four bytes each. JSON already has `{ table, in, x, y }`, but its errors and `describe` do not offer that form.
 2. Send `Extension::Rooms` to clients (`is_for_clients`), without the hooks, as [`Extension::Owners`](several-owners.md) is sent. Refuse a client that lacks a new capability, since it could not even skip the value.
-3. Short moves need a point of the open world (`ops/prepared.rs`, `ops/expander.rs`, `CellsBuf::move_point`). Without them a step in a room takes the full form.
+3. A step in a room takes the short form, and leaves its row in that room. Gateways, `Expander` and the Rust core do that. TypeScript, C# and `protocol.md` must too.
 4. Add vectors for both, and seeds for the fuzzers.
 
 **Clients.** The values of TypeScript (`values.ts`, `codec.ts`), C# (`Value.cs`) and Rust (`typed.rs`), each client's renumbering of the table in a place, the three generators of bindings, and the console's map and `/v1/schema`.
 
 **The rest.** `zonedb test` must load rooms first, and take a place as a game writes it (`testbed/src/operator.rs`). Then come Wolfmarch's dungeon, a workload of 10,000 players in 2,000 rooms, and the audit's model.
-Last, join `rooms.d.ts` to `zonedb.d.ts`, delete `check_released` and `compile_with_rooms`, and write the manual: the guide, the promises, the limits, `ownership.md`, `game-api.md`, `sql.md`, loading, spreadsheets, the tag in `protocol.md`, and the causes `evict` and `stranded` in `zonedb log --help`.
+Last, join `rooms.d.ts` to `zonedb.d.ts`, delete `check_released` and `compile_with_rooms`, and write the manual: the guide, the promises, the limits (a room is at most 100 km wide and high), `ownership.md`, `game-api.md`, `sql.md`, loading, spreadsheets, the tag in `protocol.md`, and the causes `evict` and `stranded` in `zonedb log --help`.
 
 **Known limits.**
 

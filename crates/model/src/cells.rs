@@ -3,7 +3,7 @@
 //! The packed form is a varint with a bit for each column present, and then those values in order.
 //! Rows are kept, logged and sent in this one form, so passing a row on is a copy and no more.
 
-use crate::codec::{Malformed, put_varint, take_varint};
+use crate::codec::{Malformed, put_varint, read_wide_varint, take_varint};
 use crate::value::{IN_ROOM, MARKED, POINT, take_packed};
 use crate::{ColumnId, Location, Place, Point, RowId, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -164,8 +164,9 @@ impl<'a> CellsRef<'a> {
         let mut rest = self.0;
         let has_place = ColumnSet(take_varint(&mut rest).ok()?).contains(ColumnId::PLACE);
         rest = rest.strip_prefix(&[IN_ROOM]).filter(|_| has_place)?;
-        let (room, xy) = (take_varint(&mut rest).ok()?, u64::from_le_bytes(*rest.first_chunk()?));
-        Some((room.into(), Point { x: xy as i32, y: (xy >> 32) as i32 }, self.0.len() - rest.len()))
+        let (room, length) = read_wide_varint(rest.first_chunk()?)?;
+        let xy = u64::from_le_bytes(*rest.get(length..)?.first_chunk()?);
+        Some((room.into(), Point { x: xy as i32, y: (xy >> 32) as i32 }, self.0.len() - rest.len() + length))
     }
 
     /// The place, if that is a point of the open world.

@@ -104,6 +104,31 @@ fn low_bits(byte: u8) -> u64 {
     (byte & 0x7f).into()
 }
 
+/// Reads a varint of up to 63 bits without a loop, and returns it with its length. Random keys take all nine bytes.
+#[inline]
+pub(crate) fn read_wide_varint(&[ref first @ .., ninth]: &[u8; 9]) -> Option<(u64, usize)> {
+    let word = u64::from_le_bytes(*first);
+    let ends = !word & 0x8080_8080_8080_8080;
+    let mut bits = word & (ends ^ ends.wrapping_sub(1)) & 0x7f7f_7f7f_7f7f_7f7f;
+    bits = bits & 0x007f_007f_007f_007f | (bits & 0x7f00_7f00_7f00_7f00) >> 1;
+    bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x3fff_0000_3fff_0000) >> 2;
+    bits = bits & 0x0fff_ffff | bits >> 32 << 28;
+    let last = if ends == 0 { ninth } else { 0 };
+    (last < 0x80).then_some((bits | u64::from(last) << 56, ends.trailing_zeros() as usize / 8 + 1))
+}
+
+#[test]
+fn a_wide_varint_is_read_as_it_was_written_at_every_length() {
+    for number in (1..64).flat_map(|shift| [u64::MAX, 1 << 63, 0x9e37_79b9_7f4a_7c15].map(|it| it >> shift)) {
+        let mut bytes = Vec::new();
+        put_varint(number, &mut bytes);
+        let length = bytes.len();
+        bytes.extend([0xa5, 0x5a].repeat(4));
+        assert_eq!(read_wide_varint(bytes.first_chunk().unwrap()), Some((number, length)));
+    }
+    assert_eq!(read_wide_varint(&[0x80; 9]), None);
+}
+
 #[inline]
 fn take_long_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     let mut number = 0;

@@ -24,6 +24,7 @@ mod rebalancing;
 mod refusals;
 mod resuming;
 mod rig;
+mod rooms;
 mod seals;
 mod signing_record;
 mod steering;

@@ -563,7 +563,10 @@ impl History {
         mut visit: impl FnMut(usize, &'a Mark, &'a Event),
     ) {
         if let Some(room) = room {
-            return self.visit_watched_in(room, numbers, watch, visit);
+            for (number, mark, event) in self.watched_in(room, numbers, watch) {
+                visit(number, mark, event);
+            }
+            return;
         }
         let mut hits = self.hits_among(numbers);
         while let Some((block, wanted)) = hits.next_block() {

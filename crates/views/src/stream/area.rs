@@ -86,6 +86,7 @@ impl Region {
             && (fills_span(self) && fills_span(other) || self.zones(grid).eq(other.zones(grid)))
     }
 
+    #[inline]
     pub fn overlaps(&self, shard: ShardId, grid: &Grid) -> bool {
         if let Some(room) = self.room {
             return room.shard(grid) == shard;
@@ -132,24 +133,28 @@ impl Region {
 ///
 /// The index cannot tell rows apart that stand very close together, so a dense enough strip has more.
 pub fn top_strip(selection: &Selection, area: Rect, rows: usize, cut: &Cut, grid: &Grid) -> Rect {
-    let room = cut.room_of(area);
-    if room.is_none()
-        && cut
-            .iter()
-            .map(|(mirror, _)| mirror.placed_count(&selection.tables))
-            .try_fold(rows, usize::checked_sub)
-            .is_some()
+    if let Some(room) = cut.room_of(area) {
+        return halve_while(area, grid, |strip| cut.count_in_room(room, &selection.tables, strip) > rows);
+    }
+    if cut
+        .iter()
+        .map(|(mirror, _)| mirror.placed_count(&selection.tables))
+        .try_fold(rows, usize::checked_sub)
+        .is_some()
     {
         return area;
     }
-    let is_too_full = |strip: Rect| {
-        let mut counts = cut.iter().map(|(mirror, _)| match room {
-            Some(room) => mirror.count_in_room(room, &selection.tables, strip),
-            None if mirror.overlaps(strip) => mirror.count_in(&selection.tables, strip),
-            None => 0,
-        });
-        counts.try_fold(rows, usize::checked_sub).is_none()
-    };
+    halve_while(area, grid, |strip| {
+        let mirrors = cut.iter().filter(|(mirror, _)| mirror.overlaps(strip));
+        mirrors
+            .map(|(it, _)| it.count_in(&selection.tables, strip))
+            .try_fold(rows, usize::checked_sub)
+            .is_none()
+    })
+}
+
+#[inline(always)]
+fn halve_while(area: Rect, grid: &Grid, is_too_full: impl Fn(Rect) -> bool) -> Rect {
     let mut strip = area;
     while strip.max.y - strip.min.y > (grid.zone_mm / STRIPS_A_ZONE_MAX).max(1) && is_too_full(strip) {
         strip.max.y = strip.min.y.midpoint(strip.max.y);

@@ -55,8 +55,13 @@ impl Target {
     /// Whether a value whose point it covers is not behind a wall.
     #[inline(always)]
     pub fn is_open_to(&self, cells: &Cells) -> bool {
-        self.room().is_none_or(|room| Room::of(Some(cells)) == Some(room) || Bug::RoomsOverlap.is_planted())
+        self.room().is_none_or(|room| is_in(room, cells))
     }
+}
+
+#[inline(never)]
+fn is_in(room: Room, cells: &Cells) -> bool {
+    Room::of(Some(cells)) == Some(room) || Bug::RoomsOverlap.is_planted()
 }
 
 /// The clue for the changes in the areas of two bindings that a wall divides.
@@ -105,6 +110,12 @@ impl<'a> Cut<'a> {
     pub fn room_of(&self, area: Rect) -> Option<Room> {
         debug_assert!(area.min.x >= 0 || self.room.is_some() && area.within(PLANE) == area);
         if area.min.x < 0 { self.room } else { None }
+    }
+
+    /// About how many rows its shards now hold in an area of a room.
+    #[inline(never)]
+    pub fn count_in_room(&self, room: Room, tables: &[TableId], area: Rect) -> usize {
+        self.iter().map(|(mirror, _)| mirror.count_in_room(room, tables, area)).sum()
     }
 
     /// Visits the rows that its shards hold in an area of a room. See [`Mirror::search_at`](crate::mirror::Mirror::search_at).

@@ -6,6 +6,7 @@ use crate::mirror::{Room, Watch};
 use crate::ring::{Sieve, Sifted, bits};
 use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
+use smallvec::SmallVec;
 use std::ops::Range;
 use zonedb_model::TableId;
 use zonedb_model::planted::Bug;
@@ -14,7 +15,9 @@ impl Mark {
     /// The rooms that its row comes from and goes to. `event` is the same change.
     #[inline(always)]
     pub fn rooms(&self, event: &Event) -> [Option<Room>; 2] {
-        [Room::at(self.from, event.old()), Room::at(self.to, event.new.as_ref())]
+        let to = Room::at(self.to, event.new.as_ref());
+        // No prepared update passes a wall.
+        [if self.update().is_some() { to } else { Room::at(self.from, event.old()) }, to]
     }
 }
 
@@ -38,16 +41,16 @@ impl Hits<'_> {
 }
 
 impl History {
-    /// [`History::visit_watched`] for a watch whose area is in this room.
+    /// What [`History::visit_watched`] visits for a watch whose area is in this room. To pass the visitor to a function that
+    /// is not inlined would slow the open world's loop.
     #[inline(never)]
-    pub(super) fn visit_watched_in<'a>(
-        &'a self,
+    pub(super) fn watched_in(
+        &self,
         room: Room,
         numbers: Range<usize>,
         &Watch { area, far_area, far_tables, .. }: &Watch,
-        mut visit: impl FnMut(usize, &'a Mark, &'a Event),
-    ) {
-        let mut hits = self.hits_among(numbers);
+    ) -> SmallVec<[(usize, &Mark, &Event); 32]> {
+        let (mut hits, mut watched) = (self.hits_among(numbers), SmallVec::new());
         while let Some((block, wanted)) = hits.next_block() {
             let first = (hits.rest.start - 1) / BLOCK * BLOCK;
             let (near, far) = (block.of_room(room), block.of_table_bits(far_tables));
@@ -58,9 +61,10 @@ impl History {
                     || near >> index & 1 == 1 && from.is_in(area) | to.is_in(area) && is_in_room()
                     || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)
                 {
-                    visit(first + index, mark, event);
+                    watched.push((first + index, mark, event));
                 }
             }
         }
+        watched
     }
 }
