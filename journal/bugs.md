@@ -354,7 +354,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [crowd-1](bugs/crowd-1-crowd-is-refused-calls-that-one-sweep-carries.md) | A crowd is refused calls that one sweep would carry | open |
+| [crowd-1](bugs/crowd-1-crowd-is-refused-calls-that-one-sweep-carries.md) | A crowd is refused calls that one sweep would carry | fixed |
 | [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | partly fixed |
 | [shift-1](bugs/shift-1-follower-breaks-an-old-gateways-link.md) | A follower sent a gateway of release 0.3 a reply that it could not decode | fixed |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
@@ -661,7 +661,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
-| [groups-1](bugs/groups-1-guests-delay-bystanders.md) | With groups, guests delay bystanders by over a third of their own delay | open |
+| [groups-1](bugs/groups-1-guests-delay-bystanders.md) | With groups, guests delay bystanders by over a third of their own delay | fixed |
 | [x-new-seeds](bugs/x-new-seeds.md) | A few new seeds break C8, ST1 or L1 | partly fixed |
 | [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | open |
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |

@@ -80,7 +80,7 @@ The second to fourth rows are from three samples of a second each. The fourth ma
 
 ## What is left
 
-- A starved crowd still [loses calls that one sweep would carry](bugs/crowd-1-crowd-is-refused-calls-that-one-sweep-carries.md).
+- A starved crowd still lost calls that one sweep would carry. [Weights that follow the wait](overloaded-threads.md) have since replaced that rule.
 - A crowd is reset far more often in a surge than it was in one sweep.
 - No run with real processes has met the target of 150 ms. It needs a quiet machine, where the full-size workload's load of 1.5 times is also to be calibrated.
 - Applying a crowd's transactions to the mirror, and taking its calls, are in no line.

@@ -151,7 +151,7 @@ The counter goes by positions, so it includes transactions that a filter has bla
 
 ## The fixes to try
 
-They are in order of expected gain for the work. Paths are under `crates/` unless they begin with `testing/`.
+Fixes 1, 4 and 5 have [since been made](overloaded-threads.md). They are in order of expected gain for the work. Paths are under `crates/` unless they begin with `testing/`.
 
 Several need **a small world at full density**, which `--scale` cannot give. Copy `workloads/whole_world.toml` with a grid of 10 by 8 and its rows cut in proportion. Give it 12,000 players in the country, 5,000 in two zones of town, and three gateways of two threads.
 That keeps the players of a zone and of a thread, and should fit one machine of 32 cores.

@@ -1,6 +1,6 @@
 # crowd-1: A crowd is refused calls that one sweep would carry
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,12 +9,12 @@ Without [lines for crowds](../dense-crowds.md), none is refused, and everybody's
 
 ## Cause
 
-A crowd's weight is fixed, or eight times that while it is starved. Neither follows what its frames cost, and a client whose frames are a second late earns few calls.
+A crowd's weight was fixed, or eight times that while it was starved. Neither followed what its frames cost, and a client whose frames are a second late earns few calls.
 
 ## Fix
 
-There is none yet. A starved crowd could go back into its bystanders' sweep until it makes many calls.
+A weight [grows with the wait of its lines](../overloaded-threads.md), unless the crowd asks for more than ordinary players do. No call is then refused. The crowd waits up to 1.08 s, and its bystanders 0.73 s.
 
 ## Test
 
-`a_crowd_is_not_refused_calls_that_its_gateway_could_carry`, in `crates/gateway/tests/gateway/bystanders.rs`, is expected to fail.
+`a_crowd_is_not_refused_calls_that_its_gateway_could_carry`, in `crates/gateway/tests/gateway/bystanders.rs`.

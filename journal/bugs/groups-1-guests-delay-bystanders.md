@@ -1,6 +1,6 @@
 # groups-1: With groups, guests delay bystanders by over a third of their own delay
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,8 +8,12 @@ When groups came, the test of guests who together overload a gateway was moved t
 
 ## Cause
 
-It has not been traced. The bound is a third of the guests' delay, so it may only be that groups shorten theirs.
+The bystanders had all the time that they asked for. They waited for a tick and for one of the guests' lanes, and the tick was the thread's, which 490 guests had made 62 ms long.
+
+## Fix
+
+Guests no longer lengthen the tick of signed-in players beyond 33 ms.
 
 ## Test
 
-`guests_in_groups_that_just_overload_a_gateway_cannot_make_others_late` in `crates/gateway/tests/gateway/crowds.rs` has the original load, and is expected to fail.
+`guests_in_groups_that_just_overload_a_gateway_cannot_make_others_late` in `crates/gateway/tests/gateway/crowds.rs` has the original load.

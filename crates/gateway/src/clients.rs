@@ -145,13 +145,11 @@ impl Clients {
 
     /// One of so many parts of the clients, which together have each of them once.
     pub fn part(&self, index: usize, parts: usize) -> Vec<ClientId> {
-        self.slots
-            .iter()
-            .skip(index)
-            .step_by(parts)
-            .filter_map(TagFirst::get)
-            .map(|connection| connection.client)
-            .collect()
+        let part = self.parked.iter().zip(&self.slots).skip(index).step_by(parts);
+        let client = |(parked, slot): (&Option<Parked>, &TagFirst<Connection>)| {
+            parked.as_ref().map(|it| it.client).or_else(|| slot.get().map(|it| it.client))
+        };
+        part.filter_map(client).collect()
     }
 
     /// Announces a turn in a group.

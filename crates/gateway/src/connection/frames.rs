@@ -130,11 +130,16 @@ impl Pace {
 
     /// Whether the stream is neither waiting for anything nor catching up.
     pub fn is_plain(&self, now: Moment) -> bool {
-        !(self.pins_history || self.is_catching_up)
+        !self.is_catching_up
             && self.waiting.is_none()
             && self.obstructed_since.is_none()
             && self.asked.is_empty()
             && self.rests_until <= now
+    }
+
+    /// Takes the age of the oldest transaction that the stream has just passed, or has yet to.
+    pub fn note_age(&mut self, age: Duration, feeds: &Feeds) {
+        self.pins_history &= age > feeds.world().assured_retention() / 2;
     }
 
     fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
@@ -193,11 +198,7 @@ impl Connection {
             return Ok(());
         }
         self.tell_answers(cx);
-        self.note_whether_astray(cx);
-        if cx.now >= self.pace.next_upkeep {
-            self.keep_mirrors(cx, &mut services.feeds);
-        }
-        self.leave_if_overdue(cx, services)
+        self.keep_house(cx, services)
     }
 
     /// Gives the connection the turn that it missed while its edge's window was full. On `Err` it is to be closed.
@@ -448,7 +449,7 @@ impl Connection {
     ) {
         let Progress { frame, is_cut_short, held_by, anchors_travelled, too_large, .. } = progress;
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
-        self.pace.pins_history &= age > services.feeds.world().assured_retention() / 2;
+        self.pace.note_age(age, &services.feeds);
         self.pace.obstructed_since = None;
         self.pace.rhythm.is_ahead_of_client = frame.is_none();
         if is_cut_short {

@@ -48,8 +48,18 @@ enum Phase {
 }
 
 impl Lateness {
+    /// A client that has been handed over has no more time to lose than its neighbours, or each move would give it more.
+    pub fn new(now: Moment, is_redirected: bool) -> Self {
+        Self { phase: if is_redirected { Phase::Live } else { Phase::CatchingUp }, ..Self::catching_up(now) }
+    }
+
+    /// Whether the stream has been reset for being late, and has yet to get its snapshots.
+    pub fn is_reset(&self) -> bool {
+        self.phase == Phase::Reset
+    }
+
     /// For a stream that may be behind through no fault of this gateway's.
-    pub fn catching_up(now: Moment) -> Self {
+    fn catching_up(now: Moment) -> Self {
         Self { checked_at: now, excused: Duration::MAX, phase: Phase::CatchingUp, was_paused: false }
     }
 }
@@ -101,7 +111,7 @@ impl Connection {
     pub(super) fn has_costly_backlog(&self, cx: &Context, feeds: &Feeds) -> bool {
         let changes_a_frame = cx.config.limits_of(self.is_guest).changes_a_frame;
         let is_costly = |Backlog { changes, rows, .. }| changes > rows.max(changes_a_frame);
-        self.stream.backlog(feeds).map_or(self.lateness.phase == Phase::Reset, is_costly)
+        self.stream.backlog(feeds).map_or(self.lateness.is_reset(), is_costly)
     }
 
     fn is_late(&mut self, cx: &Context, feeds: &Feeds) -> bool {

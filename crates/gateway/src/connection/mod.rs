@@ -146,7 +146,7 @@ impl Connection {
             steering: steering::Steering::new(hello.redirected),
             standing,
             searches_under_way: 0,
-            lateness: lateness::Lateness::catching_up(cx.now),
+            lateness: lateness::Lateness::new(cx.now, hello.redirected),
         }
     }
 
@@ -281,7 +281,7 @@ impl Connection {
         (place_in_sweep(self.stream.frontier().shards(), false, self.stream.centre()), &mut self.standing)
     }
 
-    /// The zone that this client's own row is in, or else one that it watches.
+    /// The zone that this client's own row is in, or else one that it watches. A late stream keeps it through its reset.
     pub fn zone(&self) -> Option<ShardId> {
         let own = self
             .stream
@@ -293,7 +293,9 @@ impl Connection {
             anchored.sort_unstable();
             self.stream.frontier().shards().min_by_key(|shard| anchored.binary_search(shard).is_ok())
         };
-        own.map(|(_, shard)| shard).or_else(watched)
+        own.map(|(_, shard)| shard)
+            .or_else(watched)
+            .or(self.standing.zone.filter(|_| self.lateness.is_reset()))
     }
 
     /// What the client takes the time to be: that of its `Welcome`, and the time since.

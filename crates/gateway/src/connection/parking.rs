@@ -61,13 +61,6 @@ impl Parked {
                     || !self.foreseen.contains(self.member.centre()))
     }
 
-    /// Whether it may be late or astray. Otherwise a check between its turns would find nothing.
-    pub fn needs_checking(&self, cx: &Context) -> bool {
-        self.standing.is_postponed
-            || self.standing.promptness.is_overdue(cx.now, &cx.config)
-            || self.is_due_for_visit(cx, false)
-    }
-
     /// Bills it for work that has been counted in the metrics.
     #[inline(always)]
     pub fn charge(&mut self, cx: &mut Context, cost: Cost) {
@@ -203,6 +196,9 @@ impl Connection {
             let seal = self.stream.seal(&request, &mut services.workbench);
             self.tell_answers(cx);
             cx.effects.tell(self.id, ServerMessage::Frame(Frame { seal, ..frame }));
+        }
+        if !self.standing.is_postponed {
+            self.pace.note_age(Duration::ZERO, &services.feeds);
         }
         self.pace.unclosed = unclosed.iter().copied().collect();
         self.keep_house(cx, services)?;

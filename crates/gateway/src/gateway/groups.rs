@@ -81,7 +81,6 @@ impl Gateway {
         (served, spent)
     }
 
-    /// Only a connection whose frame has fitted in its turn here is parked, so a costly one does not waste a group's time too.
     fn serve_alone(&mut self, client: ClientId, occasion: Occasion) -> Duration {
         self.with_then_park(client, true, |connection, cx, services| match occasion {
             Occasion::Sweep { calls_often } => connection.on_sweep(cx, services, calls_often),
@@ -148,7 +147,7 @@ impl Gateway {
 }
 
 /// A group keeps the mirrors that its members read or will soon, since their own upkeep is rare.
-fn keep_mirrors(now: Moment, feeds: &mut Feeds, roster: &Roster, closing: Option<&Closing>) {
+pub(super) fn keep_mirrors(now: Moment, feeds: &mut Feeds, roster: &Roster, closing: Option<&Closing>) {
     for shard in roster.zones_around(feeds.grid()) {
         if feeds.has_asked_for(&Want { shard, since: None, feed_filter: FeedFilter::ALL }) {
             feeds.keep(now, shard, FeedFilter::ALL);
@@ -221,8 +220,7 @@ impl Agenda {
             let next = self.members.get(index + 1).and_then(|(_, client)| clients.parked(*client));
             next.inspect(|next| next.member.prefetch_rims());
             let parked = clients.parked(client).expect("it is enrolled");
-            let budget =
-                cx.scheduler.budget(cx.now, &parked.standing.promptness, &cx.config).max(cx.config.slice);
+            let budget = parked.standing.promptness.budget(cx.now, &cx.config).max(cx.config.slice);
             match group.advance(&mut parked.member, &limits[usize::from(parked.standing.is_guest)], budget) {
                 Some(mut advance) => {
                     advance.cost += share;

@@ -1,6 +1,6 @@
 //! Carries out the scheduler's tasks, and charges each connection for its work.
 
-use super::groups::Occasion;
+use super::groups::{Occasion, keep_mirrors};
 use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
 use crate::config::TENDED_EVERY;
@@ -9,6 +9,7 @@ use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, State, Task};
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
+use zonedb_views::stream::group::Roster;
 use zonedb_views::work::Step;
 
 /// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
@@ -83,14 +84,18 @@ impl Gateway {
         self.cx.edges.note_full(self.cx.now);
         let clients = parts.flat_map(|part| self.clients.part(part % TENDED_PARTS, TENDED_PARTS));
         for client in clients.collect::<Vec<_>>() {
-            if self.clients.parked(client).is_some_and(|it| !it.needs_checking(&self.cx)) {
-                self.clients.seat(client).expect("it is parked").tell_answers(&mut self.cx);
-                continue;
+            match self.clients.parked(client) {
+                Some(parked) if !parked.is_due_for_visit(&self.cx, false) => {
+                    let feeds = &mut self.services.as_mut().expect("it has a map").feeds;
+                    if parked.standing.promptness.is_overdue(self.cx.now, &self.cx.config) {
+                        keep_mirrors(self.cx.now, feeds, &Roster::new(&parked.member), None);
+                    }
+                    if parked.has_answers {
+                        self.clients.seat(client).expect("it is parked").tell_answers(&mut self.cx);
+                    }
+                }
+                _ => _ = self.with(client, Connection::between_turns),
             }
-            self.with(client, |connection, cx, services| {
-                connection.cut_if_late(cx, services)?;
-                connection.between_turns(cx, services)
-            });
         }
     }
 
@@ -101,7 +106,8 @@ impl Gateway {
         if self.cx.scheduler.round_of(self.cx.now, line) > self.cx.config.long_round() {
             // A stream is furthest behind just before its frame, and a group's visits come after that.
             for &client in &clients {
-                if self.clients.parked(client).is_some_and(|it| it.needs_checking(&self.cx)) {
+                let promptness = self.clients.parked(client).map(|it| it.standing.promptness);
+                if promptness.is_some_and(|it| it.may_be_late(self.cx.now, &self.cx.config)) {
                     self.with(client, Connection::cut_if_late);
                 }
             }
@@ -109,9 +115,7 @@ impl Gateway {
         let occasion = Occasion::Sweep { calls_often: line.is_fast_sweep() };
         let work_max = if line.is_crowds() { CROWDS_LANE_WORK_MAX } else { LANE_WORK_MAX };
         let (served, spent) = self.serve_in_order(&clients, occasion, work_max);
-        if served < clients.len() {
-            self.cx.scheduler.put_back(self.cx.now, line, lane.places.start + served);
-        }
+        self.cx.scheduler.end_lane(self.cx.now, line, lane, served);
         if lane.is_surveyed {
             self.survey(line, lane.places.start, &clients[..served]);
         }
@@ -133,7 +137,7 @@ impl Gateway {
 
     fn serve_slice(&mut self, client: ClientId) -> Duration {
         let served = self.draft_to_finish_first(client).unwrap_or(client);
-        self.with(served, Connection::on_queued_turn)
+        self.with_then_park(served, true, Connection::on_queued_turn)
     }
 
     /// While drafts hold too much memory, a turn that would lengthen one goes to the largest, which soon frees its own.

@@ -5,7 +5,7 @@ use crate::allowance::Allowance;
 use zonedb_model::Moment;
 use zonedb_model::usage::WINDOW;
 
-/// The calls of a thread, or of one crowd.
+/// The calls of a thread.
 #[derive(Default)]
 pub(super) struct CallRate {
     /// A rate that is too low to make frames late. It is set at the first call.

@@ -4,11 +4,11 @@
 //! make all frames late, and have all calls refused. So each zone that has much of the thread's work or clients gets
 //! lines of its own. See `journal/dense-crowds.md`.
 
-use super::{Class, Line};
+use super::{CALLS_AHEAD_MAX, Class, Line, USUAL_SHARE, VERY_LATE_AFTER};
 use crate::Config;
 use std::time::Duration;
 use zonedb_format::map::Crowd;
-use zonedb_model::{ShardId, rare};
+use zonedb_model::{Moment, ShardId, rare};
 
 /// The most zones that have lines of their own.
 const CROWDS_MAX: usize = 4;
@@ -16,8 +16,49 @@ const CROWDS_MAX: usize = 4;
 const CROWD_SHARE: f64 = 1.0 / 8.0;
 /// It must also fill this many lanes. A few costly players are heavy identities instead.
 const LANES_MIN: usize = 2;
-/// A starved crowd weighs this many times as much. Its bystanders then get fewer frames, as they would in one sweep.
-const STARVED_TIMES: usize = 8;
+/// A crowd counts as at least this part of all clients, or the last few of one would wait for seconds between their turns.
+const CROWD_SIZE_MIN: f64 = CROWD_SHARE / 2.0;
+/// A class's weight grows with this power of its wait. A lower one left a crowd's waits twice as long as its bystanders'.
+const URGENCY: i32 = 6;
+/// A class is greedy if each of its clients takes more than this share of a core, which is twice what is usual.
+const ORDINARY_SHARE_MAX: f64 = 2.0 * USUAL_SHARE;
+/// An appetite is an average over about this long. It must show a surge before the surge has made a round long.
+const APPETITE_MEMORY: Duration = Duration::from_millis(250);
+
+/// What a class asks of its thread, less the work of its heavy identities.
+#[derive(Default)]
+pub(super) struct Appetite {
+    /// Since the last `update`.
+    new_calls: u32,
+    new_work: Duration,
+    calls_a_second: f64,
+    share: f64,
+}
+
+impl Appetite {
+    /// A refused call counts too.
+    #[inline]
+    pub fn note_call(&mut self) {
+        self.new_calls += 1;
+    }
+
+    pub fn note_work(&mut self, work: Duration) {
+        self.new_work += work;
+    }
+
+    fn update(&mut self, span: Duration) {
+        let (calls, work) = (std::mem::take(&mut self.new_calls), std::mem::take(&mut self.new_work));
+        let renewed = span.div_duration_f64(APPETITE_MEMORY).min(1.0);
+        self.calls_a_second += (f64::from(calls) / span.as_secs_f64() - self.calls_a_second) * renewed;
+        self.share += (work.div_duration_f64(span) - self.share) * renewed;
+    }
+
+    /// Whether that is more than so many ordinary players would ask.
+    fn is_greedy(&self, clients: f64) -> bool {
+        self.calls_a_second > f64::from(CALLS_AHEAD_MAX) * clients
+            || self.share > ORDINARY_SHARE_MAX * clients
+    }
+}
 
 /// The lines of the signed-in players, or of the guests. The first class has all who are in no crowd.
 pub(super) struct Classes(pub Vec<Class>);
@@ -48,18 +89,35 @@ impl Classes {
         }
     }
 
-    /// Start-time fair queuing. Each crowd weighs as much as its clients, and the first class as much as all clients, so
-    /// it gets at least half unless a crowd is starved.
-    pub fn charge(&mut self, line: Line, work: Duration) {
-        if self.0.len() == 1 {
-            return;
+    /// Divides the thread among the classes. `span` has passed since the last call.
+    ///
+    /// Each crowd weighs as much as its clients, and the first class as much as all clients. That alone would not do,
+    /// since no round is long enough for a class whose share does not cover its changes. So a weight grows steeply with
+    /// the class's wait, until that is very late, and all rounds grow together as they would in one sweep.
+    ///
+    /// A greedy class gains nothing by its own wait, so a crowd that is too dense slows itself.
+    pub fn weigh(&mut self, now: Moment, span: Duration, config: &Config) {
+        let all = self.0.iter().map(Class::len).sum::<usize>().max(1) as f64;
+        let waits = self.0.iter().filter(|class| class.len() > 0).map(|class| class.wait(now));
+        let shortest = waits.min().unwrap_or_default();
+        for (index, class) in self.0.iter_mut().enumerate() {
+            class.appetite.update(span);
+            let clients = (class.len() as f64).max(CROWD_SIZE_MIN * all);
+            let wait = if class.appetite.is_greedy(clients) { shortest } else { class.wait(now) };
+            let wait = wait.min(VERY_LATE_AFTER).max(config.longest_tick);
+            let price = wait.div_duration_f64(VERY_LATE_AFTER).powi(-URGENCY)
+                * if index == 0 { 1.0 } else { all / clients };
+            // What it owes is owed at the new price, or a class that has become late would wait on.
+            class.ahead = class.ahead.mul_f64(price / class.price.max(1.0));
+            class.price = price;
         }
-        let all = self.0.iter().map(Class::len).sum::<usize>().max(1);
-        let weight = if line.class == 0 { all } else { self.0[line.class].len().max(1) };
-        let weight = if self.0[line.class].is_starved { STARVED_TIMES * weight } else { weight };
+    }
+
+    /// Start-time fair queuing.
+    pub fn charge(&mut self, line: Line, work: Duration) {
         let start = self.0[line.class].ahead;
         self.0.iter_mut().for_each(|class| class.ahead = class.ahead.saturating_sub(start));
-        self.0[line.class].ahead = work * all as u32 / weight as u32;
+        self.0[line.class].ahead = work.mul_f64(self.0[line.class].price.max(1.0));
     }
 }
 

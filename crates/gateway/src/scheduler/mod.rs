@@ -6,8 +6,8 @@
 //! - A queue has the work that does not fit in such a turn or should not wait for one, such as a snapshot.
 //! - A second queue has all the work of *heavy* identities, which have lately taken far more than their share.
 //!
-//! The lines that have work share the thread by fair queuing, between players and guests, then between crowds, and then
-//! within each. A sweep that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
+//! The lines that have work share the thread by fair queuing, between players and guests, then between crowds, of which the
+//! latest weighs most, and then within each. A sweep that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
 //! not enough, a client whose frames are late may make only a few calls for each frame. That bounds the work of a round however
 //! long the last one took, and keeps no setting that an overload could leave wrong.
 
@@ -21,7 +21,7 @@ use crate::Config;
 use crate::client_id::ClientId;
 use crate::tick::Tick;
 use call_rate::CallRate;
-use crowds::Classes;
+use crowds::{Appetite, Classes};
 pub use state::{Blocker, State};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -111,6 +111,22 @@ impl Promptness {
         now - (self.served_at + config.longest_tick)
     }
 
+    /// The work that its next frame may take, which grows with the time that the frame must cover.
+    #[inline]
+    pub fn budget(&self, now: Moment, config: &Config) -> Duration {
+        let lateness = self.lateness(now, config);
+        if lateness.is_zero() {
+            return config.entitlement;
+        }
+        let more = config.entitlement.mul_f64(lateness.div_duration_f64(LATENESS_AN_ENTITLEMENT));
+        config.entitlement + more.min(SLICES_A_TURN_MAX * config.slice)
+    }
+
+    /// Whether it has waited so long for its turn that its stream may have to be cut.
+    pub fn may_be_late(&self, now: Moment, config: &Config) -> bool {
+        now - self.served_at > config.late_after
+    }
+
     /// Whether it has had to wait far longer than a tick for the gateway.
     pub fn is_overdue(&self, now: Moment, config: &Config) -> bool {
         self.lateness(now, config) > VERY_LATE_AFTER
@@ -181,10 +197,9 @@ struct Class {
     /// Each has the earliest deadline first.
     queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 2],
     shares: Shares<4>,
-    /// Only a crowd's calls are counted.
-    calls: CallRate,
-    /// It is a crowd that makes few calls, has been very late, and is still late.
-    is_starved: bool,
+    appetite: Appetite,
+    /// How many times its work counts against it. See [`Classes::weigh`].
+    price: f64,
 }
 
 impl Class {
@@ -197,11 +212,9 @@ impl Class {
         self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
     }
 
-    /// If a crowd is very late although it makes few calls, neither refusals nor resets would end that. It needs more time.
-    fn review_starving(&mut self, now: Moment) {
-        let wait = self.sweeps.iter().map(|it| it.round(now)).fold(self.queue_wait(now), Duration::max);
-        let bearable = if self.is_starved { LATE_AFTER } else { VERY_LATE_AFTER };
-        self.is_starved = wait > bearable && !self.calls.is_high(now);
+    /// How long its clients now wait for a turn.
+    fn wait(&self, now: Moment) -> Duration {
+        self.sweeps.iter().map(|it| it.wait(now)).fold(self.queue_wait(now), Duration::max)
     }
 
     /// When each line next has work, in the order of `LineKind`.
@@ -287,6 +300,7 @@ impl Scheduler {
         let active = (frames * self.round(now).div_duration_f64(span)).max(self.active_connections * kept);
         self.active_connections = active.clamp(all * IDLE_CONNECTION_WEIGHT, all);
         self.tick.update(span, self.active_connections, config);
+        self.classes.iter_mut().for_each(|classes| classes.weigh(now, span, config));
         // A tick that is short because others are idle entitles nobody to more.
         let full_tick =
             config.tick_a_connection.mul_f64(all).clamp(config.shortest_tick, config.longest_tick);
@@ -352,14 +366,13 @@ impl Scheduler {
         });
         let side = self.shares.pick(|side| next[side].is_some())?;
         let (index, has_work) = next[side]?;
-        let is_late = self.classes[side].0[index].queue_wait(now) > self.round(now) + LATE_AFTER;
+        let is_late =
+            self.classes[side].0[index].queue_wait(now) > self.round(now).min(VERY_LATE_AFTER) + LATE_AFTER;
+        let tick = self.tick_of(side == 1, config);
         let class = &mut self.classes[side].0[index];
-        if index > 0 {
-            class.review_starving(now);
-        }
         let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
         let kind = kinds[class.shares.pick(|line| has_work[line])?];
-        let fast_tick = self.tick.length().min(sweep::FAST_TICK).max(config.shortest_tick);
+        let fast_tick = tick.min(sweep::FAST_TICK).max(config.shortest_tick);
         let weight = match kind {
             LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
             LineKind::HeavyQueue => HEAVY_WEIGHT,
@@ -368,12 +381,23 @@ impl Scheduler {
         let mut lane =
             |sweep: usize, tick| class.sweeps[sweep].next_lane(now, news, [tick, self.tick.beat()], config);
         let task = match kind {
-            LineKind::Sweep => Task::Lane(lane(0, self.tick.length())),
+            LineKind::Sweep => Task::Lane(lane(0, tick)),
             LineKind::FastSweep => Task::Lane(lane(1, fast_tick)),
             LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
             LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
         };
         Some((Line { is_guest: side == 1, class: index, kind, weight }, task))
+    }
+
+    /// Guests do not lengthen the tick of signed-in players beyond the fast one.
+    fn tick_of(&self, is_guest: bool, config: &Config) -> Duration {
+        let signed_in = self.classes[0].0.iter().map(Class::len).sum::<usize>();
+        let without_guests = (config.tick_a_connection * signed_in as u32).max(sweep::FAST_TICK);
+        if is_guest {
+            self.tick.length()
+        } else {
+            self.tick.length().min(without_guests.max(config.shortest_tick))
+        }
     }
 
     /// Counts a task's work against its line. Returns whether that was a heavy identity's.
@@ -382,9 +406,12 @@ impl Scheduler {
         if is_heavy {
             rare!("gateway: a heavy identity's turn is left for spare time");
         }
+        let classes = &mut self.classes[usize::from(line.is_guest)];
+        if !is_heavy {
+            classes.0[line.class].appetite.note_work(work);
+        }
         let work = work * line.weight;
         self.shares.charge(usize::from(line.is_guest), work);
-        let classes = &mut self.classes[usize::from(line.is_guest)];
         classes.charge(line, work);
         classes.0[line.class].shares.charge(line.kind as usize, work);
         is_heavy
@@ -395,10 +422,10 @@ impl Scheduler {
         self.classes[usize::from(line.is_guest)].0[line.class].sweeps[line.kind as usize].clients_in(lane)
     }
 
-    /// Leaves the rest of a lane, from `place` on, for a later task.
-    pub fn put_back(&mut self, now: Moment, line: Line, place: usize) {
+    /// Notes how many of a lane's places have had their turns, and leaves the rest for a later task.
+    pub fn end_lane(&mut self, now: Moment, line: Line, lane: &Lane, served: usize) {
         self.classes[usize::from(line.is_guest)].0[line.class].sweeps[line.kind as usize]
-            .put_back(now, place);
+            .end_lane(now, lane, served);
     }
 
     /// Takes what a lane's survey has found of one connection: its `place_in_sweep`, or that it has closed.
@@ -489,12 +516,7 @@ impl Scheduler {
     /// refuse, which is what bounds them.
     #[inline]
     pub fn budget(&self, now: Moment, promptness: &Promptness, config: &Config) -> Duration {
-        let lateness = promptness.lateness(now, config);
-        if lateness.is_zero() || !self.calls.is_high(now) {
-            return config.entitlement;
-        }
-        let more = config.entitlement.mul_f64(lateness.div_duration_f64(LATENESS_AN_ENTITLEMENT));
-        config.entitlement + more.min(SLICES_A_TURN_MAX * config.slice)
+        if self.calls.is_high(now) { promptness.budget(now, config) } else { config.entitlement }
     }
 
     /// Whether a queued client has waited so long that it should have its turns in the sweep too.
@@ -513,10 +535,7 @@ impl Scheduler {
     pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
         standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
         self.calls.note_call(now, config);
-        if standing.class > 0 {
-            let Classes(classes) = &mut self.classes[usize::from(standing.is_guest)];
-            classes[usize::from(standing.class)].calls.note_call(now, config);
-        }
+        self.classes[usize::from(standing.is_guest)].0[usize::from(standing.class)].appetite.note_call();
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
         if is_shut || !standing.promptness.may_call(now, config) && self.calls.is_high(now) {
             rare!("gateway: a call was refused because its client's frames were late");

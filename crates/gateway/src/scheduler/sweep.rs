@@ -30,15 +30,25 @@ pub struct Lane {
     pub is_surveyed: bool,
 }
 
+struct Place {
+    /// See [`place_in_sweep`].
+    rank: u64,
+    client: ClientId,
+    /// When it last had its turn, or else joined.
+    served_at: Moment,
+}
+
 #[derive(Default)]
 pub struct Sweep {
-    /// Each connection with its `place_in_sweep`. Some may have closed since the last survey.
-    order: Vec<(u64, ClientId)>,
+    /// Some may have closed since the last survey.
+    order: Vec<Place>,
     /// The first place of the next lane, and when that is due.
     next: usize,
     due: Moment,
     /// When this round began, and the news that there had been by then.
     began: (Moment, u64),
+    /// The places that there were then.
+    began_with: usize,
     /// How long the last round took, from its first lane to the end of its last lane's share of the tick.
     last_round: Duration,
     surveyed_at: Moment,
@@ -51,7 +61,7 @@ impl Sweep {
         if self.order.is_empty() {
             self.due = self.due.max(now);
         }
-        self.order.push((NOWHERE, client));
+        self.order.push(Place { rank: NOWHERE, client, served_at: now });
     }
 
     pub fn len(&self) -> usize {
@@ -59,7 +69,7 @@ impl Sweep {
     }
 
     pub fn clients_in(&self, lane: &Lane) -> impl Iterator<Item = ClientId> + use<'_> {
-        self.order[lane.places.clone()].iter().map(|(_, client)| *client)
+        self.order[lane.places.clone()].iter().map(|place| place.client)
     }
 
     /// When the next lane is due.
@@ -79,6 +89,13 @@ impl Sweep {
         self.last_round.max(now - since)
     }
 
+    /// How long the next lane has gone without a turn. Unlike a round, that shrinks as soon as the sweep catches up.
+    pub fn wait(&self, now: Moment) -> Duration {
+        // The last places may be those of newcomers.
+        let places = [0, self.next].into_iter().filter_map(|place| self.order.get(place));
+        places.map(|place| now - place.served_at).max().unwrap_or_default()
+    }
+
     /// Lanes that fall in the same `beat` of the thread are given as one, so that their groups are larger.
     pub fn next_lane(
         &mut self,
@@ -94,28 +111,36 @@ impl Sweep {
         let lanes = self.order.len().div_ceil(length).max(1);
         let in_a_beat = (lanes as f64 * beat.div_duration_f64(tick.max(self.round(now)))) as usize;
         let count = in_a_beat.clamp(1, LANES_AT_ONCE_MAX).min(lanes - first);
-        let places = self.next..self.order.len().min((first + count) * length);
+        // A long round leaves its newcomers to the next, or it would never end while they come as fast as it serves them.
+        let is_long = now - self.began.0 > config.long_round();
+        let end = if is_long { self.began_with.max(self.next + 1) } else { self.order.len() };
+        let places = self.next..end.min((first + count) * length);
         // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
         let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
         self.due = self.due.max(earliest) + tick / lanes as u32 * count as u32;
         self.next = places.end;
-        if places.end == self.order.len() {
+        if places.end == end {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);
         }
         Lane { places, is_surveyed: self.is_survey }
     }
 
-    /// Makes the rest of the last lane, from `place` on, the next one, and due at once.
-    pub fn put_back(&mut self, now: Moment, place: usize) {
-        (self.next, self.due) = (place, self.due.min(now));
+    /// So many of the last lane's places have had their turns. The rest of it is the next lane, and is due at once.
+    pub fn end_lane(&mut self, now: Moment, lane: &Lane, served: usize) {
+        let end = lane.places.start + served;
+        self.order[lane.places.start..end].iter_mut().for_each(|place| place.served_at = now);
+        if end < lane.places.end {
+            (self.next, self.due) = (end, self.due.min(now));
+        }
     }
 
     fn begin_round(&mut self, now: Moment, news: u64) {
         self.began = (now, news);
         if std::mem::take(&mut self.is_survey) {
-            self.order.retain(|(rank, _)| *rank != GONE);
-            self.order.sort_by_key(|(rank, _)| *rank);
+            self.order.retain(|place| place.rank != GONE);
+            self.order.sort_by_key(|place| place.rank);
         }
+        self.began_with = self.order.len();
         if now - self.surveyed_at >= SURVEY_EVERY {
             (self.is_survey, self.surveyed_at) = (true, now);
         }
@@ -123,8 +148,8 @@ impl Sweep {
 
     /// Takes a connection's `place_in_sweep`, or `None` if it leaves this sweep. Returns who it is.
     pub fn survey(&mut self, place: usize, rank: Option<u64>) -> ClientId {
-        self.order[place].0 = rank.unwrap_or(GONE);
-        self.order[place].1
+        self.order[place].rank = rank.unwrap_or(GONE);
+        self.order[place].client
     }
 }
 
@@ -144,4 +169,28 @@ pub fn place_in_sweep(
     let others = shards.fold(0u16, |hash, shard| hash.wrapping_mul(31).wrapping_add(shard.0 - first.0));
     let along = centre.map_or(0, |at| fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16));
     u64::from(first.0) << 48 | u64::from(others << 1 | u16::from(!is_parked)) << 32 | u64::from(along)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::GatewayId;
+
+    #[test]
+    fn a_long_round_ends_although_newcomers_keep_coming() {
+        let config = Config::new(GatewayId::from_random(1), String::new(), 1, [0; 16]);
+        let (mut sweep, mut slots, mut rounds) = (Sweep::default(), 0.., 0);
+        let mut add = |sweep: &mut Sweep, now, lanes: usize| {
+            let slots = slots.by_ref().take(lanes * config.lane_connections);
+            slots.for_each(|slot| sweep.push(now, ClientId { slot, serial: 0 }));
+        };
+        add(&mut sweep, Moment(0), 10);
+        for now in (0..15).map(|tenths| Moment(tenths * 100_000)) {
+            let lane = sweep.next_lane(now, now.0, [config.longest_tick, Duration::ZERO], &config);
+            sweep.end_lane(now, &lane, lane.places.len());
+            rounds += usize::from(lane.places.start == 0);
+            add(&mut sweep, now, 1);
+        }
+        assert_eq!(rounds, 2);
+    }
 }

@@ -1,6 +1,8 @@
 //! A dense crowd in one zone, and a few scattered players in each of the others. The clock advances by the work that the
 //! gateway counts, so the tests do not depend on the machine.
 
+mod towns;
+
 use crate::isolation::row;
 use crate::rig::Rig;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_format::log::{Batch, Change, Txn};
 use zonedb_format::request::{Answer, Ask, Outcome, Reply, RowsSent};
-use zonedb_gateway::{ConnectionId, Effect};
+use zonedb_gateway::{Config, ConnectionId, Effect};
 use zonedb_model::*;
 use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;
@@ -18,24 +20,39 @@ import { call, query, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position() });
 export const step = call(player, {}, () => {});
 export const others = query({}, (q) => q.from(player).within(40).of(player, q.caller));
+export const nearest = query({}, (q) => q.from(player).within(90).of(player, q.caller).nearest(100));
 "#;
 const ZONES: u64 = 11;
-/// The first so many players are the crowd, which is in the first zone.
 const CROWD: u64 = 300;
-const PLAYERS: u64 = CROWD + 400;
+const SQUARE: Layout = Layout { crowd: CROWD, bystanders: 400, strangers: 0, side: 40_001, query: "others" };
 /// The machine takes this many times as long as the gateway counts.
 const SLOWNESS: u32 = 30;
 const CALM_STEP: Duration = Duration::from_secs(1);
 
+/// The players are the crowd, which is in the first zone, then the bystanders, and then the strangers.
+#[derive(Clone, Copy)]
+struct Layout {
+    crowd: u64,
+    bystanders: u64,
+    /// They are among the crowd, but other gateways take their calls.
+    strangers: u64,
+    /// The width of the crowd in millimetres, and what it watches.
+    side: u64,
+    query: &'static str,
+}
+
 struct Player {
     row: Row,
     zone: usize,
-    connection: ConnectionId,
+    /// A stranger has none.
+    connection: Option<ConnectionId>,
     next_step: Moment,
     calls: u64,
     /// The position and the time of each of its steps that its frames have not passed.
     unseen: Vec<(Position, Moment)>,
     frontier: Frontier,
+    /// When it last had a frame of its zone.
+    served: Moment,
     seal: Vec<u8>,
 }
 
@@ -45,10 +62,14 @@ struct Tally {
     refusals: u64,
     /// The longest time from a step to its own player's frame.
     delay: Duration,
+    /// The longest time between two such frames.
+    gap: Duration,
+    resets: u64,
 }
 
 struct World {
     rig: Rig,
+    layout: Layout,
     players: Vec<Player>,
     /// Each zone's feed and its last transaction.
     zones: Vec<(Option<FeedId>, Position, Stamp)>,
@@ -57,40 +78,51 @@ struct World {
     slowness: u32,
 }
 
-fn subscription() -> Subscription {
-    Subscription { id: SubscriptionId(1), query: "others".into(), args: Cells::default() }
+fn subscription(query: &str) -> Subscription {
+    Subscription { id: SubscriptionId(1), query: query.into(), args: Cells::default() }
 }
 
 impl World {
     fn new() -> Self {
+        Self::of(SQUARE, SLOWNESS, |_| {})
+    }
+
+    fn of(layout: Layout, slowness: u32, configure: impl FnOnce(&mut Config)) -> Self {
+        let clients = layout.crowd + layout.bystanders;
         let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
         let table = schema.table_named("player").unwrap().id;
-        let rig = Rig::among(vec![None; ZONES as usize], schema, |_| {});
+        let rig = Rig::among(vec![None; ZONES as usize], schema, configure);
         let player = |key: u64| {
-            let (zone, side) = if key < CROWD { (0, 40_001) } else { (1 + key % (ZONES - 1), 300_001) };
+            let (zone, side) = match (layout.crowd..clients).contains(&key) {
+                true => (1 + key % (ZONES - 1), 300_001),
+                false => (0, layout.side),
+            };
             let at = Point {
                 x: (zone * 512_000 + 100_000 + key * key * 7919 % side) as i32,
                 y: (100_000 + key * 104_729 % side) as i32,
             };
             let (row, next_step) =
                 (row(RowId::new(table, Key(key)), Value::Point(at)), Moment(key * 7919 % 1_000_000));
-            let (calls, unseen, frontier, seal) = Default::default();
+            let (calls, unseen, frontier, served, seal) = Default::default();
             Player {
                 row,
                 zone: zone as usize,
-                connection: ConnectionId(key),
+                connection: (key < clients).then_some(ConnectionId(key)),
                 next_step,
                 calls,
                 unseen,
                 frontier,
+                served,
                 seal,
             }
         };
-        let (players, zones) = ((0..PLAYERS).map(player).collect(), vec![Default::default(); ZONES as usize]);
-        let mut world = Self { rig, players, zones, tallies: Default::default(), slowness: SLOWNESS };
-        for key in 0..PLAYERS {
+        let players = (0..clients + layout.strangers).map(player).collect();
+        let (zones, tallies) = (vec![Default::default(); ZONES as usize], Default::default());
+        let mut world = Self { rig, layout, players, zones, tallies, slowness };
+        for key in 0..clients {
             let client = world.rig.connect(key, None);
-            world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Subscribe(subscription()));
+            let subscription = subscription(if key < layout.crowd { layout.query } else { "others" });
+            world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Subscribe(subscription));
         }
         world.play(6, CALM_STEP);
         world
@@ -99,10 +131,10 @@ impl World {
     /// A player resumes, as it does when another gateway hands it over.
     fn resume(&mut self, key: u64) {
         let player = &mut self.players[key as usize];
-        self.rig.gateway.on_disconnect(self.rig.now, player.connection);
+        self.rig.gateway.on_disconnect(self.rig.now, ConnectionId(key));
         let (frontier, seal) = (player.frontier.clone(), player.seal.clone().into());
-        self.rig.token = Some(Token { subscriptions: vec![subscription()], frontier, seal });
-        self.rig.connect_as(player.connection, key, key, Some(1));
+        self.rig.token = Some(Token { subscriptions: vec![subscription(self.layout.query)], frontier, seal });
+        self.rig.connect_as(ConnectionId(key), key, key, Some(1));
     }
 
     /// Returns the tallies of these seconds.
@@ -111,12 +143,20 @@ impl World {
         while self.rig.now < end {
             let (now, before) = (self.rig.now, self.rig.gateway.metrics().work_nanos);
             self.rig.pong();
-            for player in self.players.iter_mut().filter(|player| player.next_step <= now) {
+            for key in 0..self.players.len() {
+                let player = &mut self.players[key];
+                if player.next_step > now {
+                    continue;
+                }
                 player.next_step = player.next_step + if player.zone == 0 { crowds_step } else { CALM_STEP };
+                let Some(connection) = player.connection else {
+                    self.commit_step(Key(key as u64));
+                    continue;
+                };
                 player.calls += 1;
                 let (number, name, args) = (player.calls, "step".into(), Cells::default());
                 let call = Call { number, name, args, settled_below: number, born: Timestamp(now.0) };
-                self.rig.gateway.on_client(now, player.connection, ClientMessage::Call(call));
+                self.rig.gateway.on_client(now, connection, ClientMessage::Call(call));
             }
             let due = self.rig.gateway.poll(now);
             Vec::from_iter(self.rig.gateway.effects()).into_iter().for_each(|effect| self.carry_out(effect));
@@ -124,6 +164,10 @@ impl World {
             self.rig.gateway.on_worked(work);
             self.rig.now =
                 (now + work.max(Duration::from_micros(1))).max(due.min(now + Duration::from_millis(1)));
+        }
+        for player in self.players.iter().filter(|player| player.connection.is_some()) {
+            let tally = &mut self.tallies[usize::from(player.zone == 0)];
+            tally.gap = tally.gap.max(self.rig.now - player.served);
         }
         std::mem::take(&mut self.tallies)
     }
@@ -158,12 +202,18 @@ impl World {
                 let sent = feeds.into_iter().map(|feed| (feed, None)).collect();
                 self.rig.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
             }
+            Effect::Send(_, Message::GatewayReport(report)) => self.rig.reports.push(report),
             Effect::Tell(id, message) => {
                 let player = &mut self.players[id.slot()];
                 let tally = &mut self.tallies[usize::from(player.zone == 0)];
                 if let ServerMessage::Frame(frame) = &message {
                     frame.update_seal(&mut player.seal);
                     player.frontier.clone_from(&frame.frontier);
+                    tally.resets += u64::from(frame.reset.is_some());
+                    if frame.frontier.contains(ShardId(player.zone as u16)) {
+                        let served = std::mem::replace(&mut player.served, self.rig.now);
+                        tally.gap = tally.gap.max(self.rig.now - served);
+                    }
                     let seen = frame.frontier.get(ShardId(player.zone as u16)).unwrap_or_default();
                     for (_, made) in player.unseen.extract_if(.., |(position, _)| *position <= seen) {
                         tally.delay = tally.delay.max(self.rig.now - made);
@@ -237,9 +287,8 @@ fn a_crowd_that_needs_more_than_its_share_is_not_reset_again_and_again() {
     assert_eq!(world.rig.gateway.metrics().late_streams, resets);
 }
 
-/// Bug crowd-1.
+/// crowd-1.
 #[test]
-#[should_panic(expected = "one sweep for all would refuse none")]
 fn a_crowd_is_not_refused_calls_that_its_gateway_could_carry() {
     let step = Duration::from_millis(400);
     let [_, crowd] = slow_world_after_a_surge(step).play(30, step);
