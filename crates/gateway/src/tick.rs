@@ -16,6 +16,8 @@ const CROWDED: Range<f64> = 0.4..0.7;
 /// The thread's share of time at work is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(250);
 const BEATS_A_TICK: u32 = 32;
+/// The longest beat while there is room. Without any it is twice that, which saves a fifth of a gateway's work and delays a
+/// view by about 4 ms. See journal/country-cost.md.
 const BEAT_MAX: Duration = Duration::from_millis(2);
 /// A stream's rest between closings is cut to a tick if it is no longer than this, as for a view of up to four zones.
 const USUAL_REST: Duration = Duration::from_millis(12);
@@ -32,6 +34,7 @@ pub struct ClosingPace {
 /// One thread's tick.
 pub struct Tick {
     length: Duration,
+    beat: Duration,
     /// The time at work since the last `update`.
     worked: Duration,
     /// The shares of their time for which the thread, and the edges of its clients, have lately been at work.
@@ -41,7 +44,8 @@ pub struct Tick {
 
 impl Tick {
     pub fn new(config: &Config) -> Self {
-        Self { length: config.shortest_tick, worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
+        let length = config.shortest_tick;
+ Self { length, beat: beat_of(length, 1.0), worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
     }
 
     pub fn note_worked(&mut self, time: Duration) {
@@ -53,9 +57,11 @@ impl Tick {
         let busy = std::mem::take(&mut self.worked).div_duration_f64(span).min(1.0);
         self.busy += (busy - self.busy) * span.div_duration_f64(MEMORY).min(1.0);
         let room = (CROWDED.end - self.busy.max(self.edges_busy)) / (CROWDED.end - CROWDED.start);
-        let part = PART_WITH_ROOM.powf(room.clamp(0.0, 1.0));
+        let room = room.clamp(0.0, 1.0);
+        let part = PART_WITH_ROOM.powf(room);
         let length = config.tick_a_connection.mul_f64(active_connections * part);
         self.length = length.clamp(config.shortest_tick, config.longest_tick);
+        self.beat = beat_of(self.length, room);
     }
 
     pub fn length(&self) -> Duration {
@@ -64,7 +70,7 @@ impl Tick {
 
     /// The time between the thread's turns while it keeps waking. Each turn costs a write on every link.
     pub fn beat(&self) -> Duration {
-        BEAT_MAX.min(self.length / BEATS_A_TICK)
+        self.beat
     }
 
     /// Twice the patience must leave time for a commit before a stream's next turn.
@@ -77,6 +83,10 @@ impl Tick {
         let rest = config.rest_a_closing * zones as u32;
         if rest <= USUAL_REST { rest.min(self.length) } else { rest }
     }
+}
+
+fn beat_of(tick: Duration, room: f64) -> Duration {
+    BEAT_MAX.min(tick / BEATS_A_TICK).mul_f64(2.0 - room)
 }
 
 #[cfg(test)]
@@ -104,8 +114,8 @@ mod tests {
         let tick = &mut Tick::new(&config());
         assert_eq!(settle(tick, 400.0, 0.3, 0.3), (10, 312));
         assert_eq!(settle(tick, 400.0, 0.55, 0.3).0, 31);
-        assert_eq!(settle(tick, 400.0, 0.9, 0.3), (72, 2000));
-        assert_eq!(settle(tick, 400.0, 0.3, 0.9), (72, 2000));
+        assert_eq!(settle(tick, 400.0, 0.9, 0.3), (72, 4000));
+        assert_eq!(settle(tick, 400.0, 0.3, 0.9), (72, 4000));
         assert_eq!(settle(tick, 3000.0, 0.0, 0.0), (72, 2000));
         assert_eq!(settle(tick, 20.0, 0.3, 0.3), (2, 62));
     }
