@@ -45,7 +45,7 @@ pub struct Tick {
 impl Tick {
     pub fn new(config: &Config) -> Self {
         let length = config.shortest_tick;
- Self { length, beat: beat_of(length, 1.0), worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
+        Self { length, beat: beat_of(length, 1.0), worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
     }
 
     pub fn note_worked(&mut self, time: Duration) {

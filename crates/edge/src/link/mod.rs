@@ -40,6 +40,8 @@ mod tag {
     pub const ABANDON: u8 = 4;
     /// A short frame that has only changes, in the clients' binary encoding.
     pub const ENCODED_FRAME: u8 = 5;
+    /// The same with a whole seal.
+    pub const SEALED_FRAME: u8 = 6;
 }
 
 /// What a record of this size costs of a window.

@@ -87,8 +87,9 @@ impl Receiver {
         match *rest.split_off_first().ok_or(Malformed)? {
             tag::RECORD => codec::take(rest).map(Some),
             tag::FRAME => R::from_down(records::take_shared_frame(packet, rest)?).ok_or(Malformed).map(Some),
-            tag::ENCODED_FRAME => {
-                R::from_down(records::take_encoded_frame(packet, rest)?).ok_or(Malformed).map(Some)
+            tag @ (tag::ENCODED_FRAME | tag::SEALED_FRAME) => {
+                let frame = records::take_encoded_frame(packet, rest, tag == tag::SEALED_FRAME)?;
+                R::from_down(frame).ok_or(Malformed).map(Some)
             }
             tag @ (tag::CHUNK | tag::LAST_CHUNK) => {
                 let (route, chunk): (Route, &[u8]) = codec::take(rest)?;

@@ -231,6 +231,8 @@ pub struct EncodedFrame {
     pub head_bytes: u16,
     /// What it takes of its client's credit.
     pub credit_bytes: u16,
+    /// Whether its head has a whole seal. It then has the shards of the last frame.
+    pub is_sealed: bool,
 }
 
 /// The records of one direction.
@@ -329,7 +331,7 @@ pub fn copy_encoded_frame(
     packet: &mut Vec<u8>,
 ) {
     let bytes = frame.bytes(buffer);
-    packet.push(tag::ENCODED_FRAME);
+    packet.push(if frame.is_sealed { tag::SEALED_FRAME } else { tag::ENCODED_FRAME });
     put_varint(route.slot.into(), packet);
     put_varint(route.serial.into(), packet);
     packet.extend_from_slice(
@@ -344,11 +346,14 @@ fn encode_lengths(lengths: [usize; 3]) -> [[u8; 2]; 3] {
 }
 
 /// Reads such a frame off the front of `rest`, which is a part of `packet`. The frame shares the packet's memory.
-pub fn take_encoded_frame(packet: &Bytes, rest: &mut &[u8]) -> Result<Down, Malformed> {
+pub fn take_encoded_frame(packet: &Bytes, rest: &mut &[u8], is_sealed: bool) -> Result<Down, Malformed> {
     let (route, lengths): (Route, [[u8; 2]; 3]) = codec::take(rest)?;
     let [length, head_bytes, credit_bytes] = lengths.map(u16::from_le_bytes);
     let bytes = rest.split_off(..length.into()).filter(|_| head_bytes <= length).ok_or(Malformed)?;
-    Ok(Down::Encoded(route, EncodedFrame { bytes: packet.slice_ref(bytes), head_bytes, credit_bytes }))
+    Ok(Down::Encoded(
+        route,
+        EncodedFrame { bytes: packet.slice_ref(bytes), head_bytes, credit_bytes, is_sealed },
+    ))
 }
 
 /// Each section has its length, and then either zero and its ops, or the offset of the same ops earlier in the packet.

@@ -592,8 +592,9 @@ impl Session {
 
     /// Passes on a frame from its gateway, if possible without decoding it. On `Err` the connection is to be closed.
     pub fn on_encoded_frame(&mut self, frame: EncodedFrame, out: &mut Output) -> Result<(), Error> {
-        let EncodedFrame { bytes, head_bytes, credit_bytes } = frame;
-        if !self.declined_by.is_empty() || !self.stream.on_frame_head(&bytes[..head_bytes.into()]) {
+        let EncodedFrame { bytes, head_bytes, credit_bytes, is_sealed } = frame;
+        if !self.declined_by.is_empty() || !self.stream.on_frame_head(&bytes[..head_bytes.into()], is_sealed)
+        {
             let malformed = |_| Error::new(ErrorCode::Unavailable, "a gateway has sent a malformed frame");
             return self.on_gateway(binary::decode_server(&bytes).map_err(malformed)?, out);
         }

@@ -24,7 +24,7 @@ pub struct Stream {
     is_trusted: bool,
     subscriptions: BTreeMap<SubscriptionId, Entry>,
     subscription_bytes: usize,
-    /// The seal as of the last frame that `on_frame` saw. It sees all that have a whole one.
+    /// The seal as of the last frame that had a whole one, or that `on_frame` saw.
     seal: Vec<u8>,
     floors: Frontier,
 }
@@ -142,13 +142,25 @@ impl Stream {
 
     /// Takes note of a frame that has only changes. Returns false if `on_frame` must see the whole frame instead.
     #[inline]
-    pub fn on_frame_head(&mut self, head: &[u8]) -> bool {
-        let is_enough = self.origin == Origin::Frame && !self.has_failures;
-        if is_enough {
-            self.head.clear();
-            self.head.extend_from_slice(head);
+    pub fn on_frame_head(&mut self, head: &[u8], is_sealed: bool) -> bool {
+        if self.origin != Origin::Frame || self.has_failures {
+            return false;
         }
-        is_enough
+        if is_sealed {
+            return self.on_sealed_head(head);
+        }
+        self.head.clear();
+        self.head.extend_from_slice(head);
+        true
+    }
+
+    #[inline(never)]
+    fn on_sealed_head(&mut self, head: &[u8]) -> bool {
+        let Ok((frontier, seal)) = binary::decode_frame_head(head) else { return false };
+        rare!("edge: a frame with a whole seal is passed on as it came");
+        self.head = head_of(frontier);
+        seal.clone_into(&mut self.seal);
+        true
     }
 
     /// Takes note of a frame, and removes from it what shows that the edge has resumed.

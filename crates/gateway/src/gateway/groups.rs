@@ -7,13 +7,11 @@ use crate::connection::{Connection, Parked, count_frame, passed_before, rest_aft
 use crate::context::{Context, Services};
 use crate::effects::{ConnectionId, Effect};
 use crate::feeds::Feeds;
-use bytes::Bytes;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, rare};
 use zonedb_protocol::binary::WrittenFrame;
-use zonedb_protocol::{Frame, ServerMessage};
 use zonedb_views::stream::group::{Advance, Group, Roster, Sealing};
 use zonedb_views::stream::{Closing, Sealer};
 use zonedb_views::work::Step;
@@ -45,19 +43,13 @@ pub struct Agenda {
     refused: Vec<ClientId>,
 }
 
-/// A member's frame, with the whole seal that takes the place of its tag if it needs one.
-struct Made(ConnectionId, WrittenFrame, Option<Bytes>);
+/// A member's frame.
+struct Made(ConnectionId, WrittenFrame);
 
 impl Made {
-    /// An edge must decode a frame with a whole seal, so that is not sent as it was written.
     #[inline(always)]
     fn send(self, cx: &mut Context) {
-        match self {
-            Self(id, frame, None) => cx.effects.0.push(Effect::TellEncoded(id, frame)),
-            Self(id, frame, Some(seal)) => {
-                cx.effects.tell(id, ServerMessage::Frame(Frame { seal, ..frame.decode(&cx.frames) }))
-            }
-        }
+        cx.effects.0.push(Effect::TellEncoded(self.0, self.1));
     }
 }
 
@@ -255,10 +247,6 @@ impl Agenda {
             let (is_beat_due, mut frame) = (parked.rhythm.is_beat_due(cx.now), None);
             let has_advanced = !advance.was_current || is_beat_due && parked.rhythm.is_ahead_of_client;
             if has_advanced && (advance.is_news || is_beat_due) {
-                let encoded = group.write(&mut parked.member, &advance, &cx.token_keys, &mut cx.frames);
-                let age = advance.oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
-                count_frame(cx, &feeds.work, encoded.op_bytes as usize, encoded.head_bytes as usize, age);
-                cx.metrics.frames_in_groups += 1;
                 let (sealing, caller) =
                     (group.sealing(&parked.member, &cx.token_keys), parked.standing.identity);
                 let seal = (sealing == Sealing::ByGroup).then(|| {
@@ -267,7 +255,16 @@ impl Agenda {
                         &Sealer { keys: &cx.token_keys, history: cx.history(), caller },
                     )
                 });
-                frame = Some((Made(parked.id, encoded, seal), sealing));
+                let encoded = group.write(
+                    &mut parked.member,
+                    &advance,
+                    (&cx.token_keys, seal.as_deref()),
+                    &mut cx.frames,
+                );
+                let age = advance.oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
+                count_frame(cx, &feeds.work, encoded.op_bytes as usize, encoded.head_bytes as usize, age);
+                cx.metrics.frames_in_groups += 1;
+                frame = Some((Made(parked.id, encoded), sealing));
             }
             if has_advanced {
                 parked.rhythm.is_ahead_of_client = frame.is_none();
@@ -315,7 +312,7 @@ impl Agenda {
         is_troubled: bool,
     ) -> bool {
         match frame {
-            Some((Made(_, frame, _), Sealing::ByStream)) => {
+            Some((Made(_, frame), Sealing::ByStream)) => {
                 self.visits.push((parked.client, Some(frame)));
                 return true;
             }

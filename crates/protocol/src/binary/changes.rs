@@ -6,7 +6,7 @@ use bytes::Bytes;
 use zonedb_model::Frontier;
 use zonedb_model::codec::{self, put_varint};
 
-/// All that comes before the frontier tag. Frames with the same end share it.
+/// All that comes before the seal. Frames with the same end share it.
 #[derive(Default)]
 pub struct FrameHead(Vec<u8>);
 
@@ -18,6 +18,8 @@ pub struct WrittenFrame {
     /// How many of its bytes come before the sections, and how many are ops.
     pub head_bytes: u32,
     pub op_bytes: u32,
+    /// Whether it has a whole seal, and not only a frontier tag.
+    pub is_sealed: bool,
 }
 
 /// A frame that lacks some of its sections.
@@ -29,25 +31,22 @@ pub struct FrameWriter<'o> {
 impl FrameHead {
     pub fn set(&mut self, frontier: &Frontier) {
         self.0.clear();
-        codec::append(
-            &(FRAME, None::<Reset>, frontier, Frontier::default(), FRONTIER_TAG_BYTES),
-            &mut self.0,
-        );
+        codec::append(&(FRAME, None::<Reset>, frontier, Frontier::default()), &mut self.0);
     }
 
-    /// Begins a frame with so many sections at the end of `out`.
+    /// Begins a frame with so many sections at the end of `out`. It has a frontier tag, or a whole seal.
     #[inline(always)]
-    pub fn begin<'o>(
-        &self,
-        tag: [u8; FRONTIER_TAG_BYTES],
-        sections: usize,
-        out: &'o mut Vec<u8>,
-    ) -> FrameWriter<'o> {
-        let (start, head_bytes) = (out.len(), (self.0.len() + tag.len()) as u32);
+    pub fn begin<'o>(&self, seal: &[u8], sections: usize, out: &'o mut Vec<u8>) -> FrameWriter<'o> {
+        let (start, is_sealed) = (out.len(), seal.len() > FRONTIER_TAG_BYTES);
         out.extend_from_slice(&self.0);
-        out.extend_from_slice(&tag);
+        put_varint(seal.len() as u64, out);
+        match seal.as_array::<FRONTIER_TAG_BYTES>() {
+            Some(tag) => out.extend_from_slice(tag),
+            None => out.extend_from_slice(seal),
+        }
+        let head_bytes = (out.len() - start) as u32;
         put_varint(sections as u64, out);
-        FrameWriter { out, frame: WrittenFrame { start, end: start, head_bytes, op_bytes: 0 } }
+        FrameWriter { out, frame: WrittenFrame { start, end: start, head_bytes, op_bytes: 0, is_sealed } }
     }
 }
 
@@ -103,15 +102,17 @@ mod tests {
     #[test]
     fn a_frame_has_the_bytes_of_the_general_encoder_at_any_length() {
         let frontier = Frontier::from_iter([(ShardId(3), Position(5)), (ShardId(300), Position(1 << 40))]);
-        let (mut head, mut out, tag) = (FrameHead::default(), vec![7], [9; FRONTIER_TAG_BYTES]);
+        let (mut head, mut out) = (FrameHead::default(), vec![7]);
         head.set(&frontier);
-        for lengths in [&[][..], &[1], &[127, 128, 129], &[255, 256], &[16_383, 16_384, 70_000]] {
+        let all = [&[][..], &[1], &[127, 128, 129], &[255, 256], &[16_383, 16_384, 70_000]];
+        let seals = [FRONTIER_TAG_BYTES, 127, 128].map(|length| vec![9; length]);
+        for (lengths, tag) in all.into_iter().flat_map(|it| seals.iter().map(move |seal| (it, seal))) {
             let section = |(index, length): (u32, &usize)| Section {
                 subscription: SubscriptionId(100 * index),
                 fresh: false,
                 ops: Ops((0..*length).map(|byte| byte as u8).collect()),
             };
-            let (frontier, seal) = (frontier.clone(), Bytes::copy_from_slice(&tag));
+            let (frontier, seal) = (frontier.clone(), Bytes::copy_from_slice(tag));
             let frame = Frame {
                 frontier,
                 seal,
@@ -127,6 +128,7 @@ mod tests {
                 (head_bytes, lengths.iter().sum())
             );
             assert_eq!(written.decode(&out), frame);
+            assert_eq!(written.is_sealed, tag.len() > FRONTIER_TAG_BYTES);
         }
     }
 }

@@ -353,18 +353,18 @@ impl Group<'_> {
         }
     }
 
-    /// Appends the frame of a member that has been advanced, with a frontier tag for its seal.
+    /// Appends the frame of a member that has been advanced. Without a whole `seal` it has a frontier tag.
     #[inline]
     pub fn write(
         &self,
         member: &mut Member,
         advance: &Advance,
-        keys: &TokenKeys,
+        (keys, seal): (&TokenKeys, Option<&[u8]>),
         out: &mut Vec<u8>,
     ) -> WrittenFrame {
         let sections = &self.sections[advance.sections.start as usize..advance.sections.end as usize];
         let tag = keys.tag_frontier(member.seal.id, &self.cut.frontier).to_le_bytes();
-        let mut frame = self.head.begin(tag, sections.len(), out);
+        let mut frame = self.head.begin(seal.unwrap_or(&tag), sections.len(), out);
         for (id, items) in sections {
             frame.section(*id, |out| {
                 let mut writer = member.handles.section(*id);

@@ -6,7 +6,6 @@ use super::super::sealer::{Sealer, TokenKeys};
 use super::super::token::{Horizons, QueryState, SEAL_LASTS, ShardState};
 use super::member::Shards;
 use super::{Group, Member};
-use bytes::Bytes;
 use zonedb_model::Stamp;
 
 /// What a member's last seal is good for.
@@ -76,7 +75,7 @@ impl Group<'_> {
 
     /// The whole seal that takes the place of the tag in a member's frame. It is what [`Stream::seal`] would return.
     #[inline(never)]
-    pub fn seal(&self, member: &mut Member, sealer: &Sealer) -> Bytes {
+    pub fn seal(&self, member: &mut Member, sealer: &Sealer) -> Vec<u8> {
         let (entangled, grid) = (self.transits.entangled_with(member), self.mirrors.grid());
         let mut horizons = Horizons::default();
         for shard in member.shards.iter() {
@@ -98,6 +97,6 @@ impl Group<'_> {
         let seal = &mut member.seal;
         let (id, bytes) = state.seal(seal.queries.as_ref().expect("its keys are good"), sealer);
         (seal.id, seal.horizons, seal.entangled, seal.is_renewed) = (id, horizons, entangled, true);
-        bytes.into()
+        bytes
     }
 }
