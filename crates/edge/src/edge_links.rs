@@ -102,6 +102,7 @@ pub struct EdgeLinks {
     /// Within `read`: the routes of the last inputs, which are messages whose connections are yet to be filled in.
     senders: Vec<Route>,
     outgoing: Vec<(EdgeId, EdgeMessage)>,
+    arena: bytes::BytesMut,
     next_check: Moment,
 }
 
@@ -205,6 +206,7 @@ impl EdgeLinks {
             inputs: VecDeque::new(),
             senders: Vec::new(),
             outgoing: Vec::new(),
+            arena: Default::default(),
             next_check: Moment(0),
         }
     }
@@ -647,7 +649,9 @@ impl EdgeLinks {
             self.check();
         }
         for (edge, link) in &mut self.links {
-            self.outgoing.extend(link.channel.take_packet().map(|packet| (*edge, EdgeMessage::Down(packet))));
+            self.outgoing.extend(
+                link.channel.take_packet(&mut self.arena).map(|packet| (*edge, EdgeMessage::Down(packet))),
+            );
             while let Some(route) = link.channel.sender.next_freed() {
                 let Some(&id) = link.routes.get(&route) else { continue };
                 let client = self.clients.get(id).expect("a route has a client");

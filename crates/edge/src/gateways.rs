@@ -38,6 +38,7 @@ pub struct Gateways {
     wary_checks: u32,
     judged_at: Moment,
     checks: u32,
+    arena: bytes::BytesMut,
 }
 
 pub struct Gateway {
@@ -168,6 +169,7 @@ impl Gateways {
             wary_checks: 0,
             judged_at: Moment(0),
             checks: 0,
+            arena: Default::default(),
         }
     }
 
@@ -456,7 +458,7 @@ impl Gateways {
     pub fn flush(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         self.announce_game(effects);
         for (id, gateway) in &mut self.all {
-            if let Some(packet) = gateway.channel.take_packet() {
+            if let Some(packet) = gateway.channel.take_packet(&mut self.arena) {
                 gateway.note_sent(now, packet.sequence);
                 effects.push(Effect::Send(Peer::Gateway(id.process()), EdgeMessage::Up(packet)));
             }

@@ -154,8 +154,8 @@ impl Channel {
         self.confirmed == self.sender.sequence && self.confirmed > 0
     }
 
-    /// The next packet to send, if there is a reason for one.
-    pub fn take_packet(&mut self) -> Option<Packet> {
+    /// The next packet to send, if there is a reason for one. Its records may be put in `arena`.
+    pub fn take_packet(&mut self, arena: &mut bytes::BytesMut) -> Option<Packet> {
         self.sender.release();
         let is_asked_for = !self.holds_acknowledgements && self.receiver.acknowledge();
         let is_owed = std::mem::take(&mut self.owes_packet) || is_asked_for;
@@ -163,7 +163,7 @@ impl Channel {
             return None;
         }
         self.answered = self.receiver.arrived;
-        Some(self.sender.take_packet(self.id, &self.receiver))
+        Some(self.sender.take_packet(self.id, &self.receiver, arena))
     }
 
     /// The bytes held for records that are queued or partly received.

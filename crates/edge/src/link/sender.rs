@@ -3,7 +3,7 @@
 use super::records::{self, Down, RecentOps, Record, Route};
 use super::{Receiver, tag, units};
 use crate::limits::{BACKED_UP_CHECKS, BACKED_UP_RECORDS, Limits};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use std::collections::VecDeque;
 use zonedb_format::edge::{ChannelId, Packet};
 use zonedb_model::{FastMap, codec, rare};
@@ -12,6 +12,22 @@ use zonedb_protocol::{Frame, ServerMessage};
 
 /// Any other record may have to wait for this many deferred ones. A gateway reads about as many `Open`s at a time.
 const DEFERRED_IN_FLIGHT: u32 = 128;
+
+/// Short packets share buffers of this size.
+const ARENA_BYTES: usize = 16 << 10;
+
+/// With many edges, most packets have one record. Side by side they need no allocations, and the thread that writes them
+/// reads one run of memory.
+fn copy_into(arena: &mut BytesMut, packet: &[u8]) -> Bytes {
+    if packet.is_empty() || packet.len() > ARENA_BYTES / 4 {
+        return Bytes::copy_from_slice(packet);
+    }
+    if arena.capacity() < packet.len() {
+        arena.reserve(ARENA_BYTES);
+    }
+    arena.extend_from_slice(packet);
+    arena.split().freeze()
+}
 
 /// Puts records into packets. Each route's records keep their order, and routes that have to wait take turns.
 pub struct Sender {
@@ -367,14 +383,14 @@ impl Sender {
         }
     }
 
-    pub fn take_packet(&mut self, channel: ChannelId, receiver: &Receiver) -> Packet {
+    pub fn take_packet(&mut self, channel: ChannelId, receiver: &Receiver, arena: &mut BytesMut) -> Packet {
         self.sequence += 1;
         self.recent_ops.clear();
         self.last_run = None;
         let cost = std::mem::take(&mut self.packet_cost);
         let has_cost = cost.frame_units + cost.units + cost.chunks + cost.deferred > 0;
         self.unacknowledged.extend(has_cost.then_some((self.sequence, self.checks, cost)));
-        let records = Bytes::copy_from_slice(&self.packet);
+        let records = copy_into(arena, &self.packet);
         self.packet.clear();
         self.packet.shrink_to(self.limits.chunk_window as usize * self.limits.chunk_bytes);
         let is_filling = self.in_flight.chunks > 0

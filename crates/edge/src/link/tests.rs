@@ -37,7 +37,7 @@ impl Pair {
 
     /// Carries one packet each way. Returns the size of the gateway's, and the frames that it completed.
     fn round_trip(&mut self) -> (usize, Vec<(u32, Frame)>) {
-        let Some(packet) = self.gateway.take_packet() else { return (0, Vec::new()) };
+        let Some(packet) = self.gateway.take_packet(&mut Default::default()) else { return (0, Vec::new()) };
         let (bytes, mut frames) = (packet.records.len(), Vec::new());
         assert!(self.edge.on_packet(packet).is_ok());
         while let Some(received) = self.edge.receiver.next().transpose().unwrap() {
@@ -52,7 +52,11 @@ impl Pair {
                 frames.push((route.slot, frame));
             }
         }
-        assert!(self.edge.take_packet().is_none_or(|packet| self.gateway.on_packet(packet).is_ok()));
+        assert!(
+            self.edge
+                .take_packet(&mut Default::default())
+                .is_none_or(|packet| self.gateway.on_packet(packet).is_ok())
+        );
         (bytes, frames)
     }
 }
@@ -173,9 +177,9 @@ fn either_end_can_give_up_half_of_a_long_record_and_free_it() {
 fn a_lost_packet_is_noticed_by_the_next_keepalive() {
     let mut pair = Pair::new(64);
     pair.send(1, Frame::default());
-    pair.gateway.take_packet();
+    pair.gateway.take_packet(&mut Default::default());
     pair.gateway.check();
-    assert!(pair.edge.on_packet(pair.gateway.take_packet().unwrap()).is_err());
+    assert!(pair.edge.on_packet(pair.gateway.take_packet(&mut Default::default()).unwrap()).is_err());
 }
 
 proptest! {
@@ -220,7 +224,8 @@ fn held_acknowledgements_keep_the_window_closed_and_the_channel_alive() {
     assert!(pair.gateway.sender.is_full());
     assert_eq!(pair.gateway.silent_checks, 0);
     pair.edge.holds_acknowledgements = false;
-    let acknowledgement = pair.edge.take_packet().expect("it does not wait for the next check");
+    let acknowledgement =
+        pair.edge.take_packet(&mut Default::default()).expect("it does not wait for the next check");
     assert!(pair.gateway.on_packet(acknowledgement).is_ok());
     assert!(!pair.gateway.sender.is_full());
 }
