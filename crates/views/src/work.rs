@@ -82,9 +82,10 @@ pub fn time_to_apply(batch: &Batch) -> Duration {
     Step::Lookup.times(2 * changes)
 }
 
-/// What taking a batch into a mirror costs.
+/// What taking a live batch into a mirror costs, from its arrival until its changes are freed. Most of that is waiting for
+/// memory, which `time_to_apply` leaves out.
 pub fn cost_of_batch(batch: &Batch) -> Cost {
-    Cost { time: Step::Lookup.times(2 * batch.count as usize), bytes: batch.txns.len() as u64 }
+    Cost { time: Step::Message.times(1) + 4 * time_to_apply(batch), bytes: batch.txns.len() as u64 }
 }
 
 /// The zone whose mirror a feed's event is for, and what taking it costs.
