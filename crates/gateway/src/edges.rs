@@ -26,6 +26,8 @@ pub struct Edges {
     /// What each edge process has said of itself.
     pub reports: BTreeMap<EdgeId, EdgeReport>,
     rooms: FastMap<EdgeId, Room>,
+    /// How many of those are congested.
+    congested: usize,
     /// The edges that have room again, and clients who have waited for it.
     with_overdue: VecDeque<EdgeId>,
     /// The edges whose other gateways are all full.
@@ -72,7 +74,7 @@ impl Edges {
     }
 
     pub fn is_any_congested(&self) -> bool {
-        self.rooms.values().any(|room| room.is_congested)
+        self.congested > 0
     }
 
     pub fn note_full(&mut self, now: Moment) {
@@ -138,7 +140,8 @@ impl Edges {
     }
 
     pub fn set_congested(&mut self, edge: EdgeId, is_congested: bool) {
-        self.rooms.entry(edge).or_default().is_congested = is_congested;
+        let was = std::mem::replace(&mut self.rooms.entry(edge).or_default().is_congested, is_congested);
+        self.congested = self.congested + usize::from(is_congested) - usize::from(was);
         self.note_whether_overdue(edge);
     }
 
@@ -147,7 +150,7 @@ impl Edges {
         self.spread.remove(&edge);
         self.with_others_full.remove(&edge);
         self.reports.remove(&edge);
-        self.rooms.remove(&edge);
+        self.congested -= usize::from(self.rooms.remove(&edge).is_some_and(|room| room.is_congested));
         self.note_whether_overdue(edge);
     }
 
