@@ -1,14 +1,18 @@
 //! Reads the rows within a radius of a member's anchor, and those in a fixed area.
 
-use super::super::area::Region;
+use super::super::area::{Region, search};
 use super::super::binding::Binding;
+use super::super::nearest::Edge;
 use super::super::scan::{fits_in_turn, read_step};
 use super::super::section::{Bindings, Exceptions};
 use super::pass::{CLOSING, Pass};
-use super::window::Hits;
+use super::window::{Hits, Sight};
 use crate::plan::Selection;
 use crate::ring::{Ring, bits};
 use crate::work::Step;
+use smallvec::SmallVec;
+use zonedb_model::{ColumnSet, Point, prefetch};
+use zonedb_protocol::Op;
 
 impl Pass<'_, '_> {
     #[inline(always)]
@@ -31,48 +35,74 @@ impl Pass<'_, '_> {
                 if hits.near & !hits.inside == 0 && !exceptions.may_be_anywhere {
                     self.sheet.copy_all(block, hits.near);
                 } else {
-                    self.judge_block(block, hits, selection, radius, &mut exceptions)?;
+                    self.judge_block(block, hits, ((selection, sight), radius), &mut exceptions)?;
                 }
             }
         }
         let Some(last) = last else { return Some(()) };
         let regions = [self.centre, last].map(|centre| Region::around(centre, radius, None, self.grid));
-        self.close_step(selection, regions, &mut exceptions)
+        match exceptions.len() {
+            0 => self.close_plain_step(selection, regions),
+            _ => self.close_step(selection, regions, &mut exceptions),
+        }
+    }
+
+    /// Like `close_step`, for two circles of one radius and a client that holds just the rows in the first.
+    #[inline(never)]
+    fn close_plain_step(&mut self, selection: &Selection, regions @ [old, new]: [Region; 2]) -> Option<()> {
+        let (cut, start) = (self.cut, self.sheet.ops.bytes.len());
+        fits_in_turn(selection, regions, cut, self.grid, self.budget).then_some(())?;
+        let ([from, to], mut entering) = (regions.map(Edge::of), SmallVec::<[_; 16]>::new());
+        let holds = |edge: Edge, point: Point| edge.centre.distance_squared(point) <= edge.last.0;
+        let place = (old.bounds.joined(new.bounds), &old.edge().joined(new.edge()));
+        let differs = |point| (holds(from, point) != holds(to, point)) & place.0.contains(point);
+        search(selection, place, differs, cut, |found, _| match holds(to, found.point) {
+            true => entering.push(*found),
+            false => Op::Leave { id: found.id }.pack(ColumnSet::NONE, &mut self.sheet.ops.bytes),
+        });
+        self.sheet.list_ops(CLOSING, start);
+        let start = self.sheet.ops.bytes.len();
+        // Rows that enter have long left the cache, so several are fetched before any is written.
+        for rows in entering.chunks(entering.inline_size()) {
+            let all = SmallVec::<[_; 16]>::from_iter(rows.iter().map(|row| (row.id, row.cells().view())));
+            all.iter().for_each(|(_, cells)| prefetch(cells.bytes()));
+            for (id, cells) in all {
+                (self.sheet.ops.bytes.len() <= self.room).then_some(())?;
+                Op::Enter { id, cells }.pack(selection.columns(id), &mut self.sheet.ops.bytes);
+            }
+        }
+        self.sheet.list_entering(start);
+        (self.sheet.ops.bytes.len() <= self.room).then_some(()).and(self.check_budget())
     }
 
     #[inline(never)]
     fn judge_block(
         &mut self,
         block: usize,
-        hits: Hits,
-        selection: &Selection,
-        radius: i32,
+        Hits { near, moves, inside }: Hits,
+        (reader, radius): ((&Selection, Sight), i32),
         exceptions: &mut Exceptions,
     ) -> Option<()> {
-        let grid = self.grid;
-        let around = |centre| Binding::from(Region::around(centre, radius, None, grid));
-        let base = &around(self.centre);
-        for bit in bits(hits.near) {
+        let (base, grid) = (Edge::new(self.centre, radius, None), self.grid);
+        for bit in bits(near) {
             let index = 64 * block + bit;
-            if hits.inside >> bit & 1 == 1 && !exceptions.may_be_anywhere {
+            if inside >> bit & 1 == 1 && !exceptions.may_be_anywhere {
                 self.sheet.copy(index);
                 continue;
             }
-            let (time, steps) = (self.window.entries[index].time(), &self.sheet.steps);
-            let by = |count: usize| count.checked_sub(1).map(|last| around(steps[last].to));
-            let (before, after) = (
-                by(steps.partition_point(|it| it.time < time)),
-                by(steps.partition_point(|it| it.time <= time)),
-            );
-            let bindings = Bindings {
-                base,
-                before: before.as_ref().unwrap_or(base),
-                after: after.as_ref().unwrap_or(base),
-            };
-            let change = self.window.change(index, selection, self.cut);
-            self.judge(index, selection, change.as_slice(), bindings, exceptions)?;
+            let (time, mut edges) = (self.window.entries[index].time(), [base; 3]);
+            for step in self.sheet.steps.iter().take_while(|step| step.time <= time) {
+                edges[2].centre = step.to;
+                edges[1].centre = if step.time < time { step.to } else { edges[1].centre };
+            }
+            let change = self.seen(reader, index, moves >> bit & 1 == 1);
+            if !self.take_if_plain(reader, (index, change), edges, exceptions)? {
+                let [base, before, after] = &edges.map(|edge| Binding::from(edge.region(radius, grid)));
+                let change = self.window.change(index, reader.0, self.cut);
+                self.judge(index, reader.0, change.as_slice(), Bindings { base, before, after }, exceptions)?;
+            }
         }
-        Some(())
+        self.check_budget()
     }
 
     #[inline(never)]

@@ -11,7 +11,7 @@ use super::super::scan::cells_at;
 use super::super::section::{Bindings, Exceptions};
 use super::member::Rank;
 use super::pass::{CLOSING, Pass};
-use super::seen::{Role, Seen};
+use super::seen::Seen;
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
 use crate::ring::{Ring, lowest};
@@ -190,27 +190,10 @@ impl Pass<'_, '_> {
     /// Lists the ops of a change, whose transaction has led from `before` to the present edge.
     #[inline(always)]
     fn take_change(&mut self, it: &mut Progress, index: usize, change: Seen, before: Edge) -> Option<()> {
-        let Seen { id, from, to, role } = change;
-        let (was, is) = (before.covers(id, from), it.edge.covers(id, to));
-        self.cut.work.add(Step::Change, 1);
-        if (it.base.covers(id, from) != was) | (it.base.covers(id, to) != is) || it.exceptions.contains(id) {
-            return self.judge_exception(it, index, before);
+        match self.take_if_plain(it.reader(), (index, change), [it.base, before, it.edge], &it.exceptions)? {
+            true => Some(()),
+            false => self.judge_exception(it, index, before),
         }
-        match role {
-            Role::Move if was & is => self.sheet.copy(index),
-            Role::Move if was | is => {
-                self.seen(it.reader(), index, false);
-                self.send(it.reader(), index, [was, is])?
-            }
-            Role::Row { is_altered } if was != is || is && is_altered => {
-                self.send(it.reader(), index, [was, is])?
-            }
-            Role::Event(point) if it.edge.covers(id, point) => {
-                self.send(it.reader(), index, [false, true])?
-            }
-            _ => {}
-        }
-        Some(())
     }
 
     #[inline(never)]

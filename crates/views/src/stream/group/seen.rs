@@ -1,5 +1,6 @@
 //! What a window's changes are to one projection. The first member that needs a change works that out, and encodes its op.
 
+use super::super::nearest::Edge;
 use super::super::section::{Exceptions, Section, Side};
 use super::pass::Pass;
 use super::window::Sight;
@@ -64,6 +65,36 @@ impl Pass<'_, '_> {
         }
     }
 
+    /// Lists the op of a change, if it has one. Returns false, and lists nothing, if its row is or becomes an exception.
+    /// The edges are those of the frame's start, and of just before and just after the change's transaction.
+    #[inline(always)]
+    pub(super) fn take_if_plain(
+        &mut self,
+        reader: (&Selection, Sight),
+        (index, Seen { id, from, to, role }): (usize, Seen),
+        [base, before, after]: [Edge; 3],
+        exceptions: &Exceptions,
+    ) -> Option<bool> {
+        let (was, is) = (before.covers(id, from), after.covers(id, to));
+        self.cut.work.add(Step::Change, 1);
+        if (base.covers(id, from) != was) | (base.covers(id, to) != is) || exceptions.contains(id) {
+            return Some(false);
+        }
+        match role {
+            Role::Move if was & is => self.sheet.copy(index),
+            Role::Move if was | is => {
+                self.seen(reader, index, false);
+                self.send(reader, index, [was, is])?
+            }
+            Role::Row { is_altered } if was != is || is && is_altered => {
+                self.send(reader, index, [was, is])?
+            }
+            Role::Event(point) if after.covers(id, point) => self.send(reader, index, [false, true])?,
+            _ => {}
+        }
+        Some(true)
+    }
+
     #[inline(never)]
     fn look_at(&mut self, selection: &Selection, sight: Sight, index: usize) -> Seen {
         let id = self.window.entries[index].mark.id;
@@ -91,7 +122,7 @@ impl Pass<'_, '_> {
     /// Lists the op of a change that has been `seen` and is no move, for a client that holds its row if it `was` in the
     /// result. The row was there or `is`, or both.
     #[inline]
-    pub(super) fn send(
+    fn send(
         &mut self,
         (selection, sight): (&Selection, Sight),
         index: usize,
