@@ -534,6 +534,11 @@ impl Mirror {
         self.dependencies.shards()
     }
 
+    /// How far each of them must be for this one to be at its head.
+    pub fn all_dependencies(&self) -> std::sync::Arc<zonedb_model::Frontier> {
+        self.dependencies.all_latest()
+    }
+
     /// Whether it has come to need more of any shard after `position`.
     #[inline]
     pub fn has_raised_dependencies_after(&self, position: Position) -> bool {

@@ -1,7 +1,9 @@
 //! For each other shard, a number that only rises, and the positions at which it did.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
-use zonedb_model::{FastMap, Position, ShardId};
+use std::sync::Arc;
+use zonedb_model::{FastMap, Frontier, Position, ShardId};
 
 #[derive(Default)]
 pub struct Timeline {
@@ -9,6 +11,8 @@ pub struct Timeline {
     /// The rises of all lines, in the order that they happened.
     log: VecDeque<(Position, ShardId)>,
     last_rise: Position,
+    /// What `all_latest` last returned, and how long the log was then.
+    shared: Cell<Option<(Arc<Frontier>, usize)>>,
 }
 
 #[derive(Default)]
@@ -38,13 +42,29 @@ impl Timeline {
         self.lines.keys().copied()
     }
 
+    /// Each shard's latest number, as a position. It is copied only if it has changed while somebody keeps the last.
+    pub fn all_latest(&self) -> Arc<Frontier> {
+        let latest = |shard: &ShardId| (*shard, Position(self.lines[shard].latest));
+        let whole = || (Arc::new(self.lines.keys().map(latest).collect()), self.log.len());
+        let is_recent = |(_, seen): &(_, usize)| self.log.len() - seen <= self.lines.len();
+        let (mut all, seen) = self.shared.take().filter(is_recent).unwrap_or_else(whole);
+        for (shard, position) in self.log.range(seen..).map(|(_, shard)| latest(shard)) {
+            Arc::make_mut(&mut all).set(shard, position);
+        }
+        self.shared.set(Some((all.clone(), self.log.len())));
+        all
+    }
+
     #[inline]
     pub fn has_risen_after(&self, position: Position) -> bool {
         self.last_rise > position
     }
 
     pub fn value_at(&self, shard: ShardId, position: Position) -> u64 {
-        let Some(Line { rises, .. }) = self.lines.get(&shard) else { return 0 };
+        let Some(Line { latest, rises }) = self.lines.get(&shard) else { return 0 };
+        if position >= self.last_rise {
+            return *latest;
+        }
         rises.partition_point(|(at, _)| *at <= position).checked_sub(1).map_or(0, |index| rises[index].1)
     }
 
@@ -56,10 +76,27 @@ impl Timeline {
 
     pub fn trim(&mut self, position: Position) {
         while let Some((_, shard)) = self.log.pop_front_if(|(at, _)| *at <= position) {
+            self.shared.set(self.shared.take().and_then(|(all, seen)| Some((all, seen.checked_sub(1)?))));
             let rises = &mut self.lines.get_mut(&shard).expect("a rise has its line").rises;
             while rises.get(1).is_some_and(|(at, _)| *at <= position) {
                 rises.pop_front();
             }
         }
     }
+}
+
+#[test]
+fn the_shared_list_follows_rises_and_trims_and_leaves_earlier_ones_alone() {
+    let (mut timeline, mut kept) = (Timeline::default(), Vec::new());
+    for at in 1..200 {
+        timeline.raise(ShardId((at * at % 11) as u16), Position(at), at);
+        if at % 13 == 0 {
+            timeline.trim(Position(at - 2));
+        }
+        if at % 5 == 0 && at % 60 > 20 {
+            let expected = timeline.shards().map(|it| (it, Position(timeline.value_at(it, Position(at)))));
+            kept.push((timeline.all_latest(), Frontier::from_iter(expected)));
+        }
+    }
+    assert!(kept.iter().all(|(shared, expected)| **shared == *expected));
 }

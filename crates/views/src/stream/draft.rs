@@ -128,9 +128,10 @@ impl Draft {
             }
         }
         // Only a snapshot of a shared table can show a write to one.
-        for (shard, position) in stream.starting.goal.answered.iter().filter(|_| terms.with_snapshots) {
-            if lowest.contains(shard) && (reads_shared || shard != shared) {
-                lowest.raise(shard, position);
+        if terms.with_snapshots {
+            let (shards, goal) = (lowest.clone(), &stream.starting.goal);
+            for shard in shards.shards().filter(|shard| reads_shared || *shard != shared) {
+                lowest.raise(shard, goal.answered.get(shard).max(stream.heard.of(shard)).unwrap_or_default());
             }
         }
         let is_awaited = |zone| {

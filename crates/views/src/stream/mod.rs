@@ -26,6 +26,7 @@ mod cut;
 mod draft;
 mod follow;
 pub mod group;
+mod heard;
 mod leaving;
 mod locate;
 mod merge;
@@ -85,6 +86,7 @@ pub struct Stream {
     floors: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
     answered: Frontier,
+    heard: heard::Heard,
     /// The shards of those answers that the next snapshot must read, for what they have sent elsewhere.
     sources: Vec<ShardId>,
     /// Those of them that have stopped, and that a reset goes without.
@@ -277,7 +279,12 @@ impl Stream {
 
     /// Whether the client has been shown, or answered from, beyond this position.
     pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
-        [&self.frontier, &self.floors, &self.answered].iter().any(|seen| seen.get(shard) > Some(position))
+        self.seen_of(shard) > Some(position)
+    }
+
+    fn seen_of(&self, shard: ShardId) -> Option<Position> {
+        let seen = [&self.frontier, &self.floors, &self.answered].map(|it| it.get(shard));
+        seen.into_iter().fold(self.heard.of(shard), Option::max)
     }
 
     pub fn note_answer(&mut self, shard: ShardId, position: Position) {

@@ -136,12 +136,11 @@ impl Stream {
                 let Some(arrived) = end.get(*to).filter(has_it) else { return true };
                 arrivals.raise(*to, arrived);
             }
-            let dependencies =
-                mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
-            for (other, position) in dependencies.chain(arrivals.iter()) {
+            for (other, position) in arrivals.iter() {
                 answered.raise(other, position);
                 self.starting.goal.answered.raise(other, position);
             }
+            self.heard.note(shard, mirror.all_dependencies());
             noted += mirror.dependencies().len();
             false
         });

@@ -48,8 +48,7 @@ impl Stream {
     /// Whether to ask a shard's writer for its head, because the client has seen beyond the mirror's. Once is enough,
     /// since only what a client comes with can be false.
     pub fn begin_doubt(&mut self, shard: ShardId, mirrored: Position) -> bool {
-        let seen = [&self.frontier, &self.floors, &self.answered].map(|it| it.get(shard));
-        let seen = seen.into_iter().flatten().max().filter(|seen| *seen > mirrored);
+        let seen = self.seen_of(shard).filter(|seen| *seen > mirrored);
         let Some(seen) = seen.filter(|_| !self.doubts.contains_key(&shard)) else { return false };
         self.doubts.insert(shard, Doubt { seen, answered: Position(0) });
         true
@@ -214,11 +213,15 @@ impl Stream {
                 .flat_map(|(_, area)| area.zones(grid))
                 .all(|zone| start.frontier.contains(zone))
             && start.iter().all(|(mirror, position)| {
-                start.work.add(Step::Change, mirror.dependencies().len());
                 let is_met = |other| {
                     start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
                 };
-                mirror.dependencies().all(is_met)
+                // Either list may have hundreds of shards.
+                start.work.add(Step::Change, mirror.dependencies().len().min(start.frontier.len()));
+                match mirror.dependencies().len() < start.frontier.len() {
+                    true => mirror.dependencies().all(is_met),
+                    false => start.frontier.shards().all(is_met),
+                }
             })
     }
 
