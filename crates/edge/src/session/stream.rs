@@ -328,13 +328,21 @@ fn a_gateway_that_cannot_open_the_edges_token_is_still_held_to_its_positions() {
 #[test]
 fn the_token_has_the_last_whole_seal_with_the_last_frontier_tag() {
     let frame = |seal: &'static str| Frame { seal: seal.into(), ..Frame::default() };
-    for (later, kept) in [("", "state, tag no 1"), ("tag no 2", "state, tag no 2")] {
+    for (later, kept) in
+        [("", "state, tag no 1"), ("tag no 2", "state, tag no 2"), ("new, tag no 3", "new, tag no 3")]
+    {
         let mut stream = Stream::new(None, Frontier::default()).unwrap();
         stream.on_frame(&mut frame("state, tag no 1"));
         let mut bytes = Vec::new();
         let head_bytes = binary::encode_frame(&frame(later), &mut bytes);
-        assert!(stream.on_frame_head(&bytes[..head_bytes]));
+        assert!(
+            stream.on_frame_head(&bytes[..head_bytes], later.len() > zonedb_protocol::FRONTIER_TAG_BYTES)
+        );
         assert_eq!(stream.token().unwrap().seal, kept);
+        bytes.clear();
+        let head_bytes = binary::encode_frame(&frame("tag no 4"), &mut bytes);
+        assert!(stream.on_frame_head(&bytes[..head_bytes], false));
+        assert_eq!(stream.token().unwrap().seal, format!("{}4", &kept[..kept.len() - 1]));
     }
 }
 
