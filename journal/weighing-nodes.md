@@ -80,3 +80,16 @@ These faults of [the gateways' capacities](who-moves-load.md) were mended with i
 - **Early rises.** In that trace a gateway on a quota seemed quick once it was relieved, and went from 0.25 to 0.72 at once. A rise is now bounded by spare time. In the planner's model that lowers the overshoot only from the whole share to 85% of it, and a trial is still the only way to find a quota.
 - **False waits.** The median was over edges' threads, so the process with the most threads decided. A wait must now be reached by most processes, and by the edges of most clients. A cluster's only edge still decides alone.
 - **Failovers.** The answers to the reports of the directory's replicas carry the capacities. Storing them would have changed the map's format, and the shares cannot tell an emptied gateway from a new one. The doubled rests are still forgotten.
+
+## Towns on slow hosts
+
+Among 400,000 players at `11148619`, 5.1% of calls fell in five seconds in which their node's mean wait and commit took over 150 ms. Nearly all were a town's: only 0.2% were on nodes of full weight.
+One node wrote a town's zone for 45 s at a weight of 0.2. The logs show two causes.
+
+- **Busy zones were copied to the slowest hosts.** Those had lost their writers, so they were the coolest nodes. One zone went to nodes 20, 8, 31 and 36 in turn, all on hosts that stole a third of the time or more.
+  A busy shard now goes only to a node that keeps up at a weight above 0.75.
+- **They could not leave.** A town's zone is 0.7 of a node's share. Beside a follower's own share that makes 1.7, so moving it seemed no better than leaving it at a weight of 0.46.
+  A follower is now judged without its light writers, and sheds those first. If no follower is fit, the replica is copied to a node that is, without waiting for the minute's average.
+
+Weights also flapped between 1 and 0.7, since a host is slow in spells and one good report raised its weight. A weight now rises no further than its host's lowest speed of the last 20 s.
+Counting any lag in those 20 s as well failed the test that a node writes again within 15 s of a slow link's end.

@@ -54,7 +54,10 @@ impl Layout<'_> {
         let old = slot.placement.nodes().max_by(by_heat).filter(|old| heats[old] > TOO_HOT * mean)?;
         let is_free = |new: &NodeId| {
             let site = &self.sites[new];
-            site.takes(slot.group) && site.copying < MOVES_AT_ONCE && self.fits(slot, old, *new)
+            site.takes(slot.group)
+                && site.standing.is_sound()
+                && site.copying < MOVES_AT_ONCE
+                && self.fits(slot, old, *new)
         };
         let new = heats.keys().copied().filter(is_free).min_by(by_heat)?;
         (heats[&new] + self.heat_moved(slot, old, new) + MARGIN * mean < heats[&old]).then_some((old, new))

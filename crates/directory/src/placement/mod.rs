@@ -7,6 +7,7 @@
 
 mod heat;
 mod replicas;
+mod rescue;
 mod weights;
 mod writers;
 
@@ -70,7 +71,8 @@ impl Placer {
         layout.spread_replicas(settings.hot_load);
         self.copied_at.extend(layout.spread_heat(settings.hot_load).into_iter().map(|group| (group, now)));
         layout.evacuate_writers();
-        for group in layout.spread_writers() {
+        let reservations = layout.rescue_heavy_writers(settings.hot_load);
+        for group in layout.spread_writers(&reservations) {
             self.moved_at.insert(group, now);
         }
         let changed =
@@ -93,7 +95,7 @@ pub fn settle(map: &mut Map) {
             })
         };
         let mut layout = Layout::new(map, |_| Health::Well, idle);
-        if layout.spread_replicas(f64::INFINITY) == 0 && layout.spread_writers().is_empty() {
+        if layout.spread_replicas(f64::INFINITY) == 0 && layout.spread_writers(&[]).is_empty() {
             return;
         }
         for Slot { group, mut placement, .. } in layout.slots {

@@ -109,7 +109,8 @@ impl Layout<'_> {
             if !calm || !self.may_copy(slot, COPIES_AT_ONCE) || !self.fits(slot, old, new) {
                 return None;
             }
-            if slot.load() >= hot_load && heat_of(new) + self.heat_moved(slot, old, new) > heat_of(old) {
+            let is_cooler = || heat_of(new) + self.heat_moved(slot, old, new) <= heat_of(old);
+            if slot.load() >= hot_load && !(self.sites[&new].standing.is_sound() && is_cooler()) {
                 return None;
             }
             let over = self.peers_over(slot, old, new);

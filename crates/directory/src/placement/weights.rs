@@ -6,7 +6,7 @@
 
 use crate::capacity::{Capacity, median};
 use crate::news::{News, NodeVitals};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::operator::NodePace;
 use zonedb_health::Norm;
@@ -30,6 +30,8 @@ const KEPT: f64 = 0.7;
 /// What a weight gains at a time. It doubles instead if the node is this much less busy than the others.
 const RISE: f64 = 0.2;
 const MUCH_LESS_BUSY: f64 = 1.5;
+/// A shared host is slow in spells. So a weight rises no further than the host's lowest speed of this long.
+const WORST_COUNTS_FOR: Duration = Duration::from_secs(20);
 /// No smaller change is made.
 const STEP_MIN: f64 = 0.05;
 /// A node is yielding for this long after its weight has fallen, in which its writers leave. One node in so many may.
@@ -49,6 +51,8 @@ struct Entry {
     lasting: f64,
     lags: bool,
     fell_at: Option<Moment>,
+    /// Its host's relative speed in its latest reports, and when each came. Each is lower than those after it.
+    ceilings: VecDeque<(f64, Moment)>,
 }
 
 /// What the plans of writers and replicas go by.
@@ -60,6 +64,18 @@ pub struct Standing {
     pub lasting_weight: f64,
     /// Such a node is given no writers, even while its weight must wait to fall.
     pub lags: bool,
+}
+
+impl Standing {
+    /// Whether it may be given a busy shard. One that is not has been relieved of writers, and so only seems to have room.
+    pub fn is_sound(self) -> bool {
+        !self.lags && self.is_whole()
+    }
+
+    /// Whether its host counts as equal to the others.
+    pub fn is_whole(self) -> bool {
+        self.weight > ALIKE
+    }
 }
 
 impl Default for Standing {
@@ -102,7 +118,7 @@ impl Usual {
     }
 
     /// The weight for a node that keeps up.
-    fn raised(&self, pace: NodePace, weight: f64) -> f64 {
+    fn raised(&self, pace: NodePace, weight: f64, ceiling: f64) -> f64 {
         let (busy, usual) = (pace.busy.as_secs_f64(), self.busy.max(IDLE));
         let raised = if busy * MUCH_LESS_BUSY < usual {
             (2.0 * weight).max(0.5)
@@ -111,7 +127,7 @@ impl Usual {
         } else {
             return weight;
         };
-        let raised = if raised > ALIKE { 1.0 } else { raised }.min(self.relative_speed(pace));
+        let raised = if raised > ALIKE { 1.0 } else { raised }.min(ceiling);
         if raised >= weight + STEP_MIN { raised } else { weight }
     }
 }
@@ -157,8 +173,9 @@ impl Weights {
             let recent = news.vitals(now, node).filter(|it| it.heard > since);
             let lagging = recent.filter(|it| usual.is_lagging(it)).count();
             entry.lags = usual.is_lagging(last);
+            let ceiling = entry.lowest_ceiling(now, usual.relative_speed(last.pace));
             if lagging == 0 && !entry.lags {
-                entry.capacity.follow(now, usual.raised(last.pace, weight), Duration::ZERO);
+                entry.capacity.follow(now, usual.raised(last.pace, weight, ceiling), Duration::ZERO);
             } else if entry.lags && 2 * lagging > NodeVitals::KEPT && usual.has_room && may_yield > 0 {
                 let lowered = usual.lowered(last, loads[&node]);
                 if lowered <= weight - STEP_MIN {
@@ -189,6 +206,14 @@ impl Weights {
 
 impl Entry {
     fn new(now: Moment, weight: f64) -> Self {
-        Self { capacity: Capacity::new(now, weight), lasting: weight.max(LEAST), lags: false, fell_at: None }
+        let (capacity, lasting) = (Capacity::new(now, weight), weight.max(LEAST));
+        Self { capacity, lasting, lags: false, fell_at: None, ceilings: VecDeque::new() }
+    }
+
+    /// Takes the speed in its last report, and returns the lowest that still counts.
+    fn lowest_ceiling(&mut self, now: Moment, last: f64) -> f64 {
+        self.ceilings.retain(|(ceiling, at)| *ceiling < last && now - *at < WORST_COUNTS_FOR);
+        self.ceilings.push_back((last, now));
+        self.ceilings[0].0
     }
 }

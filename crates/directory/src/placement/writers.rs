@@ -4,6 +4,7 @@
 //! divided by its weight. A writer moves only if that narrows the gap between two burdens, so under a steady load the moves
 //! come to an end.
 
+use super::rescue::Reservation;
 use super::{Layout, SHORT_REST, Slot, weights};
 use crate::news::Health;
 use std::collections::BTreeMap;
@@ -46,7 +47,7 @@ impl Slot {
     }
 
     /// The load that goes with its writer. The node that gives that up goes on following.
-    fn movable_load(&self) -> f64 {
+    pub(super) fn movable_load(&self) -> f64 {
         self.load() - self.follower_load()
     }
 }
@@ -65,6 +66,14 @@ impl Burdens {
 
     fn of(&self, node: NodeId) -> Burden {
         self.0[&node]
+    }
+
+    /// By how much `to` would still be less burdened than the slot's writer is now, if that is worth a move.
+    fn left_over(&self, slot: &Slot, to: NodeId) -> Option<f64> {
+        let (from, to) = (self.of(slot.placement.writer), self.of(to));
+        let left_over = from.weighed(0.0) - to.weighed(slot.movable_load() + IDLE_BURDEN);
+        let worth_it = left_over > (MARGIN * from.load / from.weight).max(IDLE_BURDEN / 2.0);
+        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some(left_over)
     }
 
     fn hand_over(&mut self, slot: &mut Slot, to: NodeId) {
@@ -99,13 +108,24 @@ impl Layout<'_> {
     }
 
     /// Returns the groups whose writers it moved.
-    pub fn spread_writers(&mut self) -> Vec<Group> {
-        let mut burdens = self.burdens();
+    pub fn spread_writers(&mut self, reservations: &[Reservation]) -> Vec<Group> {
+        let (mut burdens, mut moved) = (self.burdens(), Vec::new());
+        for &Reservation { slot, node } in reservations {
+            let slot = &mut self.slots[slot];
+            if burdens.left_over(slot, node).is_some() {
+                rare!("a heavy shard's writer left a slow host");
+                burdens.hand_over(slot, node);
+                moved.push(slot.group);
+            } else {
+                // Its light writers then leave, as if it had the shard already.
+                burdens.0.entry(node).and_modify(|burden| burden.load += slot.movable_load());
+            }
+        }
         let mut wishes: Vec<_> = (0..self.slots.len())
+            .filter(|index| reservations.iter().all(|it| it.slot != *index))
             .filter_map(|index| Some((self.better_writer(&self.slots[index], &burdens)?.1, index)))
             .collect();
         wishes.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        let mut moved = Vec::new();
         for (_, index) in wishes {
             if let Some((transferee, _)) = self.better_writer(&self.slots[index], &burdens) {
                 rare!("writer moved to a less busy node");
@@ -125,11 +145,7 @@ impl Layout<'_> {
         }
         let transferee =
             self.lightest_transferee(slot, burdens).filter(|it| !self.sites[it].standing.lags)?;
-        let (from, to) = (burdens.of(slot.placement.writer), burdens.of(transferee));
-        let moved = slot.movable_load() + IDLE_BURDEN;
-        let left_over = from.weighed(0.0) - to.weighed(moved);
-        let worth_it = left_over > (MARGIN * from.load / from.weight).max(IDLE_BURDEN / 2.0);
-        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((transferee, moved * left_over))
+        Some((transferee, (slot.movable_load() + IDLE_BURDEN) * burdens.left_over(slot, transferee)?))
     }
 
     fn transferees(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {

@@ -75,6 +75,44 @@ fn a_stall_of_two_seconds_changes_no_weight() {
 }
 
 #[test]
+fn hosts_that_are_slow_in_spells_are_not_refilled_between_them() {
+    let (mut stage, mut moved, mut overloaded) = (world(), 0, 0);
+    for second in 0..200 {
+        for node in [3, 9, 15, 21, 27] {
+            let is_slow = (second + 3 * node) % (16 + node % 5) < 6;
+            stage.node_speeds.insert(NodeId(node), if is_slow { 0.4 } else { 1.0 });
+        }
+        let edits = stage.run(1);
+        if second >= 40 {
+            moved += moves(&edits);
+            overloaded += stage.demands().into_values().filter(|demand| *demand > 1.0).count();
+        }
+    }
+    assert!(moved <= 20 && overloaded == 0, "{moved} moves, and {overloaded} seconds of overload");
+}
+
+/// Each zone of the town takes over half of a node's share. A fifth of the nodes are slow, and those are neighbours.
+#[test]
+fn no_zone_of_a_town_stays_on_a_slow_host_or_is_sent_to_one() {
+    for (first, speed) in [(2, 0.3), (8, 0.4), (14, 0.35), (20, 0.45), (30, 0.4)] {
+        let mut stage = Stage::new(40, 25, 45);
+        let grid = stage.map().world.grid;
+        let town = Vec::from_iter((10..15).flat_map(|x| (10..12).map(move |y| grid.shard(x, y))));
+        stage.loads.extend(grid.shards().map(|zone| (zone, if town.contains(&zone) { 13_000 } else { 700 })));
+        stage.node_speeds.extend((first..first + 9).map(|node| (NodeId(node), speed)));
+        let is_slow = |node: NodeId| (first..first + 9).contains(&node.0);
+        stage.run(30);
+        for second in 30..90 {
+            let writers = Vec::from_iter(town.iter().map(|zone| stage.map().placement(*zone).writer));
+            assert!(!writers.iter().any(|node| is_slow(*node)), "from {first}, at {second} s: {writers:?}");
+            stage.run(1);
+        }
+        let demands = stage.demands();
+        assert!(demands.iter().all(|(node, it)| is_slow(*node) || *it < 0.9), "from {first}: {demands:?}");
+    }
+}
+
+#[test]
 fn a_tenth_of_the_nodes_yield_at_a_time_and_the_slowest_first() {
     let mut stage = world();
     stage.node_speeds.extend([3, 9, 15, 21].map(|node| (NodeId(node), 0.52)));
