@@ -2,13 +2,66 @@
 
 ## The problem
 
-Among [400,000 players](reports/groups-400k.txt), a node made 6,800 writes a second for 7,100 commits, and its machine sent 1.4 packets for each write.
-A call waited twice: for the next ask for [its echo](acknowledgements.md), and then for the next round. `workloads/many_nodes.toml` has the same load for each node, on twelve nodes.
+Among [400,000 players](reports/groups-400k.txt), a node made 6,800 writes a second for 7,100 commits, and took 87 µs for each commit. A call took 38 ms from being read to being run, and 46 more to commit.
+A round trip between nodes took 33 ms, where the network takes 6. The loops were saturated, although they called themselves 80% busy.
 
-## The changes
+`workloads/many_nodes.toml` gives each of twelve nodes the same load: 22 writers of 320 calls a second, six partners, a full jury and TLS.
 
-- **One ask a round, and the proposals follow its answer.** A node asked twice a round, and proposed by a timer of its own.
-- **A round is no shorter than a commit.** A call waits for about two commits anyway.
-- **Two nodes that dial each other at once settle on one connection.** Each used to send on the other's, so TCP acknowledged every packet with one of its own.
-- **A busy node sends to an auditor ten times a second.**
-- **Reading counts as work.** It was a ninth of a node's time, which the length of a round took for rest.
+## The limit
+
+A commit's own work is its script, the rest of its transaction and two followers' applying. That is about 15 µs on a quiet core, and 27 on this machine when it is shared with builds.
+All else is paid by the round, whatever the round holds:
+
+| For each round | Count | µs here |
+|---|--:|--:|
+| Writes to partners, jurors and gateways, and their reads | 35 to 45 | 1,300 |
+| Syncs, on tmpfs | 5 | 660 |
+| Entries, in Raft, in the log and on feeds | 17 | 900 |
+
+So a round costs about 3 ms, and at the former 3.7 ms that was most of the core. A call's least wait is two round trips and a sync, since [its echo cannot overlap its commit](acknowledgements.md).
+Halving the rounds halves their cost, and adds only half a round to that wait, *if a call waits for its round only once*. It waited twice: for the next ask for its echo, and then for the next proposal.
+
+## Each change
+
+These are single runs with data on tmpfs, on 24 cores that also ran the gateways and bots, beside builds. Counts repeat within a few percent, and processor times within a tenth.
+*In the node* is the mean time from reading a call to its commit. A node's round trip here is 1.3 ms, so these runs show the price of long rounds, and not the queues that they remove.
+
+| | Round, ms | Writes a second | Syncs a second | µs a commit | In the node, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | about 3.7 | 11,646 | | 129 | 5.6 |
+| One ask a round, and the proposals follow its answer. Rounds rest 3 ms among 12 peers | about 6 | 6,928 | 840 | 113 | 7.1 |
+| And links are uncrossed, a lone auditor is paced, and reading counts as work | about 6 | 5,822 | 790 | 106 | 7.5 |
+| Rounds of 16 ms, with turns 2 ms apart | 16 | 2,470 | 330 | 60 | 15.1 |
+| The same with turns 0.75 ms apart | 16 | 3,010 | 370 | 71 | 12.0 |
+| That, with all nodes' rounds aligned | 16 | 2,960 | 235 | 67 | 12.3 |
+| In place of aligning, replicas in sets of three nodes | 16 | 2,160 | 190 | 69 | 12.2 |
+
+The last four runs were shorter, and their syncs are totals over about 13 s.
+
+- **One ask a round.** Calls gather only for their echo. Other packets carry echoes too, so about half of them run before the answer comes, and the rest take a short turn.
+- **A round is about as long as a commit,** since a call waits for two of those anyway. That is what lengthens rounds on hosts that stall, where no count of the node's own shows it.
+- **Crossed links.** All nodes dial each other at a founding, and each then sent on the connection that the other had dialled. TCP acknowledged each packet with one of its own: one such link had 998 segments out, of which 152 had data.
+- **Aligned rounds** end at multiples of 4, 8, 16 or 32 ms on the logical clock. A follower then syncs its six partners' entries in three syncs, not six.
+- **Writes to gateways earn a pause** once rounds are 8 ms long. Twelve at a time used to be free, and a round's entries commit at about four moments.
+
+`quiet.toml` had a median view of 3.7 ms before and 3.4 after the first three rows, and `hot_zone.toml` committed 86,300 and 86,800 calls a second.
+
+## On separate machines
+
+The first three rows ran with 400,000 players at `11148619`, with rounds of at most 12 ms. A node's machine sent 21,000 packets a second in place of 28,000, and a commit took 78 µs. The median acknowledgement fell only from 164 to 151 ms.
+The loops were still saturated: 48% of their time was their own, 34% a wait for their core, 11% stolen, and 7% idle. The machines' tunnels run on the core that sends, so a write costs about 45 µs there.
+
+## Not kept
+
+| Option | Why not |
+|---|---|
+| Sets of three nodes ([the patch](one-wait-a-call-sets.patch)) | It saves 28% of the writes and half of the syncs, but no measurable time here, and aligning saves most of those syncs. A failed node's writers would all go to two nodes, and a slow host's zones could go nowhere else. A node already had six partners: its 231 links were crossed pairs, which gifts between any two zones keep open |
+| At most two spare jurors | It saves four writes a round. In the model of stalling machines the median wait was 12.4 ms and the p99 20.1, against bounds of 11.5 and 19 |
+| No asks at all, since appends and their answers carry echoes | By arithmetic a call then waits 1.1 rounds in place of 0.5, to save a third of a round's cost |
+| Preparing the next log file | A node begins a file every 4 s, which holds one replica of three for about 11 ms. That is 0.3% of the time, and the other two commit meanwhile |
+| A thread for the sockets | A node has one core, so it would only add switches |
+
+## Wrong guesses
+
+- That echoes were half of the writes on separate machines, as they are here. Writes there fell by only 14%. By estimate, most of the rest go to gateways, of which a node there feeds about 15.
+- That a profile would show a dear function. It is flat: the script has 6 to 12%, and nothing else of ours has 1%.

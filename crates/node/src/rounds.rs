@@ -8,6 +8,29 @@ use crate::time::Time;
 use std::time::Duration;
 use zonedb_model::Moment;
 
+/// Rounds of this length or more end at multiples of it on the logical clock, which all nodes share. A follower
+/// then gets its partners' entries together, and syncs them at once.
+pub const ALIGNED_FROM: Duration = Duration::from_millis(4);
+
+/// When a node's rounds end.
+#[derive(Clone, Copy, Default)]
+pub struct Beat {
+    pub length: Duration,
+    /// The logical clock's reading less the monotonic clock's, in microseconds that wrap.
+    pub offset: u64,
+}
+
+impl Beat {
+    /// The end of a round that begins at `start`.
+    pub fn after(self, start: Moment) -> Moment {
+        if self.length < ALIGNED_FROM {
+            return start + self.length;
+        }
+        let latest = start + self.length * 3 / 2;
+        Moment(latest.0 - latest.0.wrapping_add(self.offset) % self.length.as_micros() as u64)
+    }
+}
+
 pub struct Rounds {
     length: Duration,
     proposed_at: Option<Moment>,
@@ -49,4 +72,17 @@ impl Rounds {
         };
         self.proposed_at.map_or(Moment::default(), |at| at + pause)
     }
+}
+
+#[test]
+fn long_rounds_end_together_on_all_nodes_and_short_ones_do_not_wait_for_that() {
+    let end = |millis, offset: i64, start| {
+        let beat = Beat { length: Duration::from_millis(millis), offset: offset as u64 };
+        beat.after(Moment(start)).0.wrapping_add(beat.offset)
+    };
+    assert_eq!(
+        [end(16, 0, 90_000), end(16, 7300, 95_000), end(16, -500, 97_000), end(8, 0, 101_000)],
+        [112_000; 4]
+    );
+    assert_eq!(end(3, 0, 100_100), 103_100);
 }

@@ -10,6 +10,8 @@ use zonedb_model::Moment;
 /// So many writes at once earn no pause, and this many more earn a whole round.
 const WRITES_FREE: u32 = 12;
 const WRITES_PER_ROUND: u32 = 24;
+/// A node whose rounds are this long has no writes to spare. Each then earns its pause, up to half a round.
+const LONG_ROUND: Duration = Duration::from_millis(8);
 
 /// It is emptied once a round or more, so it holds no more than a round's effects.
 #[derive(Default)]
@@ -39,6 +41,17 @@ impl Outgoing {
     /// Delays the next messages, now that the last took this many socket writes.
     pub fn pause_after(&mut self, now: Moment, writes: u32, round: Duration) {
         let excess = writes.saturating_sub(WRITES_FREE).min(WRITES_PER_ROUND);
-        self.release_at = now + round * excess / WRITES_PER_ROUND;
+        let least = if round >= LONG_ROUND { writes.min(WRITES_PER_ROUND / 2) } else { 0 };
+        self.release_at = now + round * excess.max(least) / WRITES_PER_ROUND;
     }
+}
+
+#[test]
+fn a_few_writes_earn_a_pause_only_if_rounds_are_long() {
+    let pause = |(writes, round)| {
+        let mut outgoing = Outgoing::default();
+        outgoing.pause_after(Moment(0), writes, Duration::from_millis(round));
+        outgoing.release_at.0
+    };
+    assert_eq!([(12, 3), (36, 3), (3, 16), (20, 16), (36, 16)].map(pause), [0, 3000, 2000, 8000, 16_000]);
 }

@@ -4,15 +4,18 @@
 //! can carry. So calls gather for a *round*, and are proposed together. That is the one long wait in a call's life. All
 //! that follows it, the appends, syncs, acknowledgements and answers, is passed on as it comes.
 
+use crate::rounds::ALIGNED_FROM;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::{Moment, Spans};
 
-/// A round is this long on a full core.
-const ROUND_MAX: Duration = Duration::from_millis(12);
+/// A round is this long on a full core, or half as long in a small cluster, whose rounds cost far less.
+const ROUND_MAX: Duration = Duration::from_millis(32);
+const SMALL_CLUSTER_PEERS: usize = 7;
 /// A node is idle for at least this long in a round, unless it has time to spare. See journal/quiet-worlds.md.
 const USUAL_IDLE: Duration = Duration::from_micros(1500);
-/// A round costs a write to each peer, and machines run out of packets before their cores are full.
+/// A round costs a write to each peer, and machines run out of packets before their cores are full. This doubles as the
+/// time to spare comes to an end.
 const IDLE_A_PEER: Duration = Duration::from_micros(250);
 /// A node's partners and the jurors that it asks are no more than this, however large the cluster.
 const PEERS_A_ROUND_MAX: usize = 12;
@@ -24,6 +27,8 @@ const MEMORY: Duration = Duration::from_millis(100);
 const FULL: f32 = 0.92;
 /// A node that hears from hundreds of peers must not wake for each.
 const TURNS_PER_ROUND: u32 = 8;
+/// A call meets this wait at five steps.
+const SPACING_MAX: Duration = Duration::from_millis(1);
 /// Turns may run ahead of their spacing by this many: enough for a call and all that follows from it.
 const TURNS_AHEAD: u32 = 6;
 
@@ -57,12 +62,19 @@ impl Pace {
     /// As long as it takes the node to have been idle for a while. Longer rounds make a call cheaper, so this
     /// settles where the node has time to spare, if there is such a place.
     pub fn round(&self) -> Duration {
-        let crowding = (self.busyness - CROWDED.start) / (CROWDED.end - CROWDED.start);
+        let crowding = ((self.busyness - CROWDED.start) / (CROWDED.end - CROWDED.start)).clamp(0.0, 1.0);
         let for_peers = IDLE_A_PEER * self.peers.min(PEERS_A_ROUND_MAX) as u32;
-        let idle = USUAL_IDLE.mul_f32(crowding.clamp(0.0, 1.0)).max(for_peers).max(self.shortest_round);
+        let idle =
+            USUAL_IDLE.mul_f32(crowding).max(for_peers.mul_f32(1.0 + crowding)).max(self.shortest_round);
         // A call waits for half a round and for about two commits, so a shorter round than a commit would save it little.
         let round = idle.div_f32((1.0 - self.busyness).max(0.01)).max(self.commit_time);
-        round.min(ROUND_MAX.max(self.shortest_round * 2))
+        if round < ALIGNED_FROM {
+            return round;
+        }
+        // The ends of longer rounds are then also those of shorter ones.
+        let longest = if self.peers <= SMALL_CLUSTER_PEERS { ROUND_MAX / 2 } else { ROUND_MAX };
+        let doublings = round.min(longest).div_duration_f32(ALIGNED_FROM).log2().round() as u32;
+        (ALIGNED_FROM * (1 << doublings)).max(self.shortest_round)
     }
 
     pub fn is_full(&self) -> bool {
@@ -75,7 +87,7 @@ impl Pace {
         let before = self.busyness * kept(began - std::mem::replace(&mut self.last_turn_ended, now));
         self.busyness = 1.0 - (1.0 - before) * kept(now - began);
 
-        let spacing = self.round() / TURNS_PER_ROUND;
+        let spacing = (self.round() / TURNS_PER_ROUND).min(SPACING_MAX);
         // The driver does not rest while it has work, and that must not run up a debt.
         self.earned_at = self.earned_at.clamp(began, began + spacing * TURNS_AHEAD) + spacing;
         Some((self.earned_at - now).saturating_sub(spacing * TURNS_AHEAD)).filter(|rest| !rest.is_zero())
@@ -103,9 +115,15 @@ mod tests {
     #[test]
     fn rounds_grow_with_busyness_and_shrink_again() {
         let mut pace = Pace::new(SHORTEST);
-        assert!((5900..6100).contains(&second(&mut pace, 750, 250).1));
-        assert_eq!(second(&mut pace, 5000, 0), (200, ROUND_MAX.as_micros()));
+        assert!((2450..2550).contains(&second(&mut pace, 600, 400).1));
+        assert_eq!(second(&mut pace, 750, 250).1, 8000);
+        assert_eq!(second(&mut pace, 5000, 0), (200, 16_000));
         assert!(second(&mut pace, 10, 5000).1 < 1010);
+        pace.peers = 89;
+        assert_eq!(
+            [400, 650, 800].map(|busy| second(&mut pace, busy, 1000 - busy).1),
+            [4000, 16_000, 32_000]
+        );
     }
 
     #[test]
@@ -115,9 +133,9 @@ mod tests {
     }
 
     #[test]
-    fn a_round_is_no_shorter_than_the_latest_commits() {
+    fn a_round_is_about_as_long_as_the_latest_commits() {
         let (mut pace, mut commits) = (Pace::new(SHORTEST), Spans::default());
-        for (commit_ms, count, round_ms) in [(7, 50, 7), (3, 5, 3), (900, 1, 12), (0, 0, 1)] {
+        for (commit_ms, count, round_ms) in [(7, 50, 8), (3, 5, 3), (900, 1, 16), (0, 0, 1)] {
             commits.record(Duration::from_millis(commit_ms), count);
             pace.note_commits(&commits);
             assert_eq!(pace.round().as_secs_f64().mul_add(1e3, 0.5) as u64, round_ms);

@@ -21,6 +21,7 @@ use crate::disk::{CheckpointJob, DiskOp, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::rounds::Beat;
 use crate::time::{Time, Undated};
 use crate::trust::Trust;
 use bytes::Bytes;
@@ -210,7 +211,9 @@ impl Node {
     /// A node proposes for all its writers together, about once in this time at most. So a lone call is proposed at once.
     pub fn set_round(&mut self, round: Duration) {
         self.context.rounds.set_length(round);
-        self.context.time.set_round(round);
+        let now = self.context.now;
+        let offset = self.context.peers.clock.read(now).map_or(0, |it| it.stamp.0.wrapping_sub(now.0));
+        self.context.time.set_beat(Beat { length: round, offset });
     }
 
     /// Says which requests are about to come, so that their rows are fetched from memory together.

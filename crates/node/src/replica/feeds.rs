@@ -87,6 +87,11 @@ impl Feeds {
         self.open.is_empty()
     }
 
+    /// Whether players may be waiting for one of them, as none does for an auditor.
+    pub fn has_watchers(&self) -> bool {
+        self.open.iter().any(|feed| !feed.detail.stories)
+    }
+
     fn job(&self, reader: Peer, id: FeedId) -> Job {
         Job { group: self.group, reader, track: id.track }
     }

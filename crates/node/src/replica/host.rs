@@ -33,7 +33,7 @@ impl Replica {
         ReplicaHost {
             node,
             group: self.group,
-            is_watched: !self.feeds.is_empty(),
+            is_watched: self.feeds.has_watchers(),
             is_fetching: self.snapshots.is_fetching(),
             is_caught_up: self.caught_up,
         }

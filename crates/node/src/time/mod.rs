@@ -32,6 +32,7 @@ mod undated;
 pub use jury::Home;
 pub use undated::Undated;
 
+use crate::rounds::Beat;
 use echoes::{Echoes, Serial};
 use jury::{Juror, Quorum, sits};
 use own_clock::{OwnClock, around};
@@ -255,8 +256,8 @@ impl Time {
     }
 
     /// Says how long calls now gather before they are proposed.
-    pub fn set_round(&mut self, round: Duration) {
-        self.panel.round = round;
+    pub fn set_beat(&mut self, beat: Beat) {
+        self.panel.beat = beat;
     }
 
     /// That node's process has ended, so no request waits for it.

@@ -8,6 +8,7 @@
 
 use super::echoes::Serial;
 use super::jury::Juror;
+use crate::rounds::Beat;
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_format::replication::ClockSource;
@@ -21,22 +22,22 @@ const PAUSE_WITH_SPARES: Duration = Duration::from_micros(500);
 const REQUESTS_A_MEMBER: usize = 32;
 /// Serials count milliseconds. So asking this many nodes for each serial is within that rate, and takes no panel.
 const ALL_ASKED_MAX: usize = 4;
-/// A member that has become only a little slower than another node is replaced this soon.
+/// A member that has become only a little slower than another node is replaced this soon, or after so many long rounds.
 const RACE_EVERY: Duration = Duration::from_millis(250);
+const ROUNDS_A_RACE: u32 = 32;
 /// A panel is late once it has taken this much more than one and a half times what the race took.
 const SLACK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Panel {
     state: State,
-    /// The node's round.
-    pub round: Duration,
+    pub beat: Beat,
     /// How many nodes a quorum takes. This is zero for a jury that is always asked as a whole.
     quorum: usize,
     witnesses: usize,
     asked_at: Moment,
-    /// When it last asked for a round's echo, and the headers of all such asks that are unanswered.
-    round_began: Moment,
+    /// When it may next ask for a round's echo, and the headers of all such asks that are unanswered.
+    round_ends: Moment,
     round_serials: VecDeque<Serial>,
     /// The requests that have come since the last ask.
     pub gathered: usize,
@@ -75,11 +76,7 @@ impl Panel {
     pub fn paused_until(&self) -> Moment {
         let is_urgent =
             matches!(self.state, State::Late) || self.gathered >= REQUESTS_A_MEMBER * self.quorum.max(1);
-        (self.asked_at + self.pause()).max(if is_urgent {
-            self.asked_at
-        } else {
-            self.round_began + self.round
-        })
+        (self.asked_at + self.pause()).max(if is_urgent { self.asked_at } else { self.round_ends })
     }
 
     /// Whether it has asked for a round's echo that has yet to come, or will ask for one.
@@ -120,7 +117,8 @@ impl Panel {
     ) -> bool {
         match &mut self.state {
             State::Racing { serial, since, .. } if is_echoed(*serial) => {
-                let (until, patience) = (now + RACE_EVERY, (now - *since) * 3 / 2 + SLACK);
+                let (until, patience) =
+                    (now + RACE_EVERY.max(self.beat.length * ROUNDS_A_RACE), (now - *since) * 3 / 2 + SLACK);
                 self.state = quorum_of(*serial).map_or(State::Vacant, |Witnesses { nodes, quorum }| {
                     self.quorum = quorum.max(1);
                     State::Chosen { members: nodes, until, patience, awaited: VecDeque::new() }
@@ -141,8 +139,8 @@ impl Panel {
 
     /// Notes that the echo of this header is asked for now. Returns whom to ask, or `None` for the whole jury.
     pub fn ask(&mut self, now: Moment, serial: Serial) -> Option<&[NodeId]> {
-        if now >= self.round_began + self.round {
-            self.round_began = now;
+        if now >= self.round_ends {
+            self.round_ends = self.beat.after(now);
             self.round_serials.push_back(serial);
         }
         if self.quorum == 0 {
@@ -150,7 +148,7 @@ impl Panel {
             return None;
         }
         self.asked_at = now;
-        let affordable = self.pause().max(self.round).div_duration_f32(PAUSE_WITH_SPARES) as usize;
+        let affordable = self.pause().max(self.beat.length).div_duration_f32(PAUSE_WITH_SPARES) as usize;
         match self.state {
             State::Chosen { until, .. } if now < until => {}
             State::Racing { .. } => {}
@@ -161,7 +159,7 @@ impl Panel {
         let State::Chosen { members, patience, awaited, .. } = &mut self.state else { return None };
         let count = affordable.max(self.quorum).min(members.len());
         // Spares cover for a member that has failed, and a race would seldom be quicker on a network that is only noisy.
-        let grace = if count > self.quorum { self.round } else { Duration::ZERO };
+        let grace = if count > self.quorum { self.beat.length } else { Duration::ZERO };
         awaited.push_back((serial, now + *patience + grace));
         Some(&members[..count])
     }

@@ -440,7 +440,7 @@ fn a_busy_node_among_stalling_machines_asks_seldom_and_waits_for_no_straggler() 
     let mut asker = Asker::new(12, 3).with_sources(|node| 1 + node / 3);
     asker.round_trips.fill(Some(3000));
     asker.noise = Some(SmallRng::seed_from_u64(1));
-    asker.time.set_round(Duration::from_millis(6));
+    asker.time.set_beat(Beat { length: Duration::from_millis(6), offset: 0 });
     let (waits, asks) = (asker.take_requests(10_000), asker.asks.iter().sum::<u32>() / 10);
     let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
     assert!(asks <= 2000 && median <= 11_500 && p99 <= 19_000, "{asks} asks a second, {median} and {p99} µs");
