@@ -55,8 +55,12 @@ pub fn replay(tape: &[u8], options: &Options, mut listing: Option<&mut dyn Write
     };
     let (mut now, mut nodes, mut inputs) = (start, Nodes::default(), Vec::new());
     let config = Config::new(id, entry.url.clone(), seeds, seal_key);
-    let longest_tick = options.tick.unwrap_or(config.longest_tick);
-    let mut player = Player::new(Config { edge_address: entry.edge_address, longest_tick, ..config }, start);
+    let [longest_tick, tick_a_connection] =
+        options.tick.map_or([config.longest_tick, config.tick_a_connection], |tick| [tick; 2]);
+    let mut player = Player::new(
+        Config { edge_address: entry.edge_address, longest_tick, tick_a_connection, ..config },
+        start,
+    );
     for record in records {
         match record {
             Record::Turn(at) => now = at,

@@ -4,7 +4,7 @@ use super::groups::{Occasion, keep_mirrors};
 use super::{Gateway, UPKEEP_EVERY};
 use crate::client_id::ClientId;
 use crate::config::TENDED_EVERY;
-use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES};
+use crate::connection::{Connection, Farewell, LONG_FRAME_BYTES, Parked};
 use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, State, Task};
 use std::time::Duration;
@@ -118,6 +118,13 @@ impl Gateway {
         self.cx.scheduler.end_lane(self.cx.now, line, lane, served);
         if lane.is_surveyed {
             self.survey(line, lane.places.start, &clients[..served]);
+        } else {
+            let sweep = self.cx.scheduler.sweep_of(line);
+            for (place, &client) in (lane.places.start..).zip(&clients[..served]) {
+                if let Some(Parked { member, .. }) = self.clients.parked(client) {
+                    sweep.correct(place, member.shards().iter(), || member.point_in_sweep());
+                }
+            }
         }
         clients.clear();
         self.lane = clients;

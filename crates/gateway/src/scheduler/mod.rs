@@ -445,6 +445,11 @@ impl Scheduler {
         }
     }
 
+    /// The sweep of a line, so that its order can be corrected between surveys.
+    pub fn sweep_of(&mut self, line: Line) -> &mut Sweep {
+        &mut self.classes[usize::from(line.is_guest)].0[line.class].sweeps[usize::from(line.is_fast_sweep())]
+    }
+
     /// Takes the clients and the work of each zone, about once a second.
     pub fn find_crowds(&mut self, zones: &[Crowd], config: &Config) {
         let crowds = crowds::find(zones, |zone| self.classes[0].of(zone) > 0, config);

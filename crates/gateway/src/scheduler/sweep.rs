@@ -54,6 +54,8 @@ pub struct Sweep {
     surveyed_at: Moment,
     /// Whether this round is a survey.
     is_survey: bool,
+    /// Whether a rank has been corrected since the last sort.
+    is_unsorted: bool,
 }
 
 impl Sweep {
@@ -136,13 +138,27 @@ impl Sweep {
 
     fn begin_round(&mut self, now: Moment, news: u64) {
         self.began = (now, news);
-        if std::mem::take(&mut self.is_survey) {
+        if std::mem::take(&mut self.is_survey) | std::mem::take(&mut self.is_unsorted) {
             self.order.retain(|place| place.rank != GONE);
             self.order.sort_by_key(|place| place.rank);
         }
         self.began_with = self.order.len();
         if now - self.surveyed_at >= SURVEY_EVERY {
             (self.is_survey, self.surveyed_at) = (true, now);
+        }
+    }
+
+    /// Moves a parked connection for the next round, if it has come to read other shards. Until then it splits a group.
+    #[inline]
+    pub fn correct(
+        &mut self,
+        place: usize,
+        shards: impl Iterator<Item = ShardId>,
+        centre: impl FnOnce() -> Point,
+    ) {
+        let (rank, class) = (&mut self.order[place].rank, place_in_sweep(shards, true, None));
+        if (*rank ^ class) >> 32 != 0 && *rank != GONE {
+            (*rank, self.is_unsorted) = (class | along_curve(centre()), true);
         }
     }
 
@@ -167,8 +183,13 @@ pub fn place_in_sweep(
 ) -> u64 {
     let Some(first) = shards.next() else { return NOWHERE };
     let others = shards.fold(0u16, |hash, shard| hash.wrapping_mul(31).wrapping_add(shard.0 - first.0));
-    let along = centre.map_or(0, |at| fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16));
-    u64::from(first.0) << 48 | u64::from(others << 1 | u16::from(!is_parked)) << 32 | u64::from(along)
+    u64::from(first.0) << 48
+        | u64::from(others << 1 | u16::from(!is_parked)) << 32
+        | centre.map_or(0, along_curve)
+}
+
+fn along_curve(at: Point) -> u64 {
+    fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16).into()
 }
 
 #[cfg(test)]

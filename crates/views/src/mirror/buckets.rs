@@ -14,6 +14,7 @@ const ROWS_A_BUCKET: usize = 16;
 const LONGEST_SIDE: usize = 256;
 const FOUND_AT_ONCE: usize = 32;
 const PREFETCHED_SIDE: usize = 3;
+const PREFETCHED_BLOCKS: usize = 48;
 /// The searches of a zone's players keep a smaller table in the cache.
 const PREFETCHED_COUNT_MIN: usize = 1024;
 
@@ -204,8 +205,10 @@ impl Buckets {
         most: usize,
         tally: &mut Tally,
     ) -> Option<usize> {
-        let mut tested = 0;
-        dispatch!(Level::new(), simd => for buckets in self.near(area) {
+        let (near, mut tested) = (self.near(area), 0);
+        let blocks = near.clone().flatten().flat_map(|bucket| &bucket.blocks);
+        blocks.take(PREFETCHED_BLOCKS).for_each(|block| prefetch(&block.points));
+        dispatch!(Level::new(), simd => for buckets in near {
             for bucket in buckets {
                 tested += bucket.blocks.len();
                 for (word, blocks) in bucket.blocks.chunks(64 / Points::COUNT).enumerate() {

@@ -568,12 +568,12 @@ impl History {
             }
             return;
         }
-        let mut hits = self.hits_among(numbers);
+        let (mut hits, corners) =
+            (self.hits_among(numbers), [self.stripes.of(area.min), self.stripes.of(area.max)]);
         while let Some((block, wanted)) = hits.next_block() {
-            let first = (hits.rest.start - 1) / BLOCK * BLOCK;
-            let near = block.between([area.min, area.max].map(|corner| self.stripes.of(corner)));
+            let (first, near) = ((hits.rest.start - 1) / BLOCK * BLOCK, block.between(corners));
             let far = block.of_table_bits(far_tables);
-            for index in bits(wanted & (near | far | !(block.placed | block.walled))) {
+            for index in bits(wanted & (near | far | block.owned)) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];
                 if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner()
                     || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)

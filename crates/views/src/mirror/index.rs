@@ -78,6 +78,8 @@ pub struct Block {
     pub placed: u64,
     /// The others that come from a position and go to one, which begin or end in a room.
     pub walled: u64,
+    /// Those that come from an owner or go to one.
+    pub owned: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
     /// Which marks have an old or a new value that passes a filter.
@@ -149,7 +151,21 @@ impl Block {
     pub fn new() -> Self {
         let (tables, placed, lone, verdicts, columns, rows, keys, owners, points) = Default::default();
         let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::BLANK; BLOCK]);
-        Self { tables, placed, walled: 0, lone, verdicts, columns, rows, keys, owners, points, stamps, marks }
+        Self {
+            tables,
+            placed,
+            walled: 0,
+            owned: 0,
+            lone,
+            verdicts,
+            columns,
+            rows,
+            keys,
+            owners,
+            points,
+            stamps,
+            marks,
+        }
     }
 
     #[inline]
@@ -170,6 +186,7 @@ impl Block {
                 self.rows[row] |= 1 << index;
             } else if !spot.is_in_room() {
                 self.add_owner(index, spot);
+                self.owned |= u64::from(spot.is_owner()) << index;
             }
         }
     }

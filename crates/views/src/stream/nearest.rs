@@ -315,16 +315,21 @@ impl Rim {
     /// is of no more use.
     #[inline(always)]
     pub fn shift(&mut self, id: RowId, from: Point, to: Point) -> Option<()> {
-        let (low, high) = (wide(self.low), wide(self.high));
-        let [(was_in_core, was_listed), (is_in_core, is_listed)] = [from, to].map(|point| {
-            let reach = wide((self.ring.centre.distance_squared(point), id));
-            ((point.y >= 0) & (reach < low), (point.y >= 0) & (reach >= low) & (reach <= high))
-        });
+        let ((was_in_core, was_listed), (is_in_core, is_listed)) =
+            (self.part_of(id, from), self.part_of(id, to));
         self.core = (self.core + usize::from(is_in_core)).checked_sub(usize::from(was_in_core))?;
         if was_listed | is_listed {
             self.relist(id, was_listed.then_some(from), is_listed.then_some(to))?;
         }
         Some(())
+    }
+
+    /// Whether a row at this point is in the core, and whether it is listed.
+    #[inline(always)]
+    fn part_of(&self, id: RowId, point: Point) -> (bool, bool) {
+        let reach = wide((self.ring.centre.distance_squared(point), id));
+        let is_in_core = (point.y >= 0) & (reach < wide(self.low));
+        (is_in_core, (point.y >= 0) & !is_in_core & (reach <= wide(self.high)))
     }
 
     #[inline(never)]
@@ -368,9 +373,9 @@ impl Rim {
         let row = |((_, id), point): &Ranked| (*id, *point);
         out.clear();
         if earlier.centre == present.centre {
-            let [was, is] =
-                [earlier, present].map(|it| self.rows.partition_point(|row| key(row) <= wide(it.last)));
-            out.extend(self.rows[was.min(is)..was.max(is)].iter().map(row));
+            let (within, rest) = self.rows.split_at((self.count - self.core).min(self.rows.len()));
+            out.extend(within.iter().rev().take_while(|it| key(it) > wide(earlier.last)).map(row));
+            out.extend(rest.iter().take_while(|it| key(it) <= wide(earlier.last)).map(row));
         } else {
             let differs = |it: &&Ranked| earlier.covers(it.0.1, it.1) != (key(it) <= wide(present.last));
             out.extend(self.rows.iter().filter(differs).map(row));

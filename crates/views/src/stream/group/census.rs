@@ -9,7 +9,7 @@ use super::window::{Hits, Sight};
 use crate::mirror::Tally;
 use crate::plan::Selection;
 use crate::ring::{Ring, Sieve, bits, distance};
-use crate::work::Step;
+use crate::work::{Step, Work};
 use zonedb_model::{Place, Point, Rect, RowId};
 
 /// A census gives up once it has listed this many times K rows, and a few. They may all be on one spot.
@@ -69,6 +69,37 @@ impl Census {
     }
 }
 
+/// How many rows are nearer to a centre than the squared distance `low`. Those from there to `high` go in a list.
+struct Count {
+    centre: Point,
+    low: u64,
+    high: u64,
+    core: usize,
+}
+
+impl Count {
+    /// A point north of the world stands for none.
+    #[inline(always)]
+    fn add(&mut self, id: RowId, point: Point, listed: &mut Vec<Ranked>) {
+        let squared = if point.y < 0 { u64::MAX } else { self.centre.distance_squared(point) };
+        self.core += usize::from(squared < self.low);
+        if (self.low..=self.high).contains(&squared) {
+            listed.push(((squared, id), point));
+        }
+    }
+
+    #[inline(always)]
+    fn remove(&mut self, id: RowId, point: Point, listed: &mut Vec<Ranked>, work: &Work) -> Option<()> {
+        let squared = if point.y < 0 { u64::MAX } else { self.centre.distance_squared(point) };
+        self.core = self.core.checked_sub(usize::from(squared < self.low))?;
+        if (self.low..=self.high).contains(&squared) {
+            work.add(Step::Point, listed.len() / 4);
+            listed.swap_remove(listed.iter().rposition(|row| row.0.1 == id && row.1 == point)?);
+        }
+        Some(())
+    }
+}
+
 impl Pass<'_, '_> {
     /// Loads the rim around a centre, as it was just before the entry `next`. Its K-th row is expected at about the
     /// squared distance `expected`. After `None` the rim needs a general search.
@@ -113,36 +144,22 @@ impl Pass<'_, '_> {
     ) -> Option<usize> {
         let sieve = ring.sieve();
         self.sheet.census.take(selection, &[sieve], self.cut)?;
-        self.window.sift(selection, sight, &sieve, next, &mut self.sheet.census.hits);
-        for block in 0..self.sheet.census.hits.len() {
+        let Census { tally: Tally { inside, added, removed }, ranked, .. } = &mut self.sheet.census;
+        let mut count = Count { centre: ring.centre, low, high, core: *inside };
+        ranked.clear();
+        added.iter().for_each(|&(id, point)| count.add(id, point, ranked));
+        removed.iter().try_for_each(|&(id, point)| count.remove(id, point, ranked, self.cut.work))?;
+        self.window.sift(selection, sight, &sieve, next..usize::MAX, &mut self.sheet.census.hits);
+        for block in (next / 64..self.sheet.census.hits.len()).rev() {
             let Hits { near, moves, inside } = self.sheet.census.hits[block];
-            for bit in bits(near & !inside) {
+            for bit in bits((near & !inside).reverse_bits()).map(|bit| 63 - bit) {
                 let change = self.seen((selection, sight), 64 * block + bit, moves >> bit & 1 == 1);
-                self.sheet.census.tally.undo(change.id, change.from, change.to);
+                count.remove(change.id, change.to, &mut self.sheet.census.ranked, self.cut.work)?;
+                count.add(change.id, change.from, &mut self.sheet.census.ranked);
                 self.cut.work.add(Step::Change, 1);
             }
         }
-        let Census { tally: Tally { inside, added, removed }, ranked, .. } = &mut self.sheet.census;
-        let mut core = *inside;
-        ranked.clear();
-        for &(id, point) in &*added {
-            match ring.centre.distance_squared(point) {
-                squared if squared < low => core += 1,
-                squared if squared <= high => ranked.push(((squared, id), point)),
-                _ => {}
-            }
-        }
-        for &(id, point) in &*removed {
-            match ring.centre.distance_squared(point) {
-                squared if squared < low => core = core.checked_sub(1)?,
-                squared if squared <= high => {
-                    self.cut.work.add(Step::Point, ranked.len() / 4);
-                    ranked.swap_remove(ranked.iter().position(|row| row.0.1 == id && row.1 == point)?);
-                }
-                _ => {}
-            }
-        }
-        Some(core)
+        Some(count.core)
     }
 
     /// Leaves in the tally the rows at the cut that are in only one of two regions. After `None` they need a general search.

@@ -29,8 +29,8 @@ impl Pass<'_, '_> {
             self.window.holds(step.to, radius).then_some(())?;
         }
         if has_changed {
-            self.window.sift(selection, sight, &ring.sieve(), self.first, &mut self.sheet.hits);
-            for block in 0..self.sheet.hits.len() {
+            self.window.sift(selection, sight, &ring.sieve(), self.first..usize::MAX, &mut self.sheet.hits);
+            for block in self.first / 64..self.sheet.hits.len() {
                 let hits = self.sheet.hits[block];
                 if hits.near & !hits.inside == 0 && !exceptions.may_be_anywhere {
                     self.sheet.copy_all(block, hits.near);
@@ -108,9 +108,15 @@ impl Pass<'_, '_> {
     #[inline(never)]
     pub(super) fn read_fixed(&mut self, selection: &Selection, region: &Region) -> Option<()> {
         let (sight, true) = self.window.sight(selection) else { return Some(()) };
-        self.window.sift(selection, sight, &region.edge().sieve(), self.first, &mut self.sheet.hits);
+        self.window.sift(
+            selection,
+            sight,
+            &region.edge().sieve(),
+            self.first..usize::MAX,
+            &mut self.sheet.hits,
+        );
         let (base, exceptions) = (&Binding::from(*region), &mut Exceptions::default());
-        for block in 0..self.sheet.hits.len() {
+        for block in self.first / 64..self.sheet.hits.len() {
             let Hits { near, moves, .. } = self.sheet.hits[block];
             for (index, is_move) in bits(near).map(|bit| (64 * block + bit, moves >> bit & 1 == 1)) {
                 match region.side_of_short_move(region, self.window.entries[index].mark).filter(|_| is_move) {

@@ -26,8 +26,8 @@ const NO_SHARD: ShardId = ShardId(u16::MAX);
 const STEP_MAX: i32 = 20_000;
 /// A nearest K in a dense crowd has less, or its window would hold mostly changes that it cannot see.
 const STEP_MIN: i32 = 4_000;
-/// In one frame, a nearest K can come to reach this many times as far.
-const GROWTH_MAX: f64 = 1.5;
+/// In a frame with such a step, a nearest K can also come to reach this many times as far.
+const GROWTH_MAX: f64 = 1.2;
 
 /// One for each of a member's shards, in their order, and then zeros.
 pub type Positions = [Position; SHARDS_MAX];

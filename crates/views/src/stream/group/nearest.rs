@@ -21,6 +21,8 @@ use zonedb_model::{Point, prefetch, rare};
 use zonedb_protocol::Op;
 
 const ENTERING_AT_ONCE: usize = 16;
+/// A longer window is sifted from one step to the next.
+const SIFTED_AT_ONCE: usize = 64;
 
 /// How far a nearest K has got within a frame.
 struct Progress<'r> {
@@ -89,12 +91,14 @@ impl Pass<'_, '_> {
         Some(it.edge.reach())
     }
 
-    /// Returns true at the window's end, and false once the ring has changed.
+    /// Reads on as far as the next step, which the rim may not survive. Returns true at the window's end.
     #[inline(always)]
     fn read_while_rim_lasts(&mut self, it: &mut Progress) -> Option<bool> {
         let watched = it.rim.ring();
         self.window.holds(watched.centre, watched.outer as i32 + 1).then_some(())?;
-        self.window.sift(it.selection, it.sight, &it.ring.sieve(), it.next, &mut self.sheet.hits);
+        let step = self.sheet.steps.get(it.next_step).filter(|_| self.window.len() > SIFTED_AT_ONCE);
+        let end = step.map_or(usize::MAX, |step| step.entry + 1);
+        self.window.sift(it.selection, it.sight, &it.ring.sieve(), it.next..end, &mut self.sheet.hits);
         for block in it.next / 64..self.sheet.hits.len() {
             let (Hits { near, moves, inside }, lone) = (self.sheet.hits[block], self.window.lone(block));
             let steps = self.sheet.steps[it.next_step..].iter().take_while(|step| step.entry / 64 <= block);
@@ -116,7 +120,8 @@ impl Pass<'_, '_> {
                 }
             }
         }
-        Some(true)
+        it.next = it.next.max(64 * self.sheet.hits.len());
+        Some(it.next >= self.window.len())
     }
 
     /// Takes a change that is alone in its transaction, and is no step. Returns whether the rim has lasted, and has
@@ -163,7 +168,10 @@ impl Pass<'_, '_> {
 
     #[inline(always)]
     fn seen_if_near(&mut self, it: &Progress, index: usize) -> Option<Seen> {
-        let (Hits { near, moves, .. }, bit) = (self.sheet.hits[index / 64], index % 64);
+        // A transaction may go on beyond what has been sifted.
+        let unsifted = Hits { near: u64::MAX, ..Hits::default() };
+        let (Hits { near, moves, .. }, bit) =
+            (*self.sheet.hits.get(index / 64).unwrap_or(&unsifted), index % 64);
         (near >> bit & 1 == 1).then(|| self.seen(it.reader(), index, moves >> bit & 1 == 1))
     }
 

@@ -83,7 +83,7 @@ impl Sight {
 }
 
 /// A bit for each of 64 entries, as one ring sees them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Hits {
     /// No others begin or end within the ring's outer circle.
     pub near: u64,
@@ -139,7 +139,7 @@ impl<'a> Window<'a> {
             });
             merge(&mut entries, &mut later);
         }
-        work.add(Step::Change, entries.len());
+        work.add(Step::Change, 2 * entries.len());
         if let Some(room) = watch.room {
             mask_other_rooms(room, &mut entries, masked);
         }
@@ -243,35 +243,38 @@ impl<'a> Window<'a> {
         self.index.projections.len() - 1
     }
 
-    /// Lists what a ring sees of the entries from `first` on that a selection reads, for each 64 of all the entries.
+    /// Lists what a ring sees of some entries that a selection reads, for each 64 of all the entries. It goes on to the end
+    /// of the last one's 64. What it lists for the 64s before the first one's means nothing.
     #[inline(always)]
     pub fn sift(
         &mut self,
         selection: &Selection,
         sight: Sight,
         sieve: &Sieve,
-        first: usize,
+        Range { start, end }: Range<usize>,
         out: &mut Vec<Hits>,
     ) {
-        let count = self.len().div_ceil(64);
+        let (first, count) = (start / 64, end.min(self.len()).div_ceil(64));
         let Index { points, masks, .. } = &mut *self.index;
         let masks = &mut masks[sight.0..sight.0 + count];
-        out.clear();
-        dispatch!(Level::new(), simd => for (block, (masks, points)) in masks.iter().zip(&*points).enumerate() {
-            let wanted = masks.read & !lowest(first.saturating_sub(64 * block));
+        out.resize(first.min(count), Hits::default());
+        dispatch!(Level::new(), simd => for (block, (masks, points)) in masks.iter().zip(&*points).enumerate().skip(first) {
+            let wanted = masks.read & !lowest(start.saturating_sub(64 * block));
             let Sifted { inside, near } = sieve.sift_moves(simd, points, wanted);
             out.push(Hits { near: near & wanted, moves: masks.moves, inside: inside & masks.moves });
         });
-        self.work.add(Step::Point, 12 * count);
+        self.work.add(Step::Point, 12 * count.saturating_sub(first));
         if selection.is_filtered {
-            self.filter(selection, sight, out);
+            self.filter(selection, sight, first, out);
         }
     }
 
     /// Drops the hits whose old and new values both fail a selection's filters.
     #[inline(never)]
-    fn filter(&mut self, selection: &Selection, sight: Sight, all: &mut [Hits]) {
-        for (block, (hits, masks)) in all.iter_mut().zip(&mut self.index.masks[sight.0..]).enumerate() {
+    fn filter(&mut self, selection: &Selection, sight: Sight, first: usize, all: &mut [Hits]) {
+        for (block, (hits, masks)) in
+            all.iter_mut().zip(&mut self.index.masks[sight.0..]).enumerate().skip(first)
+        {
             for bit in bits(hits.near & masks.untested) {
                 let Entry { mark, event, .. } = self.entries[64 * block + bit];
                 let passes =
@@ -318,7 +321,7 @@ impl Index {
         points.resize_with(points.len().max(blocks), Default::default);
         (_, _, _, _, _) = (lone.clear(), chains.clear(), links.clear(), projections.clear(), masks.clear());
         lone.resize(blocks, 0);
-        chains.resize((8 * entries.len()).next_power_of_two(), END);
+        chains.resize((4 * entries.len()).next_power_of_two(), END);
         for (index, entry @ Entry { mark, .. }) in entries.iter().enumerate().rev() {
             let [from, to] = &mut points[index / 64][index % 64 / Points::COUNT];
             from.set(index % Points::COUNT, mark.from.point());
