@@ -36,6 +36,9 @@ pub struct Config {
     pub long_history_bytes: usize,
     /// Whether neighbours' frames are made together. Only tests turn it off, to compare those with the frames of single streams.
     pub parks: bool,
+    /// Whether a feed's batches wait until their mirror is read. Where a frame ends then depends on who was served before
+    /// it, so the tests that compare frames turn it off.
+    pub holds_batches: bool,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
     /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
@@ -94,6 +97,7 @@ impl Config {
             presences_owed: 200_000,
             long_history_bytes: zonedb_format::feed::LONG_HISTORY_BYTES,
             parks: true,
+            holds_batches: true,
             lane_connections: 32,
             least_calls_a_second: 1000,
             least_clients: zonedb_edge::LEAST_CLIENTS,

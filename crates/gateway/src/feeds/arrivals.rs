@@ -92,7 +92,8 @@ impl Feeds {
         let (head, stamp) = (batch.last(), batch.stamp);
         self.stop_holding(cx, feed.shard);
         self.take_event(cx, node, event);
-        if cx.scheduler.tick.length() >= TICK_MIN
+        if cx.config.holds_batches
+            && cx.scheduler.tick.length() >= TICK_MIN
             && self.supply(feed.shard).is_some_and(|supply| supply.only_follows(feed, head))
         {
             let (txns, came) = Default::default();

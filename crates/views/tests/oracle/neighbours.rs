@@ -119,7 +119,7 @@ impl Play {
             (config.slice, config.entitlement) = (Duration::from_secs(1), Duration::from_secs(1));
             (config.shortest_tick, config.longest_tick) =
                 (Duration::from_millis(20), Duration::from_millis(20));
-            config.parks = parks;
+            (config.parks, config.holds_batches) = (parks, false);
         });
         for millisecond in 0..3000 {
             play.stir(usize::from(millisecond > 100));

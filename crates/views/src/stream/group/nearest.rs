@@ -198,6 +198,8 @@ impl Pass<'_, '_> {
     /// Lists the ops of a change, whose transaction has led from `before` to the present edge.
     #[inline(always)]
     fn take_change(&mut self, it: &mut Progress, index: usize, change: Seen, before: Edge) -> Option<()> {
+        // The rim has taken the change too.
+        self.cut.work.add(Step::Change, 2);
         match self.take_if_plain(it.reader(), (index, change), [it.base, before, it.edge], &it.exceptions)? {
             true => Some(()),
             false => self.judge_exception(it, index, before),
