@@ -1,11 +1,13 @@
 //! The gateways that an edge knows of, and its channel to each.
 
+mod patience;
 mod standing;
 
+use crate::MoveReason;
 use crate::edge::Effect;
 use crate::limits::{
     BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, Limits,
-    PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS,
+    PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS,
 };
 use crate::link::{Channel, Openings, Reach, Route, Up, Waiting};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,8 +36,7 @@ pub struct Gateways {
     history_of_schema: Option<HistoryId>,
     /// The gateway in whose thread this edge runs, if any.
     home: Option<GatewayId>,
-    /// The checks for which it will still be wary.
-    wary_checks: u32,
+    patience: patience::Patience,
     judged_at: Moment,
     checks: u32,
     arena: bytes::BytesMut,
@@ -71,6 +72,8 @@ pub struct Gateway {
     told_usable: (Vec<GatewayId>, Vec<Share>),
     /// The checks since its process last answered, by a probe or on any channel.
     process_silent_checks: u32,
+    /// It was ready at some earlier check, so a silence is not the wait for its first packet.
+    was_ready: bool,
     /// Its process fell silent while it took clients, and it has not been usable since.
     was_silent: bool,
     /// It has been silent for so long that it was given up, and has not been usable since.
@@ -148,6 +151,15 @@ impl Gateway {
         checks >= BUSY_SILENT_CHECKS || checks.min(self.process_silent_checks) >= patience
     }
 
+    /// Why its clients are moved, if it is given up now.
+    pub fn why_given_up(&self) -> MoveReason {
+        match self.is_silent() {
+            true if self.process_silent_checks >= GATEWAY_SILENT_CHECKS => MoveReason::GivenUp,
+            true => MoveReason::Hung,
+            false => MoveReason::Avoided,
+        }
+    }
+
     fn is_rested(&self) -> bool {
         !self.is_missed && self.checks_until_rested == 0 && !self.standing.is_avoided
     }
@@ -166,7 +178,7 @@ impl Gateways {
             schema: None,
             history_of_schema: None,
             home,
-            wary_checks: 0,
+            patience: Default::default(),
             judged_at: Moment(0),
             checks: 0,
             arena: Default::default(),
@@ -198,14 +210,15 @@ impl Gateways {
     }
 
     fn patience(&self) -> u32 {
-        if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { GATEWAY_SILENT_CHECKS }
+        self.patience.checks(self.schema.as_ref().is_some_and(|schema| schema.presence.is_some()))
     }
 
     /// The hub of a process has answered a probe. That is the first sign that a silence was a false alarm.
     pub fn on_alive(&mut self, process: GatewayId) {
         for (_, gateway) in self.all.iter_mut().filter(|(id, _)| id.process() == process) {
+            self.patience.note_pause(gateway.process_silent_checks);
             if std::mem::take(&mut gateway.process_silent_checks) >= GATEWAY_SILENT_CHECKS {
-                self.wary_checks = WARY_CHECKS;
+                self.patience.note_false_alarm();
             }
         }
     }
@@ -267,6 +280,7 @@ impl Gateways {
             is_listed: true,
             told_usable: Default::default(),
             process_silent_checks: 0,
+            was_ready: false,
             was_silent: false,
             is_missed: false,
             checks_until_rested: 0,
@@ -345,7 +359,7 @@ impl Gateways {
 
     /// A thread is not dead while its process answers. The hub does so even when every thread is in a long turn.
     fn check_silences(&mut self, is_left_out: impl Fn(usize, &Gateway) -> bool, effects: &mut Vec<Effect>) {
-        self.wary_checks = self.wary_checks.saturating_sub(1);
+        self.patience.check();
         let has_answered = |it: &Gateway| it.channel.silent_checks == 0 && it.channel.confirmed > 0;
         let heard =
             BTreeSet::from_iter(self.iter().filter(|(_, it)| has_answered(it)).map(|it| it.0.process()));
@@ -354,14 +368,19 @@ impl Gateways {
             if !is_left_out(place, gateway) {
                 gateway.channel.check();
             }
-            let earlier_checks =
-                if heard.contains(&id.process()) { 0 } else { gateway.process_silent_checks };
-            gateway.process_silent_checks = earlier_checks.saturating_add(1);
+            if heard.contains(&id.process()) {
+                let checks = std::mem::take(&mut gateway.process_silent_checks);
+                if gateway.was_ready {
+                    self.patience.note_pause(checks);
+                }
+            }
+            gateway.was_ready |= gateway.is_ready;
+            gateway.process_silent_checks = gateway.process_silent_checks.saturating_add(1);
             gateway.checks_until_rested = gateway.checks_until_rested.saturating_sub(1);
             gateway.was_silent |= gateway.is_ready && gateway.is_lost(GATEWAY_SILENT_CHECKS);
             gateway.is_missed |= gateway.is_ready && gateway.is_lost(patience);
             if gateway.is_usable() && std::mem::take(&mut gateway.was_silent) {
-                self.wary_checks = WARY_CHECKS;
+                self.patience.note_false_alarm();
             }
             if gateway.is_usable() && std::mem::take(&mut gateway.is_missed) {
                 gateway.checks_until_rested = REST_CHECKS;

@@ -15,18 +15,31 @@ pub enum MoveReason {
     PacketLost,
     /// The link to its gateway broke, or brought a malformed record.
     LinkDown,
-    /// Its gateway was silent or slow for too long.
+    /// Its gateway's process was silent for too long.
     GivenUp,
+    /// Its gateway's thread was, although the process answered.
+    Hung,
+    /// Its gateway cannot reach the nodes, or the edge's link to it is slow.
+    Avoided,
 }
 
 impl MoveReason {
     /// In the order of [`Metrics::moves`].
-    pub const ALL: [Self; 6] =
-        [Self::Region, Self::Declined, Self::Unwelcomed, Self::PacketLost, Self::LinkDown, Self::GivenUp];
+    pub const ALL: [Self; 8] = [
+        Self::Region,
+        Self::Declined,
+        Self::Unwelcomed,
+        Self::PacketLost,
+        Self::LinkDown,
+        Self::GivenUp,
+        Self::Hung,
+        Self::Avoided,
+    ];
 
     /// Its label in the metrics.
     pub fn name(self) -> &'static str {
-        ["region", "declined", "unwelcomed", "packet_lost", "link_down", "given_up"][self as usize]
+        ["region", "declined", "unwelcomed", "packet_lost", "link_down", "given_up", "hung", "avoided"]
+            [self as usize]
     }
 }
 

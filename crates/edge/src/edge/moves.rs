@@ -320,9 +320,12 @@ impl Edge {
                 moved.extend(self.detach(slot, u64::MAX).map(|gateway| (slot, gateway)));
             }
         }
+        for (_, id) in &moved {
+            let gateway = self.gateways.get(*id).filter(|_| reason == MoveReason::GivenUp);
+            self.metrics.count_moves(gateway.map_or(reason, |it| it.why_given_up()), 1);
+        }
         ids.iter().for_each(|id| self.gateways.restart(*id, is_alive));
         self.gateways.announce_usable();
-        self.metrics.count_moves(reason, moved.len() as u64);
         for (slot, id) in moved {
             if is_alive && self.gateways.get(id).is_some_and(|gateway| gateway.is_usable()) {
                 rare!("edge: a client is resumed after a packet was lost");

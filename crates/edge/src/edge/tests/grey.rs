@@ -103,6 +103,27 @@ fn an_edge_is_wary_as_soon_as_the_hub_of_a_gateway_that_it_has_given_up_answers(
 }
 
 #[test]
+fn an_edge_that_has_seen_any_gateway_pause_outlasts_a_longer_pause_until_it_has_forgotten() {
+    let mut rig = Rig::new(3);
+    let (used, other) = (rig.gateway_in_use(), (rig.gateway_in_use() + 1) % 3);
+    let pause = |rig: &mut Rig, gateway, millis, rest: u32| {
+        rig.paused.push(gateway);
+        rig.run(Duration::from_millis(millis));
+        rig.paused.clear();
+        for _ in 0..rest {
+            rig.edge.on_sign_of_life(rig.now, CLIENT);
+            rig.run(SECOND);
+        }
+        rig.hellos.len()
+    };
+    rig.run(SECOND);
+    pause(&mut rig, other, 400, 15);
+    assert_eq!(pause(&mut rig, used, 600, 15), 1);
+    assert_eq!(pause(&mut rig, used, 950, 95), 1);
+    assert_eq!(pause(&mut rig, used, 350, 0), 2);
+}
+
+#[test]
 fn a_client_is_handed_to_a_thread_that_is_in_a_long_turn() {
     let mut rig = Rig::new(3);
     let busy = (rig.gateway_in_use() + 1) % 3;
@@ -157,7 +178,7 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     rig.paused.clear();
     rig.run(Duration::from_millis(5));
     assert_eq!((rig.gateway_in_use(), rig.closed), (slow, None));
-    assert_eq!(rig.edge.metrics().moves, [0, 1, 0, 0, 0, 1], "one was declined, and one given up");
+    assert_eq!(rig.edge.metrics().moves, [0, 1, 0, 0, 0, 0, 0, 1], "one was declined, and one avoided");
 }
 
 #[test]

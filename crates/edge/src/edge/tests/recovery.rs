@@ -28,9 +28,12 @@ impl Rig {
 #[test]
 fn an_edge_that_has_seen_a_silent_gateway_come_back_waits_longer_for_the_next() {
     let mut rig = Rig::with_hooks(2);
-    for (after_secs, millis, is_moved) in [(0, 600, true), (1, 600, false), (1, 1000, true), (11, 600, true)]
+    for (after_secs, millis, is_moved) in [(0, 600, true), (1, 600, false), (1, 1000, true), (91, 600, true)]
     {
-        rig.run(Duration::from_secs(after_secs));
+        for _ in 0..after_secs {
+            rig.edge.on_sign_of_life(rig.now, CLIENT);
+            rig.run(Duration::from_secs(1));
+        }
         let gateway = rig.gateway();
         rig.pause(gateway, millis);
         assert_eq!(rig.gateway() != gateway, is_moved, "after {after_secs} s, for {millis} ms");
