@@ -12,7 +12,7 @@ An edge leaves a silent thread of a live process only after 1.2 s. Shorter waits
 
 ## Fix
 
-Each thread now has a capacity too, in `crates/directory/src/regions/threads.rs`. It falls if edges wait for that thread alone for 4 s, and its crowd cannot explain that.
+Each thread now has a capacity too, in `crates/directory/src/regions/capacities.rs`. It falls if edges wait for that thread alone for 4 s, and its crowd cannot explain that.
 A thread that is stopped while it sleeps seems idle, and is emptied. One that is stopped at work takes over three times as long for its work as a sibling, and loses half of its share at a time.
 
 ## Test

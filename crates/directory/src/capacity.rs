@@ -42,6 +42,11 @@ impl Capacity {
         self.rest
     }
 
+    /// Whether its last change was a rise.
+    pub fn has_risen(&self) -> bool {
+        self.has_risen
+    }
+
     pub fn changed_at(&self) -> Moment {
         self.changed_at
     }

@@ -1,36 +1,40 @@
 //! How large a share of the load each gateway thread is given.
 //!
-//! A thread's capacity is its *speed*: the work that it counts in a second at work, over that of the quicker threads. That
-//! covers a slow host, and also work that is counted too low, so equal fills of the capacities mean equally busy threads.
-//! A capacity falls to the usual speed of the last seconds, and rises only to the worst of a longer time. So it settles at
-//! what a thread can do in its bad spells. See `journal/demand.md`.
+//! A thread's capacity follows its speed. That covers a slow host, and also work that is counted too low. But threads spend
+//! spare time on shorter turns, so a speed says little while there is any. A capacity therefore falls only while its thread is
+//! *strained*: far busier or later than the others. It falls to the usual speed of the last seconds, and rises only to the worst
+//! of a longer time, so it settles at what the thread can do in its bad spells. See `journal/demand.md`.
 //!
 //! A thread also *lags* if its edges or its nodes are slow to reach it. Its capacity then halves until that ends.
 
-use super::loads::demand;
+use super::vitals::{Survey, Vitals, lowest_part};
 use crate::capacity::{Capacity, LONGEST_REST, median};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::{GatewayCapacities, GatewayReport};
 use zonedb_format::operator::Weight;
-use zonedb_health::Norm;
 use zonedb_model::{GatewayId, Moment, rare};
 
 /// A capacity changes by no smaller a ratio.
-const STEP: f64 = 0.92;
-/// A thread that is not `FULL` keeps its capacity down to this part of the speed for which that stands.
-const ALIKE: f64 = 0.75;
+const STEP: f64 = 0.85;
 /// No measured speed gives less. A thread that still lags at this capacity gets nothing.
 const LEAST: f64 = 0.2;
-/// Shares of a thread's time. Below `IDLE` its load explains no delay, below `BUSY` its speed does no harm, and from `FULL`
-/// on any burst makes it late.
-const IDLE: f64 = 0.25;
-const BUSY: f64 = 0.4;
-const FULL: f64 = 0.8;
+/// A thread that is this slow stalls, whatever its crowd is.
+const STALLING: f64 = 1.0 / 3.0;
 /// What a capacity is multiplied by while its thread is idle.
 const GROWTH: f64 = 1.5;
-/// A speed is the median of this long, which is over twice as long as one stall shows in a `Pace`.
-const SPEED_OVER: Duration = Duration::from_secs(7);
+/// A thread with this [`Vitals::strain`] is strained. Among busy threads, that takes late frames.
+const STRAINED: f64 = 1.4;
+/// Strain and a process's speed are medians of this long, which is over twice as long as one stall shows in a `Pace`.
+const SPELL: Duration = Duration::from_secs(7);
+/// The speed of one thread swings more, and is the median of this long.
+const LONG_SPELL: Duration = Duration::from_secs(15);
+/// A thread should have less to do if its strain has been this high for three quarters of so long.
+const WEARY: (f64, Duration) = (1.25, Duration::from_secs(25));
+/// A capacity rises to the worst speed of its rest, but for the first part of that, in which its clients were moving.
+const SETTLING: Duration = Duration::from_secs(4);
+/// For the first rise of a thread that is not idle, that is at least this long. A rise is seldom needed, and a relapse moves clients twice.
+const LONG_PROOF: Duration = Duration::from_secs(40);
 /// A lag must show in two reports. That of a slow thread must outlast the relief that its speed brings it.
 const LAG_LASTS: Duration = Duration::from_millis(1400);
 const SLOW_LAG_LASTS: Duration = Duration::from_secs(15);
@@ -40,56 +44,30 @@ const LONE_LAG_LASTS: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct Capacities(BTreeMap<GatewayId, Thread>);
 
+/// What an update has found.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub has_changed: bool,
+    /// See [`Survey::is_busy`].
+    pub is_busy: bool,
+}
+
 struct Thread {
     capacity: Capacity,
-    /// Its recent speeds, with the latest last.
-    speeds: VecDeque<(Moment, f64)>,
+    /// The latest is last.
+    samples: VecDeque<Sample>,
     lags_since: Option<Moment>,
-}
-
-/// What one thread's report says.
-struct Vitals {
-    id: GatewayId,
-    /// The share of its time that it would need for a frame every tick. It is above 1 if the thread is overloaded.
+    /// See [`Vitals::need`].
     need: f64,
-    /// The time by the clock for each unit of counted work.
-    cost: Option<f64>,
-    /// Whether it lags, and whether all the threads of its process do.
-    lags: bool,
-    process_lags: bool,
+    copes: bool,
 }
 
-fn vitals(serving: &[&GatewayReport]) -> Vec<Vitals> {
-    let mut quickest = BTreeMap::<_, [Duration; 2]>::new();
-    for GatewayReport { id, pace, .. } in serving {
-        let delays = quickest.entry(id.process()).or_insert([Duration::MAX; 2]);
-        *delays = [delays[0].min(pace.edges_wait), delays[1].min(pace.node_round_trip)];
-    }
-    let norms = [0, 1].map(|link| Norm::of(quickest.values().map(|delays| delays[link])));
-    let vitals = |GatewayReport { id, pace, crowds, .. }: &GatewayReport| {
-        let done: f64 = crowds.iter().map(|it| it.work.as_secs_f64()).sum();
-        let wanted: f64 = crowds.iter().map(|it| demand(it) + it.mirror_work.as_secs_f64()).sum();
-        let process_lags =
-            norms.iter().zip(quickest[&id.process()]).any(|(norm, it)| norm.is_exceeded_by(it));
-        Vitals {
-            id: *id,
-            need: pace.busy.as_secs_f64() * if done > 0.0 { (wanted / done).max(1.0) } else { 1.0 },
-            cost: (!pace.work.is_zero() && !pace.busy.is_zero())
-                .then(|| pace.busy.div_duration_f64(pace.work)),
-            lags: process_lags || norms[0].is_exceeded_by(pace.edges_wait),
-            process_lags,
-        }
-    };
-    serving.iter().copied().map(vitals).collect()
-}
-
-/// What a thread is compared with.
-struct Usual {
-    /// That of the quickest quarter of the threads.
-    cost: Option<f64>,
-    need: f64,
-    /// Whether the threads that do not lag could take the load of all.
-    has_room: bool,
+/// One report's strain, and the capacities that its thread's speed and its process's call for.
+struct Sample {
+    at: Moment,
+    strain: f64,
+    own: f64,
+    of_process: f64,
 }
 
 impl Capacities {
@@ -108,26 +86,35 @@ impl Capacities {
         self.0.get(&thread).map_or(1.0, |it| it.capacity.value())
     }
 
+    /// Whether a thread carries what it has: it does not lag, and has not been strained or weary.
+    pub fn copes(&self, thread: GatewayId) -> bool {
+        self.0.get(&thread).is_none_or(|it| it.copes)
+    }
+
+    /// The share of a quick thread's time that this one has lately had to spare.
+    pub fn spare_time(&self, thread: GatewayId) -> f64 {
+        self.0.get(&thread).map_or(1.0, |it| (1.0 - it.need).max(0.0) * it.capacity.value())
+    }
+
     /// Some thread that serves always has a capacity above 0. `serving` is in order.
     pub fn update(&mut self, now: Moment, serving: &[&GatewayReport]) -> Verdict {
         // A thread that misses a few reports is no faster for it.
         let is_serving = |id| serving.binary_search_by_key(&id, |report| report.id).is_ok();
         self.0.retain(|id, it| is_serving(*id) || now - it.capacity.changed_at() < LONGEST_REST);
-        let all = vitals(serving);
-        let usual = self.usual(&all);
-        let processes = BTreeSet::from_iter(all.iter().map(|it| it.id.process())).len();
-        let emptied_max = (all.len() * (processes / 3).max(1) / processes.max(2)).min(all.len() - 1);
-        let mut emptied = all.iter().filter(|it| self.of(it.id) == 0.0).count();
+        let Survey { threads, is_busy, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
+        let processes = threads.chunk_by(|a, b| a.id.process() == b.id.process()).count();
+        let emptied_max = (threads.len() * (processes / 3).max(1) / processes.max(2)).min(threads.len() - 1);
+        let mut emptied = threads.iter().filter(|it| self.of(it.id) == 0.0).count();
         let mut has_changed = false;
-        // The threads of a process that lags are emptied together.
-        for vitals in &all {
+        for vitals in &threads {
             let thread = self.0.entry(vitals.id).or_insert_with(|| Thread::new(now, 1.0));
             let before = thread.capacity.value();
+            thread.note(now, vitals, has_room);
             if before == 0.0 && emptied > emptied_max {
                 rare!("an emptied gateway is needed again");
                 thread.capacity.set(now, LEAST);
             } else {
-                thread.update(now, vitals, &usual, emptied < emptied_max);
+                thread.follow(now, vitals, emptied < emptied_max);
             }
             let after = thread.capacity.value();
             if after != before {
@@ -136,73 +123,79 @@ impl Capacities {
                 has_changed = true;
             }
         }
-        Verdict { has_changed, is_busy: usual.need >= BUSY }
+        Verdict { has_changed, is_busy }
     }
-
-    fn usual(&self, all: &[Vitals]) -> Usual {
-        let in_use = || all.iter().filter(|it| self.of(it.id) > 0.0);
-        let mut costs = Vec::from_iter(in_use().filter_map(|it| it.cost));
-        costs.sort_by(f64::total_cmp);
-        let prompt = Vec::from_iter(in_use().filter(|it| !it.lags).map(|it| it.need));
-        let need_of_all = prompt.iter().sum::<f64>() * in_use().count() as f64 / prompt.len() as f64;
-        Usual {
-            cost: costs.get(costs.len().saturating_sub(1) / 4).copied(),
-            need: median(in_use().map(|it| it.need)).unwrap_or(0.0),
-            has_room: need_of_all < 0.9 * prompt.len() as f64,
-        }
-    }
-}
-
-/// What an update has found.
-#[derive(Clone, Copy)]
-pub struct Verdict {
-    pub has_changed: bool,
-    /// Whether the usual thread is so busy that hand-overs hold its players up.
-    pub is_busy: bool,
 }
 
 impl Thread {
     fn new(now: Moment, capacity: f64) -> Self {
-        Self { capacity: Capacity::new(now, capacity), speeds: VecDeque::new(), lags_since: None }
+        let capacity = Capacity::new(now, capacity);
+        Self { capacity, samples: VecDeque::new(), lags_since: None, need: 0.0, copes: true }
     }
 
-    fn speeds_of_last(&self, now: Moment, span: Duration) -> impl Iterator<Item = f64> {
-        self.speeds.iter().rev().take_while(move |(at, _)| now - *at < span).map(|(_, speed)| *speed)
+    fn last(&self, now: Moment, span: Duration, of: fn(&Sample) -> f64) -> impl Iterator<Item = f64> {
+        self.samples.iter().rev().take_while(move |sample| now - sample.at < span).map(of)
     }
 
-    fn update(&mut self, now: Moment, vitals: &Vitals, usual: &Usual, may_be_emptied: bool) {
-        let value = self.capacity.value();
-        let mut speed =
-            usual.cost.zip(vitals.cost).map_or(0.0, |(usual, own)| (usual / own).clamp(LEAST, 1.0));
-        // A thread with little to do seems slow for its overhead, or it would never get its share back.
-        if vitals.need < IDLE {
-            speed = speed.max(GROWTH * value).clamp(0.5, 1.0);
-        } else if vitals.need < BUSY.max(ALIKE * usual.need) || vitals.need < FULL && speed > ALIKE * value {
-            speed = speed.max(value);
+    /// The capacity that one report of this speed calls for.
+    fn called_for(&self, speed: Option<f64>, vitals: &Vitals) -> f64 {
+        let (value, speed) = (self.capacity.value(), speed.map(|speed| speed.clamp(LEAST, 1.0)));
+        if vitals.strain >= STRAINED {
+            speed.unwrap_or(value)
+        } else if vitals.lags {
+            value
+        } else if vitals.is_idle() {
+            // A thread with little to do seems slow for its overhead, and would never get its share back.
+            speed.unwrap_or(0.0).max(GROWTH * value).clamp(0.5, 1.0)
+        } else {
+            speed.unwrap_or(0.0).max(value)
         }
-        self.speeds.push_back((now, speed));
-        self.speeds.pop_front_if(|(at, _)| now - *at >= LONGEST_REST);
-        let typical = median(self.speeds_of_last(now, SPEED_OVER)).unwrap_or(speed);
-        let worst = self.speeds_of_last(now, self.capacity.rest() / 2).fold(speed, f64::min);
+    }
 
+    fn note(&mut self, now: Moment, vitals: &Vitals, others_have_room: bool) {
+        let [own, of_process] = [vitals.speed, vitals.process_speed].map(|it| self.called_for(it, vitals));
+        self.samples.push_back(Sample { at: now, strain: vitals.strain, own, of_process });
+        self.samples.pop_front_if(|sample| now - sample.at >= LONGEST_REST);
         // A thread that lags alone for its crowd is left alone, since the crowd would follow its zones.
-        let is_hopeless = vitals.need < IDLE || value <= LEAST;
-        let lags = vitals.process_lags || vitals.lags && is_hopeless;
-        self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
-        let lag_lasts = match () {
-            () if !vitals.process_lags => LONE_LAG_LASTS,
-            () if speed < STEP && !is_hopeless => SLOW_LAG_LASTS,
-            () => LAG_LASTS,
+        let lags =
+            vitals.process_lags || vitals.lags && (vitals.is_idle() || self.capacity.value() < STALLING);
+        self.lags_since = (lags && others_have_room).then(|| self.lags_since.unwrap_or(now));
+        let strain = |parts, span| lowest_part(parts, self.last(now, span, |it| it.strain)).unwrap_or(0.0);
+        self.copes = self.lags_since.is_none() && strain(2, SPELL) < STRAINED && strain(4, WEARY.1) < WEARY.0;
+        self.need = vitals.need;
+    }
+
+    fn follow(&mut self, now: Moment, vitals: &Vitals, may_be_emptied: bool) {
+        let value = self.capacity.value();
+        let medians = [
+            median(self.last(now, SPELL, |it| it.of_process)),
+            median(self.last(now, LONG_SPELL, |it| it.own)),
+        ];
+        let usual = medians.into_iter().flatten().fold(1.0, f64::min);
+        let proof = (self.capacity.rest() - SETTLING).max(if vitals.is_idle() || self.capacity.has_risen() {
+            Duration::ZERO
+        } else {
+            LONG_PROOF
+        });
+        let worst = self.last(now, proof, |it| it.own).fold(1.0, f64::min);
+        let is_hopeless = vitals.is_idle() || value <= LEAST;
+        let lag_lasts = match vitals.process_lags {
+            false => LONE_LAG_LASTS,
+            true if !is_hopeless && vitals.process_speed.is_some_and(|speed| speed < STEP) => SLOW_LAG_LASTS,
+            true => LAG_LASTS,
         };
-        let wanted = if usual.has_room && self.lags_since.is_some_and(|since| now - since >= lag_lasts) {
-            if is_hopeless && may_be_emptied { 0.0 } else { (value / 2.0).min(typical).max(LEAST).min(value) }
-        } else if typical < STEP * value {
-            typical
+        let wanted = if self.lags_since.is_some_and(|since| now - since >= lag_lasts) {
+            if is_hopeless && may_be_emptied { 0.0 } else { (value / 2.0).min(usual).max(LEAST).min(value) }
+        } else if usual < STEP * value {
+            usual
         } else if !vitals.lags && (STEP * worst >= value || worst == 1.0) {
             worst
         } else {
             value
         };
-        self.capacity.follow(now, wanted, Duration::ZERO);
+        if self.capacity.follow(now, wanted, Duration::ZERO) && wanted > value {
+            // The bad spell is over, and must not be counted again.
+            self.samples.iter_mut().for_each(|it| (it.own, it.of_process) = (wanted, wanted));
+        }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 use zonedb_format::map::{Crowd, GatewayReport, Map};
-use zonedb_model::{Moment, ShardId};
+use zonedb_model::{GatewayId, Moment, ShardId};
 
 /// The least and the most that a client counts for. Part of its cost is never counted, and no player can inflate its zone far.
 const CHEAPEST: f64 = 0.3;
@@ -17,8 +17,8 @@ const PRIOR_CLIENTS: f64 = 25.0;
 const AVERAGED_OVER: Duration = Duration::from_secs(8);
 /// Threads with less counted work than this in a second say more about logins than about play.
 const TELLING_WORK: Duration = Duration::from_millis(10);
-/// Rounds that are twice as long save only part of the work, since each frame then has twice the changes.
-const ELASTICITY: f64 = 0.3;
+/// Demand is the work times this power of the round. Longer rounds save only part of it, since each frame has more changes.
+const ELASTICITY: f64 = 0.35;
 /// Beyond this many ticks, a round's length is mostly the backlog of the rounds before it.
 const LONGEST_ROUND: f64 = 30.0;
 
@@ -53,16 +53,17 @@ pub fn demand(crowd: &Crowd) -> f64 {
 }
 
 impl ZoneCosts {
-    /// The clients of the gateways that are `gone` are on their way to the others.
+    /// The clients of the gateways that are `gone` are on their way to the others. The lateness of one that `copes` is ignored.
     pub fn loads(
         &mut self,
         now: Moment,
         map: &Map,
         serving: &[&GatewayReport],
         gone: &[&GatewayReport],
+        copes: impl Fn(GatewayId) -> bool,
     ) -> Loads {
-        let present = samples(map, serving, |_, _| true);
-        let coming = samples(map, gone, |report, zone| map.serves(report.id, zone));
+        let present = samples(map, serving, &copes, |_, _| true);
+        let coming = samples(map, gone, &copes, |report, zone| map.serves(report.id, zone));
         self.average(now, &present);
         let clients = present.iter().zip(coming).map(|(present, coming)| present.clients.max(coming.clients));
         let sum = |of: fn(&Sample) -> f64| self.averages.iter().map(of).sum::<f64>();
@@ -102,14 +103,18 @@ impl ZoneCosts {
 fn samples(
     map: &Map,
     reports: &[&GatewayReport],
+    copes: impl Fn(GatewayId) -> bool,
     counts: impl Fn(&GatewayReport, ShardId) -> bool,
 ) -> Vec<Sample> {
     let mut samples = vec![Sample::default(); map.world.grid.zone_count()];
     for report in reports {
+        // A stall or a wave of resumes makes a few rounds long, and says nothing of the zones.
+        let longest_round = if copes(report.id) { 100 } else { u16::MAX };
         for crowd in report.crowds.iter().filter(|crowd| crowd.clients > 0 && counts(report, crowd.zone)) {
             if let Some(sample) = samples.get_mut(usize::from(crowd.zone.0)) {
                 sample.clients += f64::from(crowd.clients);
-                sample.demand += demand(crowd);
+                sample.demand +=
+                    demand(&Crowd { round_percent: crowd.round_percent.min(longest_round), ..*crowd });
                 sample.mirrors += 1.0;
                 sample.mirror_work += crowd.mirror_work.as_secs_f64();
             }

@@ -10,6 +10,7 @@ pub fn around(grid: Grid, zone: ShardId) -> impl Iterator<Item = ShardId> {
     span(y, grid.rows).flat_map(move |y| span(x, grid.columns).map(move |x| grid.shard(x, y)))
 }
 
+#[derive(Clone)]
 pub struct Mirrors {
     grid: Grid,
     /// For each gateway and each zone: how many of the zones that the gateway serves need that one's mirror.

@@ -2,10 +2,10 @@
 //!
 //! A gateway mirrors its zones and those around them, so its region should be compact. Every change hands clients
 //! over, so changes should be few and local. Regions are first cut from a curve, and from then on mended: borders
-//! shift, and the world is cut afresh only when mending would fail, or would move more clients.
+//! shift, and the world is cut afresh only while the gateways are far from busy.
 //!
 //! Nothing else moves load between gateways. The plans are made on a *goal*, which the map follows in small `steps`. They
-//! weigh processes by their `capacities` and zones by their `loads`, and every zone has `standbys`.
+//! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`.
 
 mod capacities;
 mod loads;
@@ -13,13 +13,14 @@ mod mirrors;
 mod standbys;
 mod steps;
 mod territory;
+mod vitals;
 
 use crate::news::{News, SILENT_AFTER};
 use capacities::{Capacities, Verdict};
 use loads::ZoneCosts;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use territory::Territory;
+use territory::{Limits, Territory};
 use zonedb_format::map::{Edit, GatewayCapacities, GatewayReport, Map, Share};
 use zonedb_model::{GatewayId, Moment, ShardId, rare};
 
@@ -28,10 +29,11 @@ type Regions = BTreeMap<ShardId, Vec<Share>>;
 
 /// How closely the gateways are evened out, in parts of the mean load.
 const TOO_BUSY: f64 = 1.10;
+const TOO_IDLE: f64 = 0.6;
 const EVEN_ENOUGH: f64 = 0.06;
-/// A new plan must take this much off the busiest gateway, or add it to the idlest.
-const WORTH_IT: f64 = 0.03;
-/// Regions are mended when a gateway is too busy, or has less than half the mean,
+/// Under load, hand-overs delay players, so it takes more to begin them.
+const TOO_BUSY_UNDER_LOAD: f64 = 1.15;
+/// Regions are mended when a gateway is too busy, or too idle,
 /// by more than this many clients: a handful are not worth moving,
 const SLACK_CLIENTS: f64 = 32.0;
 /// for this long. While clients are handed over, two gateways may both count them.
@@ -40,7 +42,7 @@ const UNEVEN_FOR: Duration = Duration::from_millis(1400);
 /// Among many slow gateways some report is always late, so a plan waits no longer than it takes to find one dead.
 const LATE_AFTER: Duration = Duration::from_millis(1300);
 /// A fresh cut is more even and more compact, so it may move this many times as many clients as shifting would.
-const CUT_PREMIUM: f64 = 1.25;
+const CUT_PREMIUM: f64 = 1.5;
 /// Shifting leaves regions ragged, so those made for a crowd this many times smaller are cut afresh. As a world fills,
 /// that comes to a few hand-overs for each client in all. It goes by the whole crowd and not by a gateway's part of it,
 /// since a cut moves most clients, and the survivors of a failure have no time for that.
@@ -88,22 +90,31 @@ impl Surveyor {
             let shares: Vec<_> = capacities.iter().map(share).collect();
             return edits(map, map.world.grid.shards().map(|zone| (zone, shares.clone())));
         }
-        let loads = self.costs.loads(now, map, &serving, &gone);
+        let loads = self.costs.loads(now, map, &serving, &gone, |id| self.capacities.copes(id));
         let mut owners: Regions =
             map.regions.keys().map(|zone| (*zone, map.owners(*zone).collect())).collect();
         if self.goal.is_empty() {
             self.goal.clone_from(&owners);
         }
-        let territory = Territory::new(map.world.grid, &self.goal, &capacities, &loads);
+        let mut territory = Territory::new(map.world.grid, &self.goal, &capacities, &loads);
+        if verdict.is_busy && !territory.has_orphans() {
+            territory.note_coping(|id| self.capacities.copes(id));
+        }
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
-        if let Some(territory) = self.redraw(now, territory, verdict, has_late_report) {
-            (self.goal, self.uneven_since) = (territory.regions(), None);
+        if let Some((kind, redrawn)) = self.redraw(now, &territory, verdict, has_late_report) {
+            log_plan(kind, &territory, &redrawn);
+            (self.goal, self.uneven_since) = (redrawn.regions(), None);
         }
         if owners.is_empty() {
             owners.clone_from(&self.goal);
         } else if now >= self.next_step {
-            let step =
-                steps::next(map, &self.goal, &loads.clients, &Vec::from_iter(serving.iter().map(|it| it.id)));
+            let step = steps::next(
+                map,
+                &self.goal,
+                &loads.clients,
+                &Vec::from_iter(serving.iter().map(|it| it.id)),
+                |id| self.capacities.spare_time(id),
+            );
             self.next_step = if step.is_empty() { now } else { now + STEP_EVERY };
             owners.extend(step);
         }
@@ -114,34 +125,44 @@ impl Surveyor {
     }
 
     /// Returns a new goal, if one is due.
-    fn redraw(
+    fn redraw<'a>(
         &mut self,
         now: Moment,
-        mut territory: Territory,
-        Verdict { has_changed: has_new_capacity, is_busy }: Verdict,
+        territory: &Territory<'a>,
+        Verdict { has_changed, is_busy }: Verdict,
         has_late_report: bool,
-    ) -> Option<Territory> {
+    ) -> Option<(&'static str, Territory<'a>)> {
         let least_total = self.least_total.get_or_insert(f64::MAX);
-        *least_total = if is_busy { territory.total() } else { least_total.min(territory.total()) };
+        *least_total = least_total.min(territory.total());
         let has_few_clients = territory.mean() <= SLACK_CLIENTS;
-        if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_new_capacity) {
-            let before = territory.clone();
-            territory.cut();
-            log_plan("first cut", &before, &territory);
-            return Some(territory);
+        if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_changed) {
+            return Some(("first cut", territory.cut()));
         }
+        let limits = limits(territory, if is_busy { TOO_BUSY_UNDER_LOAD } else { TOO_BUSY });
+        let mut shifted = territory.clone();
         if territory.has_orphans() {
             rare!("a gone gateway's zones spread");
-            let before = territory.clone();
-            territory.adopt_orphans();
-            log_plan("orphans adopted", &before, &territory);
-            let evened = is_uneven(&territory, TOO_BUSY).then(|| even_out(&territory, least_total));
-            return evened.flatten().or(Some(territory));
+            shifted.adopt_orphans();
+            if shifted.is_within(limits) {
+                return Some(("orphans adopted", shifted));
+            }
+        } else {
+            self.uneven_since = (!territory.is_within(limits)).then(|| self.uneven_since.unwrap_or(now));
+            let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
+            self.uneven_since.take_if(|since| has_changed || now - *since >= wait)?;
         }
-        self.uneven_since = is_uneven(&territory, TOO_BUSY).then(|| self.uneven_since.unwrap_or(now));
-        let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
-        self.uneven_since.take_if(|since| has_new_capacity || now - *since >= wait)?;
-        even_out(&territory, least_total)
+        // While hand-overs are cheap, all gateways are evened out at once.
+        let strict = self::limits(territory, TOO_BUSY);
+        shifted.shift_borders(if is_busy { strict } else { strict.narrowed() });
+        if let Some(cut) = (!is_busy).then(|| territory.cut())
+            && (territory.total() > OUTGROWN * *least_total || is_better(&cut, &shifted, territory))
+        {
+            rare!("regions cut afresh");
+            *least_total = cut.total();
+            return Some(("fresh cut", cut));
+        }
+        rare!("region borders shifted");
+        Some(("borders shifted", shifted))
     }
 }
 
@@ -151,38 +172,21 @@ fn edits(map: &Map, regions: impl Iterator<Item = (ShardId, Vec<Share>)>) -> Vec
     changed.map(|(zone, shares)| Edit::Region(zone, shares)).collect()
 }
 
-fn is_uneven(territory: &Territory, too_busy: f64) -> bool {
-    let (least, most) = territory.extremes();
-    most > territory.mean() * too_busy + SLACK_CLIENTS || least < territory.mean() / 2.0 - SLACK_CLIENTS / 2.0
+fn limits(territory: &Territory, too_busy: f64) -> Limits {
+    let slack = SLACK_CLIENTS / territory.mean();
+    Limits { least: TOO_IDLE - slack / 2.0, most: too_busy + slack, band: EVEN_ENOUGH }
 }
 
-/// Returns more even regions, if they are worth their hand-overs.
-fn even_out(territory: &Territory, least_total: &mut f64) -> Option<Territory> {
-    let (least, most) = territory.extremes();
-    let (mut shifted, mut cut) = (territory.clone(), territory.clone());
-    shifted.shift_borders(EVEN_ENOUGH);
-    cut.cut();
-    let (kind, evened) = if territory.total() > OUTGROWN * *least_total
-        || is_uneven(&shifted, FAILED) && !is_uneven(&cut, TOO_BUSY)
-        || cut.moved_from(territory) < CUT_PREMIUM * shifted.moved_from(territory)
-    {
-        rare!("regions cut afresh");
-        *least_total = cut.total();
-        ("fresh cut", cut)
-    } else {
-        rare!("region borders shifted");
-        ("borders shifted", shifted)
-    };
-    let ((new_least, new_most), gain) = (evened.extremes(), WORTH_IT * territory.mean());
-    (new_most < most - gain || new_least > least + gain && new_most < most + gain)
-        .then_some(evened)
-        .inspect(|evened| log_plan(kind, territory, evened))
+fn is_better(cut: &Territory, shifted: &Territory, before: &Territory) -> bool {
+    !shifted.is_within(limits(before, FAILED)) && cut.is_within(limits(before, TOO_BUSY))
+        || cut.moved_from(before) < CUT_PREMIUM * shifted.moved_from(before)
 }
 
 /// Loads are in clients of average cost.
 fn log_plan(kind: &str, before: &Territory, after: &Territory) {
     let [moved, of, busiest_before, busiest_after] =
-        [after.moved_from(before), after.total(), before.extremes().1, after.extremes().1]
-            .map(|it| it as u64);
-    tracing::info!(kind, moved, of, busiest_before, busiest_after, "planned the gateways' regions");
+        [after.moved_from(before), after.total(), before.busiest(), after.busiest()].map(|it| it as u64);
+    if moved > 0 {
+        tracing::info!(kind, moved, of, busiest_before, busiest_after, "planned the gateways' regions");
+    }
 }

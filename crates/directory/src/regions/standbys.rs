@@ -8,7 +8,7 @@ use super::mirrors::Mirrors;
 use super::territory::parts;
 use super::{Regions, SLACK_CLIENTS};
 use crate::curve;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::{Map, Share, tile_of};
 use zonedb_model::{GatewayId, SessionId, ShardId};
 
@@ -63,12 +63,13 @@ pub fn choose(
         *part /= capacities.iter().filter(|(id, _)| id.process() != *process).map(|(_, it)| it).sum::<f64>();
     }
     let mut dealer = Dealer { capacities, piece, equal_parts, burdens: BTreeMap::new() };
+    let processes = BTreeSet::from_iter(capacities.keys().map(|id| id.process()));
     let (mut chosen, mut open) = (BTreeMap::new(), Vec::new());
     for lot in &lots {
         let mut present =
             lot.zones.iter().map(|zone| Vec::from_iter(map.standbys(*zone).map(|it| it.gateway)));
         // The standbys of a process that has failed have its clients.
-        let is_in_use = lot.risks.keys().any(|process| capacities.keys().all(|id| id.process() != *process));
+        let is_in_use = lot.risks.keys().any(|process| !processes.contains(process));
         let is_able = |ids: &Vec<_>| !ids.is_empty() && ids.iter().all(|id| dealer.may_stand_by(lot, *id));
         match present.find(is_able).filter(|ids| is_in_use || dealer.will_do(lot, ids)) {
             Some(ids) => dealer.give(lot, &ids, &mut chosen),
@@ -77,14 +78,18 @@ pub fn choose(
     }
     // A process's lots are dealt out together, with the mirrors that each gateway would have after its failure.
     open.sort_by_key(|lot| lot.process());
-    for lots in open.chunk_by(|a, b| a.process() == b.process()) {
-        let mut mirrors = Mirrors::new(map.world.grid);
-        for (zone, shares) in owners {
-            let fails = shares.iter().any(|it| Some(it.gateway.process()) == lots[0].process());
-            let standbys = chosen.get(zone).into_iter().flatten().copied().filter(|_| fails);
-            shares.iter().map(|it| it.gateway).chain(standbys).for_each(|id| mirrors.add(id, *zone));
+    let mut present = Mirrors::new(map.world.grid);
+    for (zone, shares) in owners.iter().filter(|_| !open.is_empty()) {
+        shares.iter().for_each(|share| present.add(share.gateway, *zone));
+    }
+    for open in open.chunk_by(|a, b| a.process() == b.process()) {
+        let mut mirrors = present.clone();
+        let failing =
+            lots.iter().filter(|lot| open[0].process().is_some_and(|it| lot.risks.contains_key(&it)));
+        for zone in failing.flat_map(|lot| &lot.zones) {
+            chosen.get(zone).into_iter().flatten().for_each(|id| mirrors.add(*id, *zone));
         }
-        for lot in lots {
+        for lot in open {
             let standbys = dealer.pick(lot, &mirrors);
             standbys.iter().for_each(|id| lot.zones.iter().for_each(|zone| mirrors.add(*id, *zone)));
             dealer.give(lot, &standbys, &mut chosen);
@@ -131,7 +136,9 @@ impl Dealer<'_> {
     fn excess(&self, lot: &Lot, gateway: GatewayId, standbys: usize) -> f64 {
         let excess = |(process, risk): (&GatewayId, &f64)| {
             let burden = self.burdens.get(&(*process, gateway)).copied().unwrap_or(0.0);
-            burden + risk / standbys as f64 / self.capacities[&gateway] - self.equal_parts[process]
+            // In a large cluster one piece is more than an equal part, and somebody must take it.
+            let piece = risk / standbys as f64;
+            burden + piece / self.capacities[&gateway] - self.equal_parts[process].max(piece)
         };
         lot.risks.iter().map(excess).fold(f64::MIN, f64::max)
     }

@@ -17,6 +17,12 @@ const STEP_PART: f64 = 0.05;
 const GAIN_PART: f64 = 0.2;
 /// Neither limit is below this many clients.
 const LEAST_LIMIT: f64 = 1000.0;
+/// On the way, a gateway is taken beyond its planned load by about this part of the mean at most.
+const EXCESS_PART: f64 = 0.2;
+/// Newcomers would make a busy gateway late. So what it may gain goes by its spare time, below this share of that,
+const FREE: f64 = 0.8;
+/// and down to this part of the limit.
+const SLOWEST: f64 = 0.15;
 /// A gateway with this many mean loads too much is relieved at once, so that a surge's newcomers go elsewhere.
 /// It hands over the clients that it has at its own bounded rate.
 const SWAMPED: f64 = 1.25;
@@ -47,11 +53,12 @@ impl Party {
     }
 }
 
-/// How far a gateway is above the load that it is to have, and how much this step has given it.
+/// How far a gateway is above the load that it is to have, how much this step has given it, and how much it may.
 #[derive(Clone, Copy, Default)]
 struct Tally {
     excess: f64,
     gained: f64,
+    gain_max: f64,
 }
 
 impl Move {
@@ -59,16 +66,26 @@ impl Move {
         self.load * self.parties.iter().map(|party| party.change.max(0.0)).sum::<f64>()
     }
 
+    fn shares_a_party_with(&self, other: &Self) -> bool {
+        self.parties.iter().any(|own| other.parties.iter().any(|party| party.number == own.number))
+    }
+
     fn relieves(&self, tallies: &[Tally], excess: f64) -> bool {
         self.parties.iter().any(|party| party.change < 0.0 && tallies[party.number].excess > excess)
     }
 
     /// How much of it one step may make, from 0 to 1. Only a zone that is too large for any step is moved in parts.
-    fn allowed(&self, tallies: &[Tally], gain_max: f64) -> f64 {
-        let gainers = || self.parties.iter().filter(|party| party.change > 0.0);
-        let has_room = gainers().all(|party| tallies[party.number].gained < gain_max);
-        let gain = gainers().map(|party| party.change * self.load).fold(0.0, f64::max);
-        if has_room { (gain_max / gain).min(1.0) } else { 0.0 }
+    fn allowed(&self, tallies: &[Tally], excess_max: f64) -> f64 {
+        // Gateways that have too much may each wait to gain from the next. Some move among them then evens them out.
+        let evens_out =
+            self.parties.iter().map(|it| it.change * tallies[it.number].excess).sum::<f64>() < 0.0;
+        let fraction = |party: &Party| {
+            let Tally { excess, gained, gain_max } = tallies[party.number];
+            let has_room = gained < gain_max && (excess < excess_max / 2.0 || evens_out);
+            let gain = gain_max.min(excess_max - excess.min(excess_max / 2.0));
+            if has_room { gain / (party.change * self.load) } else { 0.0 }
+        };
+        self.parties.iter().filter(|party| party.change > 0.0).map(fraction).fold(1.0, f64::min)
     }
 
     /// What that much of it adds to the sum of the squared excesses, for each client that it moves.
@@ -113,12 +130,22 @@ impl Move {
 }
 
 /// The zones whose owners change now, with their new ones. `serving` is in order.
-pub fn next(map: &Map, goal: &Regions, loads: &[f64], serving: &[GatewayId]) -> Regions {
+pub fn next(
+    map: &Map,
+    goal: &Regions,
+    loads: &[f64],
+    serving: &[GatewayId],
+    spare_time: impl Fn(GatewayId) -> f64,
+) -> Regions {
     let (mut moves, mut tallies) = pending(map, goal, loads, serving);
     let total = loads.iter().sum::<f64>();
     let mean = total / serving.len() as f64;
     let (mut budget, gain_max) = (LEAST_LIMIT.max(STEP_PART * total), LEAST_LIMIT.max(GAIN_PART * mean));
-    let is_small = moves.iter().map(Move::moved).sum::<f64>() <= LEAST_LIMIT;
+    let pace = |gateway| (spare_time(gateway) / FREE).clamp(SLOWEST, 1.0);
+    let parties = || moves.iter().flat_map(|it| &it.parties);
+    parties().for_each(|party| tallies[party.number].gain_max = gain_max * pace(party.gateway));
+    let slowest = parties().filter(|it| it.change > 0.0).map(|it| pace(it.gateway)).fold(1.0, f64::min);
+    let is_small = moves.iter().map(Move::moved).sum::<f64>() <= LEAST_LIMIT * slowest;
     let (mut step, mut mirrors) = (Regions::new(), Mirrors::new(map.world.grid));
     for zone in map.regions.keys().filter(|_| !is_small) {
         BTreeSet::from_iter(served_by(map, *zone, serving).map(|it| it.0))
@@ -133,19 +160,30 @@ pub fn next(map: &Map, goal: &Regions, loads: &[f64], serving: &[GatewayId]) -> 
         }
         !is_due
     });
+    // How much of a move is allowed, and the harm of that.
+    let rate = |it: &Move, tallies: &[Tally], mirrors: &Mirrors| {
+        let fraction = Some(it.allowed(tallies, EXCESS_PART * mean)).filter(|fraction| *fraction > 0.0)?;
+        Some((
+            fraction,
+            it.unevenness(tallies, fraction) + 2.0 * MIRROR_PART * mean * it.mirrors_added(mirrors),
+        ))
+    };
+    let mut ratings = Vec::from_iter(moves.iter().map(|it| rate(it, &tallies, &mirrors)));
     while budget > 0.0 {
-        let allowed = moves.iter().enumerate().map(|(place, it)| (place, it.allowed(&tallies, gain_max)));
-        let ranked = allowed.filter(|(_, fraction)| *fraction > 0.0);
-        let harm = |it: &Move, fraction| {
-            it.unevenness(&tallies, fraction) + 2.0 * MIRROR_PART * mean * it.mirrors_added(&mirrors)
+        let allowed = ratings.iter().enumerate().filter_map(|(place, rating)| Some((place, (*rating)?)));
+        let Some((place, (fraction, _))) = allowed.min_by(|(_, a), (_, b)| a.1.total_cmp(&b.1)) else {
+            break;
         };
-        let ranked = ranked.map(|(place, fraction)| (harm(&moves[place], fraction), place, fraction));
-        let Some((_, place, fraction)) = ranked.min_by(|a, b| a.0.total_cmp(&b.0)) else { break };
         rare!("regions change in steps");
-        let best = moves.remove(place);
+        let (best, _) = (moves.remove(place), ratings.remove(place));
         best.update(&mut mirrors, fraction);
         budget -= fraction * best.moved();
         step.extend([best.make(&mut tallies, fraction, goal)]);
+        for (other, rating) in
+            moves.iter().zip(&mut ratings).filter(|(other, _)| other.shares_a_party_with(&best))
+        {
+            *rating = rate(other, &tallies, &mirrors);
+        }
     }
     step
 }

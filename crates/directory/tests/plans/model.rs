@@ -14,10 +14,12 @@ use zonedb_model::{GatewayId, Rect, ShardId};
 pub const TICK: f64 = 0.072;
 /// The part of its time that a thread takes without any client.
 const OVERHEAD: f64 = 0.1;
+/// The part of its spare time that a thread with clients spends on more and shorter turns.
+const SPARE_TIME_USED: f64 = 0.35;
 const HAND_OVERS_A_SECOND: f64 = 1000.0;
 /// What a thread takes for a client that arrives, for a new mirror, and for each mirrored transaction.
-const ARRIVAL: Price = Price { time: 500e-6, counted: 150e-6 };
-const NEW_MIRROR: Price = Price { time: 20e-3, counted: 3e-3 };
+const ARRIVAL: Price = Price { time: 800e-6, counted: 400e-6 };
+const NEW_MIRROR: Price = Price { time: 30e-3, counted: 3e-3 };
 const TRANSACTION: Price = Price { time: 4e-6, counted: 0.75e-6 };
 /// The part of its last value that a gateway's meter keeps after a second.
 const METER_KEEPS: f64 = 0.61;
@@ -39,11 +41,11 @@ pub struct Kind {
     undercount: f64,
 }
 
-const COUNTRY: Kind = Kind { a_frame: 5e-6, a_second: 50e-6, calls_a_second: 2.0, undercount: 2.2 };
-const TOWN: Kind = Kind { a_frame: 14e-6, a_second: 250e-6, calls_a_second: 2.0, undercount: 3.0 };
-const FESTIVAL: Kind = Kind { a_frame: 8e-6, a_second: 50e-6, calls_a_second: 0.17, undercount: 2.6 };
+const COUNTRY: Kind = Kind { a_frame: 5e-6, a_second: 50e-6, calls_a_second: 2.0, undercount: 1.5 };
+const TOWN: Kind = Kind { a_frame: 7e-6, a_second: 130e-6, calls_a_second: 2.0, undercount: 2.2 };
+const FESTIVAL: Kind = Kind { a_frame: 6e-6, a_second: 40e-6, calls_a_second: 0.17, undercount: 1.6 };
 /// Before play begins, a client gets a frame a second.
-const WAITING: Kind = Kind { a_frame: 0.0, a_second: 15e-6, calls_a_second: 0.0, undercount: 2.2 };
+const WAITING: Kind = Kind { a_frame: 0.0, a_second: 40e-6, calls_a_second: 0.0, undercount: 4.0 };
 
 #[derive(Default)]
 pub struct Thread {
@@ -51,6 +53,10 @@ pub struct Thread {
     /// The seconds for which each mirror stays.
     mirrors: BTreeMap<ShardId, u32>,
     arrivals: f64,
+    /// The logarithm of a slowness that comes and goes.
+    noise: f64,
+    /// The same for its count of work, which falls when a node is slow and fewer frames have changes.
+    miscount: f64,
     pub round: f64,
     /// The part of its time that it would need at the longest tick.
     pub demand: f64,
@@ -63,7 +69,8 @@ pub struct Thread {
 pub struct Host {
     /// The part of its time that it loses on average.
     pub steal: f64,
-    is_in_burst: bool,
+    /// It is `None` if the host has no bursts.
+    is_in_burst: Option<bool>,
 }
 
 pub struct Model {
@@ -111,7 +118,7 @@ impl Model {
             zones: Vec::new(),
             signed_in: 0.0,
             is_playing: false,
-            dearness: 1.0,
+            dearness: 1.1,
             transactions: vec![0.0; grid.zone_count()],
             moves: 0.0,
             random: seed,
@@ -139,7 +146,7 @@ impl Model {
     pub fn start(&mut self, number: u64, steal: f64) {
         for id in threads_of(number).take(6) {
             self.threads.insert(id, Thread::default());
-            self.hosts.insert(id.process(), Host { steal, is_in_burst: false });
+            self.hosts.insert(id.process(), Host { steal, is_in_burst: Some(false) });
         }
     }
 
@@ -153,6 +160,16 @@ impl Model {
     pub fn process_in(&self, x: u16, y: u16) -> GatewayId {
         let zone = self.stage.map().world.grid.shard(x, y);
         self.stage.map().owners(zone).max_by_key(|share| share.weight).unwrap().gateway.process()
+    }
+
+    /// The process's host steadily loses this part of its time from now on.
+    pub fn slow_down(&mut self, process: GatewayId, steal: f64) {
+        self.hosts.insert(process, Host { steal, is_in_burst: None });
+    }
+
+    pub fn clients_of(&self, process: GatewayId) -> f64 {
+        let threads = self.threads.iter().filter(|(id, _)| id.process() == process);
+        threads.flat_map(|(_, thread)| thread.clients.values()).sum()
     }
 
     fn draw(&mut self) -> f64 {
@@ -246,15 +263,23 @@ impl Model {
         for process in Vec::from_iter(self.hosts.keys().copied()) {
             // Bursts and lulls last five seconds on average.
             let flips = self.draw() < 0.2;
-            self.hosts.get_mut(&process).unwrap().is_in_burst ^= flips;
+            self.hosts.get_mut(&process).unwrap().is_in_burst.iter_mut().for_each(|it| *it ^= flips);
         }
         let mut transactions = vec![0.0; self.transactions.len()];
         for id in Vec::from_iter(self.threads.keys().copied()) {
-            let noise = 0.9 + 0.2 * self.draw();
+            let (push, miscount, stall) = (self.draw() - 0.5, self.draw() - 0.5, self.draw());
             let host = &self.hosts[&id.process()];
-            let steal = host.steal * if host.is_in_burst { 1.5 } else { 0.5 };
+            let steal = host.steal * host.is_in_burst.map_or(1.0, |it| if it { 1.5 } else { 0.5 });
             let mut thread = self.threads.remove(&id).unwrap();
-            let report = self.work_on(id, &mut thread, steal, noise, &mut transactions);
+            // The deviation is about 12%, and lasts about five seconds.
+            thread.noise = 0.8 * thread.noise + 0.25 * push;
+            thread.miscount = 0.8 * thread.miscount + 0.5 * miscount;
+            let slowness = self.dearness * thread.noise.exp() / (1.0 - steal);
+            // Now and then a thread stands still for a moment, and more often on a worse host.
+            let stall = 0.4 * (1.0 - stall / (0.02 + steal / 4.0)).max(0.0);
+            let mut report = self.work_on(id, &mut thread, slowness, &mut transactions);
+            report.pace.edges_wait = Duration::from_secs_f64(0.01 + 0.4 * steal * thread.busy);
+            report.crowds.iter_mut().for_each(|crowd| crowd.round_percent += (100.0 * stall / TICK) as u16);
             self.threads.insert(id, thread);
             self.stage.planner.on_gateway_report(self.stage.now, report);
         }
@@ -271,20 +296,12 @@ impl Model {
         needed.into_iter().filter(|zone| thread.mirrors.insert(*zone, 3).is_none()).count() as f64
     }
 
-    fn work_on(
-        &self,
-        id: GatewayId,
-        thread: &mut Thread,
-        steal: f64,
-        noise: f64,
-        made: &mut [f64],
-    ) -> GatewayReport {
+    fn work_on(&self, id: GatewayId, thread: &mut Thread, slowness: f64, made: &mut [f64]) -> GatewayReport {
         let (new_mirrors, arrivals) = (self.keep_mirrors(thread), std::mem::take(&mut thread.arrivals));
         let kind = |zone: &ShardId| if self.is_playing { self.zones[usize::from(zone.0)].1 } else { WAITING };
         let sum =
             |of: fn(Kind) -> f64| thread.clients.iter().map(|(zone, n)| n * of(kind(zone))).sum::<f64>();
         let mirrored: f64 = thread.mirrors.keys().map(|zone| self.transactions[usize::from(zone.0)]).sum();
-        let slowness = self.dearness * noise / (1.0 - steal);
         let fixed = slowness
             * (OVERHEAD
                 + mirrored * TRANSACTION.time
@@ -303,7 +320,8 @@ impl Model {
         thread.round = thread.round.max(tick);
         thread.demand = fixed + a_second + a_round / TICK;
         let needed = fixed + a_second + a_round / thread.round;
-        let (busy, done) = (needed.min(1.0), needed.recip().min(1.0));
+        let used = SPARE_TIME_USED * (clients / 500.0).min(1.0);
+        let (busy, done) = ((needed + used * (1.0 - needed)).min(1.0), needed.recip().min(1.0));
         let admitted = (2.0 / thread.round).clamp(0.3, 1.0);
 
         let meter = |old: &mut f64, new: f64| *old = METER_KEEPS * *old + (1.0 - METER_KEEPS) * new;
@@ -313,7 +331,9 @@ impl Model {
         for zone in thread.mirrors.keys() {
             let (own, kind) = (thread.clients.get(zone).copied().unwrap_or(0.0), kind(zone));
             made[usize::from(zone.0)] += own * kind.calls_a_second * admitted;
-            let of_clients = done * own * (kind.a_second + kind.a_frame / thread.round) / kind.undercount;
+            let of_clients =
+                thread.miscount.exp() * done * own * (kind.a_second + kind.a_frame / thread.round)
+                    / kind.undercount;
             let of_mirror = done * self.transactions[usize::from(zone.0)] * TRANSACTION.counted;
             work += of_clients + of_mirror;
             let meters = thread.zone_work.entry(*zone).or_default();
@@ -329,8 +349,7 @@ impl Model {
         }
         meter(&mut thread.busy, busy);
         meter(&mut thread.work, work);
-        let [busy, work, edges_wait] =
-            [thread.busy, thread.work, 0.01 + 0.4 * steal * thread.busy].map(Duration::from_secs_f64);
-        Stage::gateway_report(id, Pace { busy, work, edges_wait, node_round_trip: Duration::ZERO }, crowds)
+        let [busy, work] = [thread.busy, thread.work].map(Duration::from_secs_f64);
+        Stage::gateway_report(id, Pace { busy, work, ..Pace::default() }, crowds)
     }
 }

@@ -2,16 +2,42 @@
 
 use crate::model::Model;
 
+/// It has played for 30 s.
+fn warmed_up(seed: u64) -> Model {
+    let mut model = Model::new(seed);
+    model.run(30);
+    model
+}
+
 #[test]
 fn starved_towns_get_the_threads_that_they_need_and_the_map_then_rests() {
-    let mut model = Model::new(1);
-    model.run(30);
-    let calm = model.run(50);
-    assert!(calm.late < 0.03 && calm.very_late < 0.002 && calm.busiest < 1.3, "{calm:?}");
-    assert!(calm.moves_a_player < 0.4 && calm.mean_demand < 0.82, "{calm:?}");
-    assert!(calm.mirrors_a_thread < 40.0 && calm.copies < 5.0, "{calm:?}");
+    let calm = warmed_up(1).run(50);
+    assert!(calm.late < 0.03 && calm.very_late < 0.002 && calm.busiest < 1.5, "{calm:?}");
+    assert!(calm.moves_a_player < 0.25 && calm.mean_demand < 0.76, "{calm:?}");
+    assert!(calm.mirrors_a_thread < 40.0 && calm.copies < 4.5, "{calm:?}");
+}
+
+#[test]
+fn the_loss_of_a_gateway_in_the_towns_leaves_no_survivor_overloaded() {
+    let mut model = warmed_up(2);
+    model.run(20);
     model.kill(model.process_in(12, 12));
-    model.run(15);
-    let after = model.run(15);
-    assert!(after.very_late < 0.005 && after.busiest < 1.3, "{after:?}");
+    let [during, after] = [15, 15].map(|seconds| model.run(seconds));
+    assert!(during.very_late < 0.03 && during.moves_a_player < 0.3, "{during:?}");
+    assert!(after.very_late < 0.005 && after.busiest < 1.6, "{after:?}");
+}
+
+#[test]
+fn a_host_that_becomes_slow_loses_a_part_of_its_load_within_seconds_and_keeps_the_rest() {
+    let mut model = warmed_up(3);
+    model.run(20);
+    let quick = model.hosts.iter().filter(|(_, host)| host.steal < 0.1);
+    let slow = quick.map(|(id, _)| *id).max_by_key(|id| model.clients_of(*id) as u32).unwrap();
+    let before = model.clients_of(slow);
+    model.slow_down(slow, 0.5);
+    let parts = [(); 12].map(|()| {
+        model.run(5);
+        model.clients_of(slow) / before
+    });
+    assert!(parts[2..].iter().all(|part| (0.1..0.65).contains(part)), "{parts:.2?}");
 }

@@ -3,78 +3,99 @@
 //! For the least share of a zone, a gateway mirrors all of it and the eight around it. So load goes where it takes
 //! the fewest new mirrors, even by a longer way. In a city that is along the gateways that share zones already.
 
-use super::{Region, Territory};
-use crate::regions::mirrors::around;
+use super::{Amount, Gateway, Limits, Region, Territory};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
-use zonedb_model::{GatewayId, ShardId};
+use zonedb_model::ShardId;
 
 /// Newly mirroring as many clients as a gateway serves is as bad as this many more hops, or zones of distance.
 const MIRRORING: f64 = 2.0;
 /// Of two chains that cost the same, this prefers the one with more room.
 const TIE_BREAK: f64 = 0.001;
+/// A gateway is left as it is once so many chains have not helped it.
+const TRIES: usize = 4;
 
-impl Territory {
+impl Territory<'_> {
     /// Passes load, border by border, from gateways that have too much and to those that have far too little.
-    /// It stops when none is `even_enough` of the mean above it, or three times that below.
-    pub fn shift_borders(&mut self, even_enough: f64) {
-        let band = even_enough * self.mean;
-        let mut stuck = BTreeSet::new();
-        for _ in 0..2 * self.regions.len() {
-            let loads = self.loads();
-            let excess = |id: &GatewayId| loads[id] - self.mean;
-            let uneven =
-                loads.keys().filter(|id| !stuck.contains(*id) && !(-3.0 * band..=band).contains(&excess(id)));
-            let Some(&worst) = uneven.max_by(|a, b| excess(a).abs().total_cmp(&excess(b).abs())) else {
+    /// Only the regions of gateways that are beyond the `limits` change, and those along their chains.
+    pub fn shift_borders(&mut self, limits: Limits) {
+        let (mut begun, mut failures) = (BTreeSet::new(), vec![Vec::new(); self.gateways.len()]);
+        for _ in 0..4 * self.gateways.len() {
+            let mean = self.mean();
+            let fills = Vec::from_iter(self.gateways.iter().map(|gateway| gateway.fill(mean)));
+            begun.extend((0..fills.len()).filter(|place| !self.gateways[*place].may_stay(mean, limits)));
+            let uneven = begun
+                .iter()
+                .filter(|it| failures[**it].len() < TRIES && !limits.narrowed().admit(fills[**it]));
+            let Some(&worst) =
+                uneven.max_by(|a, b| (fills[**a] - 1.0).abs().total_cmp(&(fills[**b] - 1.0).abs()))
+            else {
                 return;
             };
-            // Its partner may be left on the other side of the mean, or there might never be room for a whole zone.
-            let room = |id: &GatewayId| band - excess(&worst).signum() * excess(id);
-            let mut path = self.path(worst, excess(&worst) > 0.0, |id| room(id) - 0.8 * band);
-            let amount = room(&path[path.len() - 1]).min(excess(&worst).abs() - band / 2.0);
-            if excess(&worst) < 0.0 {
+            let excess = |place: usize| self.gateways[place].excess(mean);
+            let band = |place: usize| limits.band * mean * self.gateways[place].measure();
+            // Its partner may be left on the other side of its due, or there might never be room for a whole zone.
+            let room = |place: usize| band(place) - excess(worst).signum() * excess(place);
+            let merit =
+                |it: usize| if failures[worst].contains(&it) { 0.0 } else { (room(it) - band(it)) / mean };
+            let mut path = self.path(worst, excess(worst) > 0.0, merit);
+            let partner = path[path.len() - 1];
+            let amount = room(partner).min(excess(worst).abs() - band(worst) / 2.0);
+            if excess(worst) < 0.0 {
                 path.reverse();
             }
-            for hop in path.windows(2) {
-                let mut giver = std::mem::take(self.regions.get_mut(&hop[0]).expect("it is on the path"));
-                // Whole zones rarely add up to the amount, so each passes on just what it was given.
-                let surplus =
-                    if hop[0] == path[0] { amount } else { self.load_on(hop[0], &giver) - loads[&hop[0]] };
-                self.give(&mut giver, hop[1], surplus);
-                self.regions.insert(hop[0], giver);
-            }
-            if self.load_on(worst, &self.regions[&worst]) == loads[&worst] {
-                stuck.insert(worst);
+            if !self.pass_along(&path, amount, mean) {
+                failures[worst].push(partner);
             }
         }
     }
 
+    /// Passes about `amount` along a chain, unless that would leave its gateways no more even. Returns whether it has.
+    fn pass_along(&mut self, path: &[usize], amount: f64, mean: f64) -> bool {
+        let before = Vec::from_iter(path.iter().map(|place| self.gateways[*place].clone()));
+        for (index, hop) in path.windows(2).enumerate() {
+            let mut giver = self.gateways[hop[0]].region.clone();
+            // Whole zones rarely add up to the amount, so each passes on just what it was given.
+            let surplus = if index == 0 { amount } else { giver.load() - before[index].region.load() };
+            self.give(&mut giver, hop[1], Amount::Lost(surplus));
+            self.gateways[hop[0]].region = giver;
+        }
+        let unevenness = |gateway: &Gateway| gateway.unevenness(mean);
+        let is_better = path.iter().map(|it| unevenness(&self.gateways[*it])).sum::<f64>()
+            < before.iter().map(unevenness).sum();
+        if !is_better {
+            path.iter().zip(before).for_each(|(place, gateway)| self.gateways[*place] = gateway);
+        }
+        is_better
+    }
+
     /// The cheapest chain of neighbours that ends at a gateway whose `merit` is above 0, or just `from`.
     /// Load is to pass along it `outwards` from `from`, or the other way.
-    fn path(&self, from: GatewayId, outwards: bool, merit: impl Fn(&GatewayId) -> f64) -> Vec<GatewayId> {
+    fn path(&self, from: usize, outwards: bool, merit: impl Fn(usize) -> f64) -> Vec<usize> {
         let servers = self.servers();
-        let mut seen = BTreeSet::new();
+        let mut is_seen = vec![false; self.gateways.len()];
         let mut paths = vec![(0.0, vec![from])];
         while let Some((cost, path)) = paths.pop() {
             let last = path[path.len() - 1];
-            if !seen.insert(last) {
+            if std::mem::replace(&mut is_seen[last], true) {
                 continue;
             }
-            if merit(&last) > 0.0 {
+            if merit(last) > 0.0 {
                 return path;
             }
             // A gateway without a region starts one beside its process's, or else anywhere.
-            let region = &self.foothold(last);
+            let region = self.foothold(last);
             let next = if region.is_empty() {
-                self.regions.keys().copied().collect()
+                (0..is_seen.len()).collect()
             } else {
-                self.neighbours(region, &servers)
+                self.neighbours(&region, &servers)
             };
-            for id in next.into_iter().filter(|id| !seen.contains(id)) {
-                let (giver, transferee) = if outwards { (last, id) } else { (id, last) };
-                let mirrored = self.mirrored(&self.regions[&transferee]);
-                let burdens = self.regions[&giver].keys().map(|zone| self.burden(*zone, &mirrored));
-                let hop = 1.0 + burdens.reduce(f64::min).unwrap_or(0.0) - TIE_BREAK * merit(&id) / self.mean;
-                paths.push((cost + hop, [&path[..], &[id]].concat()));
+            for place in next.into_iter().filter(|place| !is_seen[*place]) {
+                let [giver, taker] =
+                    if outwards { [last, place] } else { [place, last] }.map(|it| &self.gateways[it].region);
+                let burdens = giver.zones().map(|zone| self.burden(zone, taker));
+                let hop = 1.0 + burdens.reduce(f64::min).unwrap_or(0.0) - TIE_BREAK * merit(place);
+                paths.push((cost + hop, [&path[..], &[place]].concat()));
             }
             paths.sort_by(|a, b| b.0.total_cmp(&a.0));
         }
@@ -82,47 +103,38 @@ impl Territory {
     }
 
     /// The region that a gateway grows from: its own or, if it has none, its process's.
-    fn foothold(&self, gateway: GatewayId) -> Region {
-        let own = &self.regions[&gateway];
-        if own.is_empty() { self.process_region(gateway) } else { own.clone() }
-    }
-
-    fn mirrored(&self, region: &Region) -> BTreeSet<ShardId> {
-        region.keys().flat_map(|zone| around(self.grid, *zone)).collect()
-    }
-
-    /// What it costs a gateway that has `mirrored` to serve `zone` too.
-    fn burden(&self, zone: ShardId, mirrored: &BTreeSet<ShardId>) -> f64 {
-        let fresh = around(self.grid, zone).filter(|zone| !mirrored.contains(zone));
-        MIRRORING * fresh.map(|zone| self.zone_loads[usize::from(zone.0)]).sum::<f64>() / self.mean
-    }
-
-    /// Moves about `amount` of load to `transferee`, from the side of `giver` that is nearest to it.
-    pub(super) fn give(&mut self, giver: &mut Region, transferee: GatewayId, amount: f64) {
-        let Some(first) = giver.keys().next().map(|zone| self.point(*zone)) else { return };
-        let region = &self.foothold(transferee);
-        let (towards, away) = (self.centre(region).unwrap_or(first), self.centre(giver).unwrap_or(first));
-        let mirrored = self.mirrored(region);
-        let remoteness = |zone: &ShardId| {
-            let (x, y) = self.point(*zone);
-            let distance = |(to_x, to_y): (f64, f64)| ((x - to_x).powi(2) + (y - to_y).powi(2)).sqrt();
-            self.burden(*zone, &mirrored) + distance(towards) - 0.5 * distance(away)
-        };
-        let mut order: Vec<_> =
-            giver.keys().map(|zone| (!region.contains_key(zone), remoteness(zone), *zone)).collect();
-        order.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        for (zone, part) in self.take(giver, order.into_iter().map(|(.., zone)| zone), amount) {
-            *self.regions.entry(transferee).or_default().entry(zone).or_default() += part;
+    fn foothold(&self, place: usize) -> Cow<'_, Region> {
+        let gateway = &self.gateways[place];
+        match gateway.region.is_empty() {
+            true => Cow::Owned(self.process_region(gateway.id.process())),
+            false => Cow::Borrowed(&gateway.region),
         }
     }
 
-    fn point(&self, zone: ShardId) -> (f64, f64) {
-        let (x, y) = self.grid.zone(zone);
-        (x.into(), y.into())
+    /// What it costs the gateway of `region` to serve `zone` too.
+    fn burden(&self, zone: ShardId, region: &Region) -> f64 {
+        let mirrored: f64 = region.lacking(self.land, zone).map(|near| self.land.load(near)).sum();
+        MIRRORING * mirrored / self.first_mean
     }
 
-    fn centre(&self, region: &Region) -> Option<(f64, f64)> {
-        let (x, y) = region.keys().map(|zone| self.point(*zone)).reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
-        Some((x / region.len() as f64, y / region.len() as f64))
+    /// Moves about `amount` of load to `taker`, from the side of `giver` that is nearest to it.
+    pub(super) fn give(&mut self, giver: &mut Region, taker: usize, amount: Amount) {
+        let Some(first) = giver.zones().next().map(|zone| self.land.point(zone)) else { return };
+        let (foothold, process) =
+            (self.foothold(taker), self.process_region(self.gateways[taker].id.process()));
+        let [towards, away] = [&*foothold, &*giver].map(|region| region.centre(self.land).unwrap_or(first));
+        let remoteness = |zone: ShardId| {
+            let (x, y) = self.land.point(zone);
+            let distance = |(to_x, to_y): (f64, f64)| (x - to_x).hypot(y - to_y);
+            // A zone that is new to the whole process takes a feed as well as a mirror.
+            self.burden(zone, &foothold) + self.burden(zone, &process) + distance(towards)
+                - 0.5 * distance(away)
+        };
+        let mut order =
+            Vec::from_iter(giver.zones().map(|zone| (foothold.part(zone) == 0.0, remoteness(zone), zone)));
+        order.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let mut region = self.gateways[taker].region.clone();
+        self.pass(giver, &mut region, order.into_iter().map(|(.., zone)| zone), amount);
+        self.gateways[taker].region = region;
     }
 }

@@ -1,78 +1,122 @@
-//! A working copy of the regions, and the ways to redraw them. Loads are in clients.
+//! A working copy of the regions, and the ways to redraw them. Loads are in clients of the mean cost.
 //!
-//! A gateway on a slow machine has a *handicap*: a load that stays with it whichever zones it has.
+//! A gateway's load is that of its clients and of its mirrors. It is *due* a part of all the load that goes by its capacity.
 
 mod borders;
+mod cut;
+mod region;
 
 use super::Regions;
 use super::loads::Loads;
-use super::mirrors::around;
-use crate::curve;
+use region::{Land, Region};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::Share;
 use zonedb_model::{GatewayId, Grid, ShardId};
 
-/// What an empty zone counts for, so that an empty world is cut by area.
-const EMPTY_ZONE_LOAD: f64 = 0.01;
 /// No gateway is given a sliver of a zone to mirror it for: less than this part of one that is just crowded.
 const SLIVER: f64 = 0.3;
 /// A zone may be split between gateways if it has more than this part of their mean load.
 const CROWDED: f64 = 0.1;
-
-/// The part of each zone, up to 1, that one gateway serves.
-type Region = BTreeMap<ShardId, f64>;
+/// When a border shifts, so many zones that are too large may be passed over.
+const MISFITS_MAX: u32 = 3;
+/// A gateway that copes keeps up to this many times its due. Loads are only estimates, and a move does harm for certain.
+const COPING_FILL_MAX: f64 = 1.6;
+/// An excess is measured against no smaller a share than this, since whole zones fit a small one badly.
+const LEAST_MEASURE: f64 = 0.5;
 
 #[derive(Clone)]
-pub struct Territory {
-    grid: Grid,
-    zone_loads: Vec<f64>,
-    mirror_loads: Vec<f64>,
-    mean: f64,
-    /// The load above which a zone may be split.
-    crowded: f64,
-    regions: BTreeMap<GatewayId, Region>,
-    /// They add up to nothing.
-    handicaps: BTreeMap<GatewayId, f64>,
+pub struct Territory<'a> {
+    land: Land<'a>,
+    /// The mean load before any change.
+    first_mean: f64,
+    /// Those that serve, in order. Each goes by its place here.
+    gateways: Vec<Gateway>,
     /// The regions of gateways that serve no more, one for each process.
     orphans: Vec<Region>,
 }
 
-impl Territory {
-    /// Each gateway that serves is to have clients in proportion to its speed.
-    pub fn new(grid: Grid, owners: &Regions, speeds: &BTreeMap<GatewayId, f64>, loads: &Loads) -> Self {
-        let mut regions: BTreeMap<_, _> = speeds.keys().map(|id| (*id, Region::new())).collect();
+#[derive(Clone)]
+struct Gateway {
+    id: GatewayId,
+    /// Its capacity over the mean.
+    share: f64,
+    /// It carries what it has with ease, whatever its load seems to be.
+    copes: bool,
+    region: Region,
+}
+
+/// How even the regions are to be. All are parts of a gateway's due.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// A gateway is left alone while its load is between these.
+    pub least: f64,
+    pub most: f64,
+    /// Otherwise it is brought to no more than this above its due, and three times as much below.
+    pub band: f64,
+}
+
+impl Limits {
+    /// The limits that leave no gateway alone outside the band.
+    pub fn narrowed(self) -> Self {
+        Self { least: 1.0 - 3.0 * self.band, most: 1.0 + self.band, ..self }
+    }
+
+    fn admit(self, fill: f64) -> bool {
+        (self.least..=self.most).contains(&fill)
+    }
+}
+
+/// How much load is to pass from one region to another. Their mirrors make the two differ.
+#[derive(Clone, Copy)]
+enum Amount {
+    Lost(f64),
+    Gained(f64),
+}
+
+impl<'a> Territory<'a> {
+    pub fn new(
+        grid: Grid,
+        owners: &Regions,
+        capacities: &BTreeMap<GatewayId, f64>,
+        loads: &'a Loads,
+    ) -> Self {
+        let land = Land { grid, loads };
+        let mean_capacity = capacities.values().sum::<f64>() / capacities.len() as f64;
+        let gateway = |(id, capacity): (&GatewayId, &f64)| Gateway {
+            id: *id,
+            share: capacity / mean_capacity,
+            copes: false,
+            region: Region::of(land, []),
+        };
+        let (mut gateways, mut orphans) = (Vec::from_iter(capacities.iter().map(gateway)), BTreeMap::new());
         for (zone, shares) in owners {
-            parts(shares)
-                .for_each(|(gateway, part)| _ = regions.entry(gateway).or_default().insert(*zone, part));
+            for (id, part) in parts(shares) {
+                // A region amid those of its dead process's other threads would have no neighbour to take it.
+                let region = match gateways.binary_search_by_key(&id, |gateway| gateway.id) {
+                    Ok(place) => &mut gateways[place].region,
+                    Err(_) => orphans.entry(id.process()).or_insert_with(|| Region::of(land, [])),
+                };
+                region.add(land, *zone, part);
+            }
         }
-        let mut gone: Vec<_> = regions.extract_if(.., |id, _| !speeds.contains_key(id)).collect();
-        gone.sort_by_key(|(id, _)| id.process());
-        // A region amid those of its dead process's other threads would have no neighbour to take it.
-        let processes = gone.chunk_by(|(a, _), (b, _)| a.process() == b.process());
-        let orphans = processes.map(|threads| joined(threads.iter().map(|(_, region)| region))).collect();
-        let zone_loads: Vec<_> = loads.clients.iter().map(|crowd| crowd + EMPTY_ZONE_LOAD).collect();
-        let mirrors: f64 = regions.values().map(|region| mirror_load(grid, &loads.mirrors, region)).sum();
-        let mean = (zone_loads.iter().sum::<f64>() + mirrors) / speeds.len() as f64;
-        let mean_speed = speeds.values().sum::<f64>() / speeds.len() as f64;
-        let handicaps = speeds.iter().map(|(id, speed)| (*id, mean * (1.0 - speed / mean_speed))).collect();
-        Self {
-            grid,
-            zone_loads,
-            mirror_loads: loads.mirrors.clone(),
-            mean,
-            crowded: CROWDED * mean,
-            regions,
-            handicaps,
-            orphans,
-        }
+        let mut territory =
+            Self { land, first_mean: 0.0, gateways, orphans: orphans.into_values().collect() };
+        territory.first_mean = territory.mean();
+        territory
+    }
+
+    pub fn note_coping(&mut self, copes: impl Fn(GatewayId) -> bool) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.copes = copes(gateway.id));
+    }
+
+    /// The load of all clients.
+    pub fn total(&self) -> f64 {
+        self.land.grid.shards().map(|zone| self.land.load(zone)).sum()
     }
 
     pub fn mean(&self) -> f64 {
-        self.mean
-    }
-
-    pub fn total(&self) -> f64 {
-        self.zone_loads.iter().sum()
+        let mirrors: f64 = self.gateways.iter().map(|it| it.region.load() - it.region.client_load()).sum();
+        (self.total() + mirrors) / self.gateways.len() as f64
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -80,143 +124,154 @@ impl Territory {
     }
 
     pub fn has_idle_gateway(&self) -> bool {
-        self.regions.values().any(Region::is_empty)
+        self.gateways.iter().any(|gateway| gateway.region.is_empty())
     }
 
-    /// The lightest load and the heaviest.
-    pub fn extremes(&self) -> (f64, f64) {
-        self.loads().values().fold((f64::MAX, 0.0), |(least, most), load| (load.min(least), load.max(most)))
+    /// The heaviest load, as it would be for a gateway of the mean capacity.
+    pub fn busiest(&self) -> f64 {
+        let mean = self.mean();
+        self.gateways.iter().map(|gateway| mean * gateway.fill(mean)).fold(0.0, f64::max)
     }
 
-    /// How many clients have another gateway here than in `earlier`.
+    pub fn is_within(&self, limits: Limits) -> bool {
+        let mean = self.mean();
+        self.gateways.iter().all(|gateway| gateway.may_stay(mean, limits))
+    }
+
+    /// The load of the clients that have another gateway here than in `earlier`.
     pub fn moved_from(&self, earlier: &Self) -> f64 {
-        let gained = |(id, region): (&GatewayId, &Region)| {
-            let had = |zone| earlier.regions[id].get(zone).copied().unwrap_or(0.0);
-            self.load(&region.iter().map(|(zone, part)| (*zone, (part - had(zone)).max(0.0))).collect())
-        };
-        self.regions.iter().map(gained).sum()
-    }
-
-    /// Cuts the curve into equal loads. Gateways keep their order along it, and so much of what they had.
-    /// The threads of one process get consecutive stretches, because they share their feeds.
-    pub fn cut(&mut self) {
-        let curve = curve::zones(&self.grid);
-        let ranks: BTreeMap<_, _> = curve.iter().zip(0..).collect();
-        let mut order: Vec<_> = self.regions.keys().copied().collect();
-        let rank =
-            |region: &Region| region.keys().map(|zone| ranks[zone]).sum::<usize>().checked_div(region.len());
-        order.sort_by_cached_key(|id| {
-            (rank(&self.process_region(*id)), id.process(), rank(&self.regions[id]))
-        });
-
-        self.orphans.clear();
-        let mut rest: Region = curve.iter().map(|zone| (*zone, 1.0)).collect();
-        for (index, id) in order.iter().enumerate() {
-            let waiting = &order[index..];
-            let handicaps: f64 = waiting.iter().map(|id| self.handicaps[id]).sum();
-            let level = (self.load(&rest) + handicaps) / waiting.len() as f64;
-            let wanted = if waiting.len() == 1 { f64::MAX } else { level - self.handicaps[id] };
-            let region = self.take(&mut rest, curve.iter().copied(), wanted);
-            self.regions.insert(*id, region);
-        }
+        let pairs = self.gateways.iter().zip(&earlier.gateways);
+        self.total() - pairs.map(|(now, then)| now.region.overlap(self.land, &then.region)).sum::<f64>()
     }
 
     /// Shares each orphaned region among the gateways around it, so that they end up equally loaded.
     pub fn adopt_orphans(&mut self) {
+        let mean = self.mean();
         while let Some(mut orphan) = self.orphans.pop() {
-            let loads = self.loads();
-            let mut transferees = self.neighbours(&orphan, &self.servers());
-            if transferees.is_empty() {
-                transferees.extend(self.regions.keys());
+            let mut takers = Vec::from_iter(self.neighbours(&orphan, &self.servers()));
+            if takers.is_empty() {
+                takers.extend(0..self.gateways.len());
             }
             // The busiest choose first, since they take the least, and the idlest gets whatever is left.
-            transferees.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
-            for (index, transferee) in transferees.iter().enumerate() {
-                let waiting = &transferees[index..];
-                let level = (self.load(&orphan) + waiting.iter().map(|id| loads[id]).sum::<f64>())
-                    / waiting.len() as f64;
-                self.give(
-                    &mut orphan,
-                    *transferee,
-                    if waiting.len() == 1 { f64::MAX } else { level - loads[transferee] },
-                );
+            let excesses = Vec::from_iter(self.gateways.iter().map(|gateway| gateway.excess(mean)));
+            takers.sort_by(|a, b| excesses[*b].total_cmp(&excesses[*a]));
+            for (index, taker) in takers.iter().enumerate() {
+                let waiting = &takers[index..];
+                let all = orphan.client_load() + waiting.iter().map(|it| excesses[*it]).sum::<f64>();
+                let wanted =
+                    if waiting.len() == 1 { f64::MAX } else { all / waiting.len() as f64 - excesses[*taker] };
+                self.give(&mut orphan, *taker, Amount::Gained(wanted));
             }
         }
     }
 
-    /// Takes zones out of `from`, in the order given, until they make about `wanted`. Only a crowded one is split.
-    fn take(&self, from: &mut Region, order: impl Iterator<Item = ShardId>, mut wanted: f64) -> Region {
-        let mut taken = Region::new();
-        let sliver = SLIVER * self.crowded;
+    /// Passes zones, in the order given, until they make about `amount`. Only a crowded one is split.
+    fn pass(&self, from: &mut Region, to: &mut Region, order: impl Iterator<Item = ShardId>, amount: Amount) {
+        let (land, crowded) = (self.land, CROWDED * self.first_mean);
+        let (sliver, before) = (SLIVER * crowded, [from.load(), to.load()]);
+        let mut misfits = 0;
         for zone in order {
-            let Some(&part) = from.get(&zone) else { continue };
-            let zone_load = self.zone_loads[usize::from(zone.0)];
-            let load = part * zone_load;
-            if zone_load > self.crowded && wanted > sliver && load > wanted + sliver {
-                taken.insert(zone, wanted / zone_load);
-                from.insert(zone, part - wanted / zone_load);
-                break;
+            let part = from.part(zone);
+            if part == 0.0 {
+                continue;
             }
-            if load > 2.0 * wanted {
-                break;
+            let new_mirrors: f64 = to.lacking(land, zone).map(|near| land.mirror_load(near)).sum();
+            let wanted = match amount {
+                Amount::Lost(all) => all - (before[0] - from.load()),
+                Amount::Gained(all) => all - (to.load() - before[1]) - new_mirrors,
+            };
+            let load = part * land.load(zone);
+            let is_split = land.load(zone) > crowded && wanted > sliver && load > wanted + sliver;
+            if !is_split && load > 2.0 * wanted {
+                // A smaller zone may be about as near.
+                if matches!(amount, Amount::Lost(_)) && wanted > 0.0 && misfits < MISFITS_MAX {
+                    misfits += 1;
+                    continue;
+                }
+                return;
             }
-            from.remove(&zone);
-            taken.insert(zone, part);
-            wanted -= load;
+            let part = if is_split { wanted / land.load(zone) } else { part };
+            from.remove(land, zone, part);
+            to.add(land, zone, part);
+            if is_split {
+                return;
+            }
         }
-        taken
     }
 
     /// The gateways that serve in `region` or beside it, and those that serve nowhere yet and may start there:
     /// beside the other threads of their process, if those have regions.
-    fn neighbours(&self, region: &Region, servers: &[Vec<GatewayId>]) -> Vec<GatewayId> {
-        let mut found = BTreeSet::<GatewayId>::new();
-        for zone in region.keys() {
-            let (x, y) = self.grid.zone(*zone);
-            for (x, y) in [(x, y), (x + 1, y), (x, y + 1), (x.wrapping_sub(1), y), (x, y.wrapping_sub(1))] {
-                if x < self.grid.columns && y < self.grid.rows {
-                    found.extend(&servers[usize::from(self.grid.shard(x, y).0)]);
-                }
-            }
-        }
-        let beside: BTreeSet<_> = found.iter().map(|id| id.process()).collect();
-        let idle = self.regions.iter().filter(|(_, it)| it.is_empty()).map(|(id, _)| *id);
-        found.extend(idle.filter(|id| beside.contains(&id.process()) || self.process_region(*id).is_empty()));
-        found.into_iter().collect()
+    fn neighbours(&self, region: &Region, servers: &[Vec<usize>]) -> BTreeSet<usize> {
+        let sides = region.zones().flat_map(|zone| self.sides(zone));
+        let mut found: BTreeSet<_> = sides.flat_map(|zone| &servers[usize::from(zone.0)]).copied().collect();
+        let process = |place: usize| self.gateways[place].id.process();
+        let beside = BTreeSet::from_iter(found.iter().copied().map(process));
+        let idle = (0..self.gateways.len()).filter(|place| self.gateways[*place].region.is_empty());
+        found.extend(idle.filter(|it| {
+            beside.contains(&process(*it)) || self.threads_of(process(*it)).all(|it| it.region.is_empty())
+        }));
+        found
     }
 
-    /// The regions of a gateway and of the other threads of its process, together.
-    fn process_region(&self, gateway: GatewayId) -> Region {
-        let threads = self.regions.iter().filter(|(id, _)| id.process() == gateway.process());
-        joined(threads.map(|(_, region)| region))
+    /// A zone, and those that share a side with it.
+    fn sides(&self, zone: ShardId) -> impl Iterator<Item = ShardId> + use<> {
+        let (grid, (x, y)) = (self.land.grid, self.land.grid.zone(zone));
+        let all = [(x, y), (x + 1, y), (x, y + 1), (x.wrapping_sub(1), y), (x, y.wrapping_sub(1))];
+        all.into_iter()
+            .filter(move |(x, y)| *x < grid.columns && *y < grid.rows)
+            .map(move |(x, y)| grid.shard(x, y))
+    }
+
+    fn threads_of(&self, process: GatewayId) -> impl Iterator<Item = &Gateway> {
+        self.gateways.iter().filter(move |gateway| gateway.id.process() == process)
+    }
+
+    /// The regions of all the threads of a process, together.
+    fn process_region(&self, process: GatewayId) -> Region {
+        Region::of(self.land, self.threads_of(process).flat_map(|gateway| gateway.region.parts()))
     }
 
     /// By zone.
-    fn servers(&self) -> Vec<Vec<GatewayId>> {
-        let mut servers = vec![Vec::new(); self.zone_loads.len()];
-        for (id, region) in &self.regions {
-            region.keys().for_each(|zone| servers[usize::from(zone.0)].push(*id));
+    fn servers(&self) -> Vec<Vec<usize>> {
+        let mut servers = vec![Vec::new(); self.land.grid.zone_count()];
+        for (place, gateway) in self.gateways.iter().enumerate() {
+            gateway.region.zones().for_each(|zone| servers[usize::from(zone.0)].push(place));
         }
         servers
     }
 
-    fn load(&self, region: &Region) -> f64 {
-        region.iter().map(|(zone, part)| part * self.zone_loads[usize::from(zone.0)]).sum()
-    }
-
-    fn loads(&self) -> BTreeMap<GatewayId, f64> {
-        self.regions.iter().map(|(id, region)| (*id, self.load_on(*id, region))).collect()
-    }
-
-    fn load_on(&self, gateway: GatewayId, region: &Region) -> f64 {
-        self.load(region) + mirror_load(self.grid, &self.mirror_loads, region) + self.handicaps[&gateway]
-    }
-
     pub fn regions(&self) -> Regions {
-        let shares = |(zone, servers): (ShardId, Vec<GatewayId>)| {
-            (zone, servers.into_iter().map(|id| Share::of_part(id, self.regions[&id][&zone])).collect())
+        let shares = |(zone, servers): (ShardId, Vec<usize>)| {
+            let gateways = servers.into_iter().map(|place| &self.gateways[place]);
+            (zone, gateways.map(|it| Share::of_part(it.id, it.region.part(zone))).collect())
         };
-        self.grid.shards().zip(self.servers()).map(shares).collect()
+        self.land.grid.shards().zip(self.servers()).map(shares).collect()
+    }
+}
+
+impl Gateway {
+    /// The load that it has beyond its due.
+    fn excess(&self, mean: f64) -> f64 {
+        self.region.load() - self.share * mean
+    }
+
+    /// Its load over its due.
+    fn fill(&self, mean: f64) -> f64 {
+        let excess = self.excess(mean);
+        1.0 + excess / mean / if excess > 0.0 { self.measure() } else { self.share }
+    }
+
+    fn may_stay(&self, mean: f64, limits: Limits) -> bool {
+        let most = if self.copes { limits.most.max(COPING_FILL_MAX) } else { limits.most };
+        Limits { most, ..limits }.admit(self.fill(mean))
+    }
+
+    fn unevenness(&self, mean: f64) -> f64 {
+        self.excess(mean).powi(2) / self.measure()
+    }
+
+    fn measure(&self) -> f64 {
+        self.share.max(LEAST_MEASURE)
     }
 }
 
@@ -224,15 +279,4 @@ impl Territory {
 pub fn parts(owners: &[Share]) -> impl Iterator<Item = (GatewayId, f64)> {
     let whole: f64 = owners.iter().map(|share| f64::from(share.weight)).sum();
     owners.iter().map(move |share| (share.gateway, f64::from(share.weight) / whole))
-}
-
-fn joined<'a>(regions: impl Iterator<Item = &'a Region>) -> Region {
-    let mut all = Region::new();
-    regions.flatten().for_each(|(zone, part)| *all.entry(*zone).or_default() += part);
-    all
-}
-
-fn mirror_load(grid: Grid, mirror_loads: &[f64], region: &Region) -> f64 {
-    let mirrored = BTreeSet::from_iter(region.keys().flat_map(|zone| around(grid, *zone)));
-    mirrored.into_iter().map(|zone| mirror_loads[usize::from(zone.0)]).sum()
 }
