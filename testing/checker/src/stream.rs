@@ -480,7 +480,12 @@ impl<'h> Stream<'h> {
         let dropped = frame.ended.iter().filter(|id| self.may_replace(**id));
         let dropped = Vec::from_iter(dropped.filter_map(|id| Some(self.watches.get(id)?.0.clone())));
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
-        self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
+        // A bad token's subscriptions count as asked. One that waits for a stopped shard is listed as ended, and goes on.
+        let may_drop =
+            self.presented == Presented::Bad && self.takes_partial_resets && self.has_stalled_since_frame;
+        let has_ended =
+            |id: &SubscriptionId| frame.ended.contains(id) && (!may_drop || self.unsubscribed.contains(id));
+        self.asked.retain(|id, _| !self.watches.contains_key(id) && !has_ended(id));
         // Each is owed a snapshot, no older than the answers that the client had when it subscribed or resumed.
         for watch in dropped {
             let (subscription, game_version) = (watch.subscription.clone(), watch.game_version);
