@@ -34,8 +34,8 @@ namespace ZoneDb
         internal void Move(int x, int y)
         {
             int index = Table.IndexOf(0);
-            if (index < 0 || cells[index].Kind != ValueKind.Point) throw new ViolationException();
-            cells[index] = Value.AtMillimetres(cells[index].XMillimetres + x, cells[index].YMillimetres + y);
+            if (index < 0 || (cells[index].Kind != ValueKind.Point && cells[index].Kind != ValueKind.InRoom)) throw new ViolationException();
+            cells[index] = cells[index].Moved(x, y);
         }
 
         internal void ReadCells(ref Reader reader)

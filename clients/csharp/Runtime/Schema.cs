@@ -25,6 +25,8 @@ namespace ZoneDb
         public readonly bool IsPlainEnum;
         /// <summary>For a place that has owners of several tables: their names by their ids.</summary>
         internal Dictionary<int, string> OwnerTables;
+        /// <summary>For a place that can be in rooms: the names of their tables by their ids.</summary>
+        internal Dictionary<int, string> RoomTables;
 
         internal FieldType(ref Reader reader, bool isWide, int depth)
         {
@@ -225,17 +227,36 @@ namespace ZoneDb
         /// <summary>Applies one of the schema's extensions, or skips it if this client has no use for it.</summary>
         void Extend(Reader reader)
         {
-            const ulong Owners = 9;
-            if (reader.Unsigned() != Owners) return;
-            // The queries' views of the table share its columns.
-            var place = TableAt(reader.Int()).Columns.FirstOrDefault()?.Type;
-            if (place?.Kind != TypeKind.Place) throw new ViolationException();
-            place.OwnerTables = new Dictionary<int, string>();
+            const ulong Rooms = 8, Owners = 9;
+            ulong choice = reader.Unsigned();
+            if (choice == Owners) ReadPlace(ref reader).OwnerTables = ReadNames(ref reader);
+            if (choice != Rooms) return;
+            for (int left = 3 * reader.Count(); left > 0; left--) reader.Unsigned(); // Each room's table, width and height.
             for (int left = reader.Count(); left > 0; left--)
             {
-                var owner = TableAt(reader.Int());
-                place.OwnerTables[owner.Id] = owner.Name;
+                ReadPlace(ref reader).RoomTables = ReadNames(ref reader);
+                reader.Bool();
             }
+        }
+
+        /// <summary>Reads a table's id, and gives the type of its place, which the queries' views of the table share.</summary>
+        FieldType ReadPlace(ref Reader reader)
+        {
+            var place = TableAt(reader.Int()).Columns.FirstOrDefault()?.Type;
+            if (place?.Kind != TypeKind.Place) throw new ViolationException();
+            return place;
+        }
+
+        /// <summary>Reads a list of tables, and gives their names by their ids.</summary>
+        Dictionary<int, string> ReadNames(ref Reader reader)
+        {
+            var names = new Dictionary<int, string>();
+            for (int left = reader.Count(); left > 0; left--)
+            {
+                var table = TableAt(reader.Int());
+                names[table.Id] = table.Name;
+            }
+            return names;
         }
 
         internal Signature Query(string name) => Find(queries, name);

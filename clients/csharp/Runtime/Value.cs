@@ -27,23 +27,37 @@ namespace ZoneDb
     /// <summary>Where a row is. Exactly one of Position and Owner is set.</summary>
     public readonly struct Place
     {
+        /// <summary>A point of the open world or, if Room is set, of that room.</summary>
         public readonly Point? Position;
+        /// <summary>The key of the room that the row is in.</summary>
+        public readonly long? Room;
+        /// <summary>The name of that room's table. It is null outside a room.</summary>
+        public readonly string RoomTable;
         /// <summary>The key of the row that carries this one.</summary>
         public readonly long? Owner;
         /// <summary>The name of the owner's table, in a column that has owners of several tables. Otherwise it is null.</summary>
         public readonly string OwnerTable;
 
-        internal Place(Point? position, long? owner, string ownerTable = null)
+        internal Place(Point? position, long? owner, string ownerTable = null, RoomName room = null)
         {
+            Room = room?.Key;
+            RoomTable = room?.Table;
             OwnerTable = ownerTable;
             Position = position;
             Owner = owner;
         }
     }
 
+    /// <summary>All the versions of a row that steps lead to share one, so that a step in a room allocates no more than any other.</summary>
+    internal sealed class RoomName
+    {
+        public long Key;
+        public string Table;
+    }
+
     /// <summary>What a <see cref="Value"/> holds. Missing is an argument that is left out, or a column that is not shown.
     /// A value of an enum is Text if no variant has fields, and otherwise a Struct whose member "kind" names the variant.</summary>
-    public enum ValueKind { Missing, Null, Bool, Integer, Float, Text, Bytes, Point, Owner, List, Struct }
+    public enum ValueKind { Missing, Null, Bool, Integer, Float, Text, Bytes, Point, Owner, List, Struct, InRoom }
 
     /// <summary>
     /// A cell, an argument, or what a call returned. Numbers and points are not boxed.
@@ -103,8 +117,12 @@ namespace ZoneDb
         public string AsText() => (string)Expect(ValueKind.Text).reference;
         /// <summary>Later versions of the row share the array, so do not change it.</summary>
         public byte[] AsBytes() => (byte[])Expect(ValueKind.Bytes).reference;
-        public Point AsPoint() => new Point(Expect(ValueKind.Point).XMillimetres / 1000.0, YMillimetres / 1000.0);
-        public Place AsPlace() => Kind == ValueKind.Owner ? new Place(null, bits, (string)reference) : new Place(AsPoint(), null);
+        /// <summary>It throws for a place in a room, which must not pass for one in the open world. Use AsPlace.</summary>
+        public Point AsPoint() => Expect(ValueKind.Point).Metres;
+        public Place AsPlace() =>
+            Kind == ValueKind.Owner ? new Place(null, bits, (string)reference)
+            : Kind == ValueKind.InRoom ? new Place(Metres, null, room: (RoomName)reference)
+            : new Place(AsPoint(), null);
         public ValueList<T> AsList<T>(Func<Value, T> convert) => new ValueList<T>(Items, convert);
 
         /// <summary>A member of a struct, which is missing if the struct has none of that name.</summary>
@@ -149,6 +167,7 @@ namespace ZoneDb
                 case ValueKind.Text: return AsText();
                 case ValueKind.Bytes: return Convert.ToBase64String(AsBytes());
                 case ValueKind.Point: return AsPoint().ToString();
+                case ValueKind.InRoom: return $"{Metres} in {AsPlace().RoomTable} {AsPlace().Room}";
                 case ValueKind.Owner: return reference == null ? $"owned by {bits}" : $"owned by {reference} {bits}";
                 case ValueKind.List: return $"[{string.Join(", ", Items)}]";
                 case ValueKind.Struct: return $"{{ {string.Join(", ", Members.Select(member => $"{member.Key}: {member.Value}"))} }}";
@@ -166,7 +185,11 @@ namespace ZoneDb
         internal Value[] Items => (Value[])Expect(ValueKind.List).reference;
         internal int XMillimetres => (int)bits;
         internal int YMillimetres => (int)(bits >> 32);
-        internal static Value AtMillimetres(int x, int y) => new Value(ValueKind.Point, (uint)x + ((long)y << 32));
+        Point Metres => new Point(XMillimetres / 1000.0, YMillimetres / 1000.0);
+        internal static Value AtMillimetres(int x, int y, RoomName room = null) =>
+            new Value(room == null ? ValueKind.Point : ValueKind.InRoom, (uint)x + ((long)y << 32), room);
+        /// <summary>A position that is so many millimetres away, in the same room if this one is in any.</summary>
+        internal Value Moved(int x, int y) => AtMillimetres(XMillimetres + x, YMillimetres + y, (RoomName)reference);
 
         /// <summary>Halves go away from zero, as on the server. What does not fit stays out of range, and is refused when it is packed.</summary>
         static int Millimetres(double metres)

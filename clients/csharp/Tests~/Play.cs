@@ -35,6 +35,7 @@ namespace ZoneDb.Tests
                 play.Test("generated bindings carry every type, under awkward names", play.EveryType);
                 play.Test("generated bindings carry structs and enums", play.Compounds);
                 play.Test("an owner has its table where there are several", play.SeveralOwners);
+                play.Test("a place has its room", play.Rooms);
                 play.Test("a field that was left out reads as its default", Defaults);
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
@@ -123,6 +124,24 @@ namespace ZoneDb.Tests
             Commit(game.Calls.Stow(key));
             Until("a stall has it", () => packs.Single().At.OwnerTable == "stall");
             Check.That(packs.Single().At.Owner == carried.Owner, "the two owners have one key");
+        }
+
+        void Rooms()
+        {
+            var client = Connect(new Options { GuestStorage = null });
+            var game = new Game(client);
+            long key = Commit(game.Calls.Dig()).Value.AsInteger();
+            var bats = game.Queries.Bats(key).Bat;
+            Until("the bat has come", () => bats.Count == 1);
+            for (int step = 1; step <= 3; step++)
+            {
+                Commit(game.Calls.Flit(key, false));
+                Until("it has flown", () => bats.Single().At.Position.Value.X == 1.5 + step);
+                Check.That(bats.Single().At.Room == client.Me && bats.Single().At.RoomTable == "cave", "a step leaves it in its room");
+            }
+            Commit(game.Calls.Flit(key, true));
+            Until("it has left", () => bats.Count == 1 && bats.Single().At.Room == null);
+            Check.That(bats.Single().At.Position.Value.Equals(new Point(3, 4)), "it is in the open world");
         }
 
         static void Defaults()

@@ -148,6 +148,9 @@ namespace ZoneDb.Tests
                 case ValueKind.Text: return value.AsText();
                 case ValueKind.Bytes: return Convert.ToBase64String(value.AsBytes());
                 case ValueKind.Point: return Object("x", value.AsPoint().X, "y", value.AsPoint().Y);
+                case ValueKind.InRoom:
+                    var place = value.AsPlace();
+                    return Object("table", place.RoomTable, "in", place.Room, "x", place.Position.Value.X, "y", place.Position.Value.Y);
                 case ValueKind.Owner: return Object("table", "hero", "key", value.AsPlace().Owner);
                 case ValueKind.Struct: return value.Members.ToDictionary(member => member.Key, member => Of(member.Value));
                 default: return value.AsList(Of).ToArray();

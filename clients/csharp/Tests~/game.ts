@@ -1,6 +1,6 @@
 // The game that the C# tests play. Its second half has every type, and names that C# dislikes.
 
-import { call, event, query, t, table } from "zonedb";
+import { call, event, query, room, t, table } from "zonedb";
 
 export const walker = table({
   id: t.key(),
@@ -91,3 +91,15 @@ export const stow = call(walker, { pack: t.key().optional() }, (ctx, { pack: key
   ctx.update(pack, key, { at: { owner: ctx.key, table: stall } });
 });
 export const packs = query({ key: t.key() }, (q, { key }) => q.from(pack).keys(key));
+
+export const cave = room({ id: t.key() }).size(20, 10);
+export const bat = table({ id: t.key(), at: t.position().orIn(cave) });
+export const dig = call(cave, {}, (ctx) => {
+  ctx.insert(cave, { id: ctx.key });
+  return ctx.insert(bat, { at: { in: ctx.key, x: 1.5, y: 2 } });
+});
+export const flit = call(bat, { bat: t.key(), out: t.bool() }, (ctx, { out }) => {
+  const { at } = ctx.get(bat, ctx.key)!;
+  ctx.update(bat, ctx.key, { at: out ? { x: 3, y: 4 } : { ...at, x: at.x + 1 } });
+}).addressedTo("bat");
+export const bats = query({ key: t.key() }, (q, { key }) => q.from(bat).within(5).of(bat, key));

@@ -18,6 +18,7 @@ import {
   type ServerMessage,
   PARTIAL_RESETS,
   QUEUE,
+  ROOMS,
   SHORT_FORMS,
   type Welcome,
 } from "./messages.js";
@@ -123,7 +124,7 @@ export class Core {
       floors: stream.floors,
       answered: this.calls.answered,
       token: stream.token,
-      features: SHORT_FORMS | PARTIAL_RESETS | QUEUE | (canInflate() ? DEFLATE : 0),
+      features: SHORT_FORMS | PARTIAL_RESETS | QUEUE | ROOMS | (canInflate() ? DEFLATE : 0),
     };
     this.vetting = Vetting.of(hello, link.url);
     if (this.vetting) this.effects.push({ type: "send", message: this.vetting.challenge });

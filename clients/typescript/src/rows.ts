@@ -5,7 +5,7 @@ import type { Change, Result, Row } from "./events.js";
 import { memberOf, setMember } from "./members.js";
 import type { Frame, Frontier, Section } from "./messages.js";
 import type { Schema, Table } from "./schema.js";
-import { type Key, type Point, readRowId, readValue, type Value } from "./values.js";
+import { type InRoom, type Key, type Point, readRowId, readValue, type Value } from "./values.js";
 
 /** An op's first byte is eight times one of these, or else begins a short update. */
 const [INSERT, UPDATE, REMOVE, ENTER, LEAVE, EVENT, NAMING_UPDATE, SKIP] = Array(8).keys();
@@ -31,6 +31,8 @@ interface Name {
   unitMm?: number;
   /** Steps are added to this copy of the position, because an application can alter the point in a row. */
   pointMm?: Point;
+  /** The room that the position is in. A step never leaves it. */
+  room?: Pick<InRoom, "in" | "table">;
 }
 
 /** What each of a result's handles stands for. */
@@ -174,18 +176,21 @@ function checkHeld(table: Table, key: Key, old: Row | undefined, mustBeHeld: boo
 
 /** `steps` has two signed numbers of `bits` bits. The sum is in whole millimetres, so that no error builds up. */
 function takeStep(row: Record<string, Value>, table: Table, name: Name, steps: number, bits: number): void {
-  const [column, { unitMm, pointMm }] = [placeColumn(table), name];
+  const [column, { unitMm, pointMm, room }] = [placeColumn(table), name];
   if (column === undefined || !unitMm || !pointMm) throw new Malformed();
   pointMm.x += unitMm * ((steps << (32 - bits)) >> (32 - bits));
   pointMm.y += unitMm * ((steps << (32 - 2 * bits)) >> (32 - bits));
-  setMember(row, column, { x: pointMm.x / 1000, y: pointMm.y / 1000 });
+  const [x, y] = [pointMm.x / 1000, pointMm.y / 1000];
+  setMember(row, column, room ? { in: room.in, table: room.table, x, y } : { x, y });
 }
 
 /** Takes note of a row's position, if a full update has just brought one. */
 function notePoint(name: Name, table: Table, old: Row, row: Row): void {
   const column = placeColumn(table);
   if (column === undefined || memberOf(row, column) === memberOf(old, column)) return;
-  const point = memberOf(row, column) as Point | null;
+  const point = memberOf(row, column) as Point | InRoom | null;
+  name.room =
+    typeof point?.x === "number" && "in" in point ? { in: point.in, table: point.table } : undefined;
   name.pointMm =
     typeof point?.x === "number"
       ? { x: Math.round(point.x * 1000), y: Math.round(point.y * 1000) }

@@ -5,8 +5,8 @@ import { readValue, type Value } from "./values.js";
 
 export type Type =
   | { kind: "bool" | "float" | "string" | "bytes" | "point" }
-  /** If it has owners of several tables, `owners` has their names by their ids. */
-  | { kind: "place"; owners?: Record<number, string> }
+  /** If it has owners of several tables, `owners` has their names by their ids. So has `rooms`, if it can be in any. */
+  | { kind: "place"; owners?: Record<number, string>; rooms?: Record<number, string> }
   | { kind: "int" | "key"; min: number; max: number }
   | { kind: "list"; item: Type }
   | { kind: "struct"; name: string; fields: Field[] }
@@ -101,18 +101,25 @@ function readDeclarations(reader: Reader, tableId: ReadTableId): Schema {
 }
 
 /** How each extension that this client uses changes the schema, by its number. The others are skipped. */
-const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = { 9: readOwners };
+const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = {
+  8(reader, schema) {
+    reader.list(() => [reader.varint(), reader.signed(), reader.signed()]); // The rooms' sizes.
+    reader.list(() => [readPlaceTables(reader, schema, "rooms"), reader.bool()]);
+  },
+  9: (reader, schema) => readPlaceTables(reader, schema, "owners"),
+};
 
-function readOwners(reader: Reader, { tables }: Schema): void {
+/** Reads a table, and then the tables that its place can name. */
+function readPlaceTables(reader: Reader, { tables }: Schema, role: "owners" | "rooms"): void {
   const table = () => {
     const named = tables[reader.varint()];
     if (!named) throw new Malformed();
     return named;
   };
   // The queries' views of the table share its columns.
-  const [place, owners] = [table().columns[0]?.type, reader.list(table)];
+  const [place, named] = [table().columns[0]?.type, reader.list(table)];
   if (place?.kind !== "place") throw new Malformed();
-  place.owners = Object.fromEntries(owners.map(({ id, name }) => [id, name]));
+  place[role] = Object.fromEntries(named.map(({ id, name }) => [id, name]));
 }
 
 /** A set of fields is a mask of this many bits. */

@@ -11,7 +11,13 @@ export type Point = { x: number; y: number };
 export type Owned = { owner: Key };
 /** The same in a column that has owners of several tables. `table` is the name of the owner's. */
 export type OwnedBy<Table extends string = string> = { owner: Key; table: Table };
-export type Value = null | boolean | number | string | Uint8Array | Point | Owned | Value[] | Struct;
+/** A point of the room that has the key `in`. `table` is the name of that room's. */
+export type InRoom<Table extends string = string> = { in: Key; table: Table; x: number; y: number };
+/** A place that is in no room, so that `at.in === undefined` tells the two apart. */
+export type Outside<T> = T extends OwnedBy
+  ? T & { in?: undefined }
+  : T & { in?: undefined; table?: undefined };
+export type Value = null | boolean | number | string | Uint8Array | Point | InRoom | Owned | Value[] | Struct;
 /** A struct, or a value of an enum whose variants have fields. Then `kind` is the variant's name. */
 export type Struct = { [field: string]: Value };
 
@@ -19,6 +25,7 @@ export const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRU
   Array(12).keys();
 /** A number that only servers use, and then the value. */
 const MARKED = 12;
+const IN_ROOM = 13;
 /** This tag and those above it are themselves the numbers 0 to 127. */
 const SMALL = 128;
 const DEPTH_LIMIT = 8;
@@ -55,6 +62,10 @@ export function readValue(reader: Reader, type?: Type, depth = 0): Value {
     case ROW: {
       const [{ table, key }, owners] = [readRowId(reader), type?.kind === "place" ? type.owners : undefined];
       return owners ? { owner: key, table: owners[table] ?? "" } : { owner: key };
+    }
+    case IN_ROOM: {
+      const [{ table, key }, rooms] = [readRowId(reader), type?.kind === "place" ? type.rooms : undefined];
+      return { in: key, table: rooms?.[table] ?? "", x: reader.i32() / 1000, y: reader.i32() / 1000 };
     }
   }
   if (tag > VARIANT || depth === DEPTH_LIMIT) throw new Malformed();

@@ -98,6 +98,33 @@ test("the guide to migrations is typed, and its bindings have only the new names
   );
 });
 
+test("the guide to rooms is typed, and a view follows its hero into a dungeon and out", async (t) => {
+  const dev = new Dev(t);
+  project(
+    dev,
+    "rooms",
+    `import { connect } from "./bindings.js";
+    const { at } = (await connect()).subscribe("view", {}).rows("hero").get(1)!;
+    if (at.in !== undefined) at.table satisfies "dungeon";
+    // @ts-expect-error
+    at.in.toFixed(at.x);`,
+    0,
+  );
+  const db = await (await dev.start()).player();
+  const view = db.subscribe("view");
+  const at = () => view.rows("hero").get(db.me)?.at;
+  const dungeon = (await db.call("enter", {})).value;
+  for (const x of [70, 71, 72]) {
+    await db.call("move", { to: { x, y: 90 } });
+    await until("the hero has moved", () => at()?.x === x);
+  }
+  assert.deepEqual(at(), { in: dungeon, table: "dungeon", x: 72, y: 90 });
+  await until("the boss is in sight", () => view.rows("mob").size === 1);
+  await db.call("finish", {});
+  await until("the hero is outside", () => at()?.x === 50 && view.rows("mob").size === 0);
+  assert.deepEqual(at(), { x: 50, y: 50 });
+});
+
 test("the game with rooms that the shard's tests run fits its types", () => {
   typeCheck("../../crates/shard/tests/shard");
 });

@@ -25,6 +25,8 @@ pub struct Outdated {
 
 /// A position in metres. The server keeps it to the millimetre.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+// Otherwise a place in a room would pass for one in the open world, in bindings that are older than the room.
+#[serde(deny_unknown_fields)]
 pub struct Point {
     pub x: f64,
     pub y: f64,
@@ -52,6 +54,25 @@ pub struct OwnedBy {
 pub enum Place<O = Owned> {
     At(Point),
     With(O),
+}
+
+/// A point of a room, in metres from that room's corner.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct InRoom {
+    #[serde(rename = "in")]
+    pub room: Key,
+    /// The name of the room's table.
+    pub table: String,
+    pub x: f64,
+    pub y: f64,
+}
+
+/// The place of a row that may be in a room.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(untagged)]
+pub enum OrIn<P = Point> {
+    In(InRoom),
+    Outside(P),
 }
 
 /// The value of a `t.bytes()`.

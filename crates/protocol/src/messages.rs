@@ -101,8 +101,20 @@ impl Features {
     pub const PARTIAL_RESETS: Self = Self(4);
     /// `Queued`.
     pub const QUEUE: Self = Self(8);
+    /// A place in a room. A binary client could not even skip one, so without this it cannot play a game that has rooms.
+    pub const ROOMS: Self = Self(16);
     pub const ALL: Self =
-        Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0 | Self::QUEUE.0);
+        Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0 | Self::QUEUE.0 | Self::ROOMS.0);
+
+    /// Fails if a binary client with these features could not read this game's rows.
+    pub fn check_game(self, schema: &Schema) -> Result<(), Error> {
+        if schema.rooms().is_none() || self.has(Self::ROOMS) {
+            return Ok(());
+        }
+        let why =
+            "this game has rooms, which this client cannot read: upgrade its zonedb library to 0.5 or later";
+        Err(Error::new(ErrorCode::Protocol, why))
+    }
 
     #[inline]
     pub fn has(self, feature: Self) -> bool {

@@ -8,6 +8,12 @@ declare module "zonedb" {
   export type Owned = { owner: Key };
   /** The same in a column that has owners of several tables. `table` is the owner's, as the game exports it. */
   export type OwnedBy = { owner: Key; table: AnyTable };
+  /** A point of the room that has the key `in`. */
+  export type InRoom = { in: Key; table: AnyRoom; x: number; y: number };
+  /** The same as it is written. `table` may be left out if the column has rooms of only one table. */
+  export type IntoRoom = { in: Key; table?: AnyRoom; x: number; y: number };
+  /** A place that is in no room, so that `at.in === undefined` tells the two apart. */
+  type Outside<T> = T extends OwnedBy ? T & { in?: undefined } : T & { in?: undefined; table?: undefined };
 
   /**
    * The type of a column or a parameter. `Omittable` says whether it may be left out.
@@ -40,7 +46,14 @@ declare module "zonedb" {
      * times 6 bytes. A longer one costs about 20. A move of under half the precision is lost, so logic that adds up
      * such moves should keep the exact position in a hidden column.
      */
-    precision(metres: 0.001 | 0.01 | 0.1 | 1): Type<T>;
+    precision(metres: 0.001 | 0.01 | 0.1 | 1): Omit<PositionType<T>, "precision">;
+    /**
+     * Lets the row be in a room of one of these tables too. It goes after any `.precision()`.
+     *
+     * Entering and leaving are ordinary moves, and a place without `in` is in the open world. A publish may add
+     * rooms here, and never remove any.
+     */
+    orIn(...rooms: [AnyRoom, ...AnyRoom[]]): Type<Outside<T> | InRoom, false, Outside<T> | IntoRoom>;
   }
 
   export const t: {
@@ -111,6 +124,15 @@ declare module "zonedb" {
     /** For a query: shows clients the key and only these columns. */
     with(...columns: (keyof F)[]): Source;
   }
+  /** A table whose rows are rooms. */
+  export interface Room<F extends Fields> extends Omit<Table<F>, "visibleAcross" | "was"> {
+    readonly __room: true;
+    /** Renames the table: it takes over the rows of the one that had this name. */
+    was(name: string): Room<F>;
+  }
+  export interface AnyRoom extends AnyTable {
+    readonly __room: true;
+  }
   /** Something that happens. Queries show it to those who watch its place, and no table stores it. */
   export interface Event<F extends Fields> extends Source {
     readonly __event: F;
@@ -169,8 +191,13 @@ declare module "zonedb" {
     get<T extends AnyTable>(table: T, key: Key): Row<T> | undefined;
     /** All this zone's rows of a table, in the order of their keys. */
     all<T extends AnyTable>(table: T, page?: Page): Row<T>[];
-    /** This zone's rows at most `radius` from `centre`. */
-    within<T extends AnyTable>(table: T, centre: Point, radius: number, page?: Page): Row<T>[];
+    /** The rows of a table that are in one room of this zone, in the order of their keys. */
+    inRoom<T extends AnyTable>(table: T, room: AnyRoom, key: Key, page?: Page): Row<T>[];
+    /**
+     * This zone's rows at most `radius` from `centre`. A centre in a room finds only that room's rows, and any other
+     * centre finds none of them. The same holds for `nearby`.
+     */
+    within<T extends AnyTable>(table: T, centre: Point | IntoRoom, radius: number, page?: Page): Row<T>[];
     /**
      * The rows at most `radius` from `centre`, nearest first, in this zone and over its borders. The table must be
      * `.visibleAcross()` that far. A row of another zone is a slightly older copy, and can be changed only by a
@@ -179,7 +206,12 @@ declare module "zonedb" {
      * A row that is crossing the border is seen where it is going. Only rows with a position are found, and none that
      * is further from this zone than the declared distance, even if the centre is outside the zone.
      */
-    nearby<T extends AnyTable>(table: T, centre: Point, radius: number, page?: { limit?: number }): Row<T>[];
+    nearby<T extends AnyTable>(
+      table: T,
+      centre: Point | IntoRoom,
+      radius: number,
+      page?: { limit?: number },
+    ): Row<T>[];
     /** Give `{ owner, table }` if the table has owners of several tables. */
     ownedBy<T extends AnyTable>(table: T, owner: Key | OwnedBy, page?: Page): Row<T>[];
     /** This zone's rows with that value in an `.indexed()` column. */
@@ -325,6 +357,14 @@ declare module "zonedb" {
   /** The first field is the key. At most one is a position or an owner. Export it: that gives it its name. */
   export function table<F extends Fields>(fields: F): Table<F>;
   /**
+   * A table whose rows other rows can be in. Each has a plane of its own, from (0, 0) up to its size in metres, and
+   * lives whole in its key's home. It has no position or owner. A publish may make it larger, and never smaller.
+   *
+   * Deleting a room deletes its contents, or runs their `onEvict`, in later transactions. Until that is done, its key
+   * cannot be used for a new room.
+   */
+  export function room<F extends Fields>(fields: F): { size(width: number, height: number): Room<F> };
+  /**
    * A table that every zone can read, and none can change. It has no position or owner. Its rows come from a file, by
    * `zonedb share`, or from a `call` on it that `.requires()` a role.
    */
@@ -375,6 +415,14 @@ declare module "zonedb" {
    * node is silent too, and a running directory unless the gateway was shut down.
    */
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
+  /**
+   * Runs on each row of `table` that is in a room which does not exist, because the room has been deleted or was never
+   * made. Without this hook such a row is deleted, so a table of players must have one.
+   *
+   * It must move the row out of that room, or delete it. If it does neither, or throws, or calls `ctx.reject`, it takes
+   * no effect and is tried again. `ctx.caller` is null.
+   */
+  export function onEvict(table: AnyTable, run: (ctx: Context) => void): unknown;
   /**
    * Runs on the caller's row of `table` for every connection and every resume, before anything else. It may only
    * read. `ctx.reject` refuses the connection, and so does an exception. It may not return a value.

@@ -99,16 +99,6 @@ pub struct Consent {
 
 /// The same as [`compile`], with the operator's consent to some changes.
 pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consent) -> Result<Game, String> {
-    let game = compile_with_rooms(sources, previous, consent)?;
-    rooms::check_released(&game.schema).map(|()| game)
-}
-
-/// The same as [`compile_with`], but that it takes a game with rooms. Only tests may run one, until queries have rooms.
-pub fn compile_with_rooms(
-    sources: &Sources,
-    previous: Option<&Game>,
-    consent: &Consent,
-) -> Result<Game, String> {
     let none = Game::default();
     let previous = previous.unwrap_or(&none);
     let program = Program::build(sources)?;

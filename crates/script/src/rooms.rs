@@ -91,15 +91,3 @@ pub(crate) fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
     }
     Ok(())
 }
-
-/// Queries and clients know nothing of rooms yet, so no world may have any. `journal/rooms.md` lists what they lack.
-pub(crate) fn check_released(schema: &Schema) -> Result<(), String> {
-    match schema.rooms().and_then(|rooms| schema.table(rooms.sizes.first()?.0)) {
-        Some(room) => Err(format!(
-            "`{}`: this release cannot run a game with rooms, because queries and clients do not show what is in \
-             them yet: declare it with table(...), and remove each .orIn()",
-            room.name
-        )),
-        None => Ok(()),
-    }
-}

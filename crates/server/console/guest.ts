@@ -74,7 +74,7 @@ export async function startGuest(onDots: (dots: Point[][]) => void): Promise<voi
       const place = table.columns.find((column) => column.type.kind === "place")?.name ?? "";
       return [...subscription.rows(table.name).values()]
         .map((row) => row[place])
-        .filter((at) => at?.x !== undefined);
+        .filter((at) => at?.x !== undefined && at.in === undefined); // A room is not on the map.
     });
     onDots(places);
   }, SHOW_EVERY_MS);

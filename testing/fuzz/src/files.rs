@@ -129,6 +129,7 @@ fn json_files() -> Vec<Vec<u8>> {
             r#"{{"table":"hero","row":{{"id":1,"at":{{"x":1.5,"y":2}},{FIELDS}}},"cluster":5,"ancestors":[4]}}"#
         ),
         r#"{"table":"gem","row":{"at":{"table":"hero","key":1}}}"#,
+        r#"{"table":"bat","row":{"id":2,"at":{"table":"cave","in":7,"x":1.5,"y":2}}}"#,
         &format!(r#"{{"kind":[{{"id":1,{FIELDS}}},{{"id":2.0}}]}}"#),
     ])
 }

@@ -1,6 +1,6 @@
 // The game whose schema the fuzz targets parse against.
 
-import { call, query, shared, t, table } from "zonedb";
+import { call, query, room, shared, t, table } from "zonedb";
 
 export const Grade = t.enum("poor", "fine");
 export const Gear = t.struct({ item: t.key(), grades: t.list(Grade).optional() });
@@ -22,6 +22,8 @@ const fields = {
 export const hero = table({ id: t.key(), at: t.position().precision(0.01), ...fields });
 export const gem = table({ id: t.key(), at: t.owner(hero), ...fields });
 export const kind = shared({ id: t.key(), ...fields });
+export const cave = room({ id: t.key() }).size(20, 10);
+export const bat = table({ id: t.key(), at: t.position().orIn(cave) });
 
 export const everything = call(hero, fields, () => {});
 export const near = query({ radius: t.float() }, (q) => q.from(hero).keys(q.caller));

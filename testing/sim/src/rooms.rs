@@ -34,8 +34,7 @@ pub fn compile(extended: String) -> Arc<Game> {
         assert!(source.contains(place), "the extended game no longer has `{place}`");
         source = source.replace(place, &format!("{place}.orIn(den, cellar)"));
     }
-    let game =
-        zonedb_script::compile_with_rooms(&Sources::single(&source), Some(&plain), &Consent::default());
+    let game = zonedb_script::compile_with(&Sources::single(&source), Some(&plain), &Consent::default());
     game.expect("the game with rooms compiles").into()
 }
 

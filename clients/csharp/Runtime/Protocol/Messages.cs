@@ -55,8 +55,8 @@ namespace ZoneDb
 
     internal static class ClientMessage
     {
-        /// <summary>The additions that this client reads: short forms, deflated pieces and partial resets.</summary>
-        const int Features = 1 | 2 | 4 | 8;
+        /// <summary>The additions that this client reads: short forms, deflated pieces, partial resets, the queue of logins and rooms.</summary>
+        const int Features = 1 | 2 | 4 | 8 | 16;
 
         public static readonly byte[] Ping = { 4 };
 

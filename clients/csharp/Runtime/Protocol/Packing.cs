@@ -14,6 +14,7 @@ namespace ZoneDb
         public const int DepthLimit = 8;
         /// <summary>A number that only servers use, and then the value.</summary>
         const int Marked = 12;
+        const int InRoom = 13;
         /// <summary>This tag and those above it are themselves the numbers 0 to 127.</summary>
         const int Small = 128;
         const int CoordinateLimitMillimetres = 1000000000;
@@ -48,6 +49,7 @@ namespace ZoneDb
                 case Bytes: return reader.Bytes().ToArray();
                 case Point: return Value.AtMillimetres(reader.Int32(), reader.Int32());
                 case Owner: return ReadOwner(reader.Unsigned(), type);
+                case InRoom: return ReadInRoom(ref reader, type);
             }
             if (tag > Variant || depth == DepthLimit) throw new ViolationException();
             if (tag == Struct) return ReadMembers(ref reader, type?.Struct ?? Unknown, depth + 1);
@@ -62,6 +64,14 @@ namespace ZoneDb
             string table = null;
             type?.OwnerTables?.TryGetValue(TableOf(rowId), out table);
             return new Value(ValueKind.Owner, KeyOf(rowId), table);
+        }
+
+        static Value ReadInRoom(ref Reader reader, FieldType type)
+        {
+            ulong rowId = reader.Unsigned();
+            string table = null;
+            type?.RoomTables?.TryGetValue(TableOf(rowId), out table);
+            return Value.AtMillimetres(reader.Int32(), reader.Int32(), new RoomName { Key = KeyOf(rowId), Table = table ?? "" });
         }
 
         static Value ReadVariant(ref Reader reader, FieldType type, int depth)

@@ -17,7 +17,11 @@ struct Server {
 impl Server {
     /// Hero 1 is at `standing(1)` in the result of subscription 1.
     fn new(name: &str) -> Self {
-        let (scene, handles) = (Scene::connected(name, true), Handles::new(Features::ALL));
+        Self::of(Scene::connected(name, true))
+    }
+
+    fn of(scene: Scene) -> Self {
+        let handles = Handles::new(Features::ALL);
         let mut server = Self { scene, handles, codec: ServerCodec::default(), out: Vec::new() };
         server.codec.decode(&HELLO).unwrap();
         server.scene.subscribe("near", json!({}));
@@ -146,6 +150,48 @@ fn shared_handles() -> Scene {
     server.scene
 }
 
+const ROOMS: &str = r#"import { onEvict, query, room, t, table } from "zonedb";
+    export const hero = table({ id: t.key(), at: t.position(), hp: t.u8().default(100) });
+    export const cave = room({ id: t.key() }).size(200, 100), hut = room({ id: t.key() }).size(5, 5);
+    export const bat = table({ id: t.key(), at: t.position().orIn(cave, hut) });
+    export const evicted = onEvict(bat, () => {});
+    export const near = query({}, (q) => q.from(hero, bat).within(5).of(hero, q.caller));"#;
+
+fn rooms() -> Scene {
+    let mut server = Server::of(Scene::of_game("steps in rooms, and moves into and out of them", ROOMS));
+    let schema = server.scene.schema.clone();
+    let bats = schema.table_named("bat").unwrap();
+    let place =
+        |at: &Json| zonedb_protocol::json::arguments(&schema, &bats.columns, &json!({ "at": at })).unwrap();
+    let inside = |table, key: u64, x| json!({ "table": table, "in": key, "x": x, "y": 0.25 });
+    // Where each move leads, and whether it takes a short form. The two tables of rooms have a key in common.
+    let path = [
+        (inside("cave", 7, 0.002), false),
+        (inside("cave", 7, 0.004), true),
+        (inside("hut", 7, 0.005), false),
+        (inside("hut", 7, 0.006), true),
+        (inside("hut", Key::LIMIT - 1, 0.007), false),
+        (inside("hut", Key::LIMIT - 1, 0.008), true),
+        (json!({ "x": 0.009, "y": 0.25 }), false),
+        (json!({ "x": 0.011, "y": 0.25 }), true),
+    ];
+    let (id, mut from) = (RowId::new(bats.id, Key(1)), place(&inside("cave", 7, 0.001)));
+    server.frame(frame(&[(0, 5), (1, 5)], [section(1, false, &[Op::Enter { id, cells: from.view() }])]));
+    for (position, (to, is_short)) in (6..).zip(path) {
+        let (cells, mut ops) = (place(&to), Vec::new());
+        prepare_update(at(0, position), id, from.view(), cells.view(), &mut ops);
+        let sections = vec![Section { subscription: SubscriptionId(1), fresh: false, ops: Ops(ops.into()) }];
+        let sent = server.frame(Frame {
+            frontier: frontier(&[(0, position), (1, 5)]),
+            sections,
+            ..Frame::default()
+        });
+        assert_eq!((&server.scene.last_step()["rows"]["1 bat 1"]["at"], sent == [8]), (&to, is_short));
+        from = cells;
+    }
+    server.scene
+}
+
 fn runs_of_answers() -> Scene {
     let mut server = Server::new("runs of answers, alone, with a frame, and before a malformed frame");
     (0..9).for_each(|_| _ = server.scene.call("ping", json!({})).wait(20));
@@ -207,7 +253,7 @@ fn bad_ops() -> impl Iterator<Item = Scene> {
 }
 
 pub fn scenes() -> impl Iterator<Item = Scene> {
-    [steps(), shards_and_cells(), shared_handles(), runs_of_answers(), deflated_snapshot()]
+    [steps(), shards_and_cells(), shared_handles(), rooms(), runs_of_answers(), deflated_snapshot()]
         .into_iter()
         .chain(bad_ops())
 }

@@ -287,6 +287,11 @@ impl Session {
         self.moves -= 1;
     }
 
+    /// Fails if the client could not read this game's rows. JSON needs no feature for that, since it describes itself.
+    fn check_game(&self, schema: &Schema) -> Result<(), Error> {
+        if self.speaks_json() { Ok(()) } else { self.features.check_game(schema) }
+    }
+
     /// Whether the client speaks the JSON encoding.
     pub fn speaks_json(&self) -> bool {
         self.client.always_needs_schema
@@ -645,7 +650,8 @@ impl Session {
                 self.reply(message, out)?;
                 return if is_clock_wrong { self.check_drift(number) } else { Ok(()) };
             }
-            ServerMessage::Game { version, .. } => {
+            ServerMessage::Game { version, schema } => {
+                self.check_game(schema)?;
                 self.known.iter_mut().for_each(|it| it.game_version = *version);
             }
             ServerMessage::SubscriptionFailed { id, .. } => {
@@ -689,6 +695,7 @@ impl Session {
         schema: Arc<Schema>,
         out: &mut Output,
     ) -> Result<(), Error> {
+        self.check_game(&schema)?;
         self.waited_at = None;
         // A gateway may welcome a client and only then find that it cannot make its frames.
         if self.stream.is_empty() {

@@ -155,7 +155,7 @@ impl Schema {
         let changed =
             sources.filter_map(|it| Some((self.evolution(it.table)?, self.table(it.table)?, it.columns)));
         let tables = query.selects.iter().flat_map(|it| &it.sources).filter_map(|it| self.table(it.table));
-        // JSON names the table of a row's owner, and so does every client once there are several.
+        // JSON names the table of a row's owner, and so does every client once there are several. All name that of its room.
         let owners = tables.flat_map(move |table| {
             let is_new = move |id| {
                 self.has_several_owners(table) || self.evolution(id).is_some_and(|it| it.is_renamed)
@@ -163,6 +163,7 @@ impl Schema {
             self.owners(table)
                 .iter()
                 .filter(move |id| is_new(**id))
+                .chain(self.rooms_for(table.id))
                 .filter_map(|id| Some(&self.table(*id)?.name))
         });
         owners.chain(changed.flat_map(|(evolution, table, shown)| {

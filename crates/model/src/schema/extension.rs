@@ -40,7 +40,7 @@ pub enum Extension {
 impl Extension {
     /// Whether clients are sent this declaration. The others stay on the servers.
     pub fn is_for_clients(&self) -> bool {
-        matches!(self, Self::Requests | Self::Owners(..))
+        matches!(self, Self::Requests | Self::Rooms(_) | Self::Owners(..))
     }
 }
 

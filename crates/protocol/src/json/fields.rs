@@ -76,7 +76,10 @@ fn faults_of_row(schema: &Schema, columns: &[Field], row: &Json) -> Vec<String> 
     let strays = strays.map(|name| format!("there is no column `{name:.64}`, only [{}]", names.join(", ")));
     let misfits = columns.iter().filter_map(|column| match row.get(&column.name) {
         Some(json) => {
-            field_from_json(schema, column, json).is_none().then(|| invalid(&column.name, json, &column.kind))
+            let in_room =
+                if json.get("in").is_some() { ". A place in a room is {table, in, x, y}" } else { "" };
+            let fault = || invalid(&column.name, json, &column.kind) + in_room;
+            field_from_json(schema, column, json).is_none().then(fault)
         }
         None if column.admits(&column.read(&Cells::default())) => None,
         None => Some(format!("`{}` is missing: it must be {}", column.name, describe(&column.kind))),
@@ -185,7 +188,14 @@ pub fn schema_to_json(schema: &Schema) -> Json {
     let signature = |name: &str, params: &[Field]| json!({ "name": name, "params": fields(params) });
     json!({
         "tables": Json::from_iter(tables.map(|table| {
-            json!({ "name": table.name, "key": table.key_name, "columns": fields(&table.columns) })
+            let mut json = json!({ "name": table.name, "key": table.key_name, "columns": fields(&table.columns) });
+            if let Some(bounds) = schema.room_bounds(table.id) {
+                json["size"] = super::value_to_json(schema, &Value::Point(bounds.max));
+            }
+            if let rooms @ [_, ..] = schema.rooms_for(table.id) {
+                json["rooms"] = rooms.iter().filter_map(|room| Some(&*schema.table(*room)?.name)).collect();
+            }
+            json
         })),
         "calls": Json::from_iter(schema.calls.iter().map(|call| signature(&call.name, &call.params))),
         "queries": Json::from_iter(schema.queries.iter().map(|query| signature(&query.name, &query.params))),

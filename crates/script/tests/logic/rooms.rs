@@ -3,14 +3,14 @@
 use crate::{World, assert_says};
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Place, Point, RowId, TableId, Value};
-use zonedb_script::{Consent, Sources};
+use zonedb_script::Sources;
 
 const HEAD: &str = "import { call, event, migrate, onEvict, room, table, t } from 'zonedb';\n";
 const CAVE: &str = "export const cave = room({ id: t.key() }).size(20, 10);\n";
 const HUT: &str = "export const hut = room({ id: t.key() }).size(5, 5);\n";
 
 fn compile(text: &str, previous: Option<&Game>) -> Result<Game, String> {
-    zonedb_script::compile_with_rooms(&Sources::single(&[HEAD, text].concat()), previous, &Consent::default())
+    zonedb_script::compile(&Sources::single(&[HEAD, text].concat()), previous)
 }
 
 fn bat(place: &str) -> String {
@@ -18,9 +18,12 @@ fn bat(place: &str) -> String {
 }
 
 #[test]
-fn no_world_is_given_a_game_with_rooms() {
-    let sources = Sources::single(&[HEAD, CAVE, &bat(".orIn(cave)")].concat());
-    assert_says(zonedb_script::compile(&sources, None), &["`cave`", "cannot run a game with rooms"]);
+fn clients_are_told_of_rooms_and_not_of_their_hooks() {
+    let plain = CAVE.to_owned() + &bat(".orIn(cave)");
+    let hooked = plain.clone() + "export const flee = onEvict(bat, () => {});";
+    let [plain, hooked] = [plain, hooked].map(|text| compile(&text, None).unwrap().schema);
+    assert!(plain.rooms().is_some() && plain.rooms() != hooked.rooms());
+    assert_eq!(hooked.for_clients().rooms(), plain.rooms());
 }
 
 #[test]

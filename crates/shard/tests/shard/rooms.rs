@@ -21,12 +21,8 @@ pub fn compile(source: &str, previous: Option<&Game>) -> Game {
     let first =
         "import { t, table } from 'zonedb'; export const hero = table({ id: t.key(), at: t.position() });";
     let first = zonedb_script::compile(&Sources::single(first), None).unwrap();
-    zonedb_script::compile_with_rooms(
-        &Sources::single(source),
-        previous.or(Some(&first)),
-        &Consent::default(),
-    )
-    .unwrap()
+    zonedb_script::compile_with(&Sources::single(source), previous.or(Some(&first)), &Consent::default())
+        .unwrap()
 }
 
 fn playing(limits: Limits, source: &str) -> World {

@@ -34,8 +34,9 @@ A cause has one of these values of `kind`:
               same on every hop, and on the way back the message is `returning`. One that has to wait in its zone is
               logged as forwarded to that zone, and again when it goes on.
   timer       It has the `row` and the `handler`. Setting or cancelling a timer is not printed.
-  connect, disconnect
+  connect, disconnect, evict
               It has the `row` whose hook ran.
+  stranded    Rows are deleted because their room does not exist.
   arrival     Rows arrive. An owned row whose owner has gone on departs again in another arrival.
   cascade     Rows are deleted after their `owner`, which owned too much to delete in one transaction.
   release, load, upkeep

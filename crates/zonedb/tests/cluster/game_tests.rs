@@ -569,3 +569,45 @@ fn a_publish_gives_items_owners_of_another_table_and_they_keep_their_keys() {
     let (has_passed, output) = run_tests(folder.path(), &[]);
     assert!(has_passed, "{output}");
 }
+
+#[test]
+fn a_publish_adds_rooms_and_a_test_loads_rows_into_them() {
+    let later = GAME
+        .replace("query, t,", "onEvict, query, room, t,")
+        .replace("export const player", "export const cave = room({ id: t.key() }).size(9, 9);\nexport const player")
+        .replace("t.position()", "t.position().orIn(cave)")
+        + "export const evicted = onEvict(player, (ctx) => ctx.update(player, ctx.key, { at: { x: 1, y: 1 } }));
+           export const enter = call(player, {}, (ctx) => ctx.update(player, ctx.key, { at: { in: 7, x: 2, y: 2 } }));
+           export const close = call(cave, { key: t.key() }, (ctx) => ctx.delete(cave, ctx.key)).addressedTo('key');";
+    let near = "export const near = query({}, (q) => q.from(player).within(20).of(player, q.caller));";
+    let tests = r#"test("rooms", async (world) => {
+  const [ada] = [await join(world, 1, 5), await join(world, 2, 6)];
+  const near = ada.subscribe("near");
+  const sees = (...keys) => world.until(() => `${[...near.rows("player").keys()].sort()}` === `${keys}`);
+  await sees(1, 2);
+  world.publish("later.ts");
+  const inside = [{ id: 3, at: { in: 7, x: 3, y: 4 } }];
+  await assert.rejects(() => world.load("player", inside), "there is no `cave` with the key 7");
+  world.load("cave", [{ id: 7 }]);
+  await assert.rejects(() => world.load("player", [{ at: { in: 7, x: 3 } }]), "{table, in, x, y}");
+  world.load("player", inside);
+  assert.equal(world.row("player", 3).at, { in: 7, table: "cave", x: 3, y: 4 });
+  await world.until(() => ada.schema.calls.some(({ name }) => name === "enter"));
+  await ada.call("enter");
+  await sees(1, 3);
+  assert.equal(near.rows("player").get(1).at, { in: 7, table: "cave", x: 2, y: 2 });
+  world.restart();
+  await ada.call("close", { key: 7 });
+  await sees(1, 2, 3);
+});"#;
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("index.ts", [GAME, near].concat()),
+        ("later.ts", later + near),
+        ("a.test.ts", [HEAD, tests].concat()),
+    ] {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    let (has_passed, output) = run_tests(folder.path(), &[]);
+    assert!(has_passed, "{output}");
+}

@@ -61,8 +61,9 @@ pub fn bindings(schema: &Schema, namespace: &str) -> Result<String> {
         .collect();
     let names = &Compounds::new(schema, &mut types);
     let mut declarations = compound::declarations(names);
-    declarations
-        .extend(schema.tables.iter().zip(&rows).map(|(table, name)| row(names, name, table, |_| true)));
+    declarations.extend(
+        schema.tables.iter().zip(&rows).map(|(table, name)| row(names, schema, name, table, |_| true)),
+    );
 
     let mut members = scope(&["Calls"]);
     let calls: String = schema.calls.iter().map(|each| call(names, &mut members, each)).collect();
@@ -149,7 +150,7 @@ fn live_query(
         let mut kind = rows[usize::from(table.id.0)].clone();
         if !table.columns.iter().all(is_shown) {
             kind = types.claim(pascal(&query.name) + kind.as_str());
-            partial_rows += &row(names, &kind, table, is_shown);
+            partial_rows += &row(names, schema, &kind, table, is_shown);
         }
         let (property, name) = (members.claim(pascal(&table.name)), literal(&table.name));
         let view = if table.is_event() { "EventView" } else { "TableView" };
@@ -173,15 +174,26 @@ fn live_query(
     )
 }
 
-fn row(names: &Compounds, name: &str, table: &Table, is_shown: impl Fn(&Field) -> bool) -> String {
+fn row(
+    names: &Compounds,
+    schema: &Schema,
+    name: &str,
+    table: &Table,
+    is_shown: impl Fn(&Field) -> bool,
+) -> String {
     let mut members = scope(&[name, "Untyped"]);
     let mut key = String::new();
     if !table.is_event() {
         key = format!("        public long {} => Untyped.Key;\n", members.claim(pascal(&table.key_name)));
     }
     let shown = table.columns.iter().filter(|column| is_shown(column));
-    let properties: String =
-        shown.map(|column| property(names, &mut members, column, &cell(column, column.optional))).collect();
+    let declare = |column: &Field| match (&column.kind, cell(column, column.optional)) {
+        (Type::Place { .. }, cell) if !schema.rooms_for(table.id).is_empty() => {
+            format!("        public Place {} => {cell}.AsPlace();\n", members.claim(pascal(&column.name)))
+        }
+        (_, cell) => property(names, &mut members, column, &cell),
+    };
+    let properties: String = shown.map(declare).collect();
     format!(
         "
     public readonly struct {name}

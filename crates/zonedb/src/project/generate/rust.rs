@@ -111,11 +111,17 @@ impl Module<'_> {
             .then_some(&key)
             .into_iter()
             .chain(table.columns.iter().filter(|it| is_shown(it)));
-        let kind = |field: &Field| match field.kind {
+        let outside = |field: &Field| match field.kind {
             Type::Place { position, .. } if self.schema.has_several_owners(table) => {
                 if position { "typed::Place<typed::OwnedBy>" } else { "typed::OwnedBy" }.into()
             }
             _ => self.kind(&field.kind),
+        };
+        let kind = |field: &Field| match field.kind {
+            Type::Place { .. } if !self.schema.rooms_for(table.id).is_empty() => {
+                format!("typed::OrIn<{}>", outside(field))
+            }
+            _ => outside(field),
         };
         self.record(name, "Deserialize", Self::fields_with(&mut scope(), shown, "pub ", false, kind));
     }

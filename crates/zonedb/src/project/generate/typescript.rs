@@ -1,9 +1,9 @@
 //! Bindings for the TypeScript client: types only, since the client reads the schema from the server.
 
 use super::names::{Compounds, Scope, inner_fields};
-use zonedb_model::ColumnSet;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Enum, Field, Schema, Table, Type};
+use zonedb_model::{ColumnSet, TableId};
 
 /// Whether a value is read from a row, or given as an argument. Only a given one may leave out fields.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,16 +78,31 @@ fn shown(table: &Table, columns: ColumnSet) -> String {
 
 fn row(names: &Compounds, schema: &Schema, table: &Table) -> String {
     let column = |column: &Field| match column.kind {
-        Type::Place { position, .. } if schema.has_several_owners(table) => {
-            let owners = schema.owners(table).iter().filter_map(|owner| schema.table(*owner));
-            let owners = Vec::from_iter(owners.map(|owner| format!("{:?}", owner.name))).join(" | ");
-            let point = if position { "zonedb.Point | " } else { "" };
-            format!("{}: {point}zonedb.OwnedBy<{owners}>", name(&column.name))
+        Type::Place { .. } => {
+            format!("{}: {}", name(&column.name), place(names, schema, table, &column.kind))
         }
         _ => member(names, column, Use::Read),
     };
     let key = format!("{}: zonedb.Key", name(&table.key_name));
     object((!table.is_event()).then_some(key).into_iter().chain(table.columns.iter().map(column)))
+}
+
+/// The type of a table's place, which names the tables of its rooms, and those of its owners if there are several.
+fn place(names: &Compounds, schema: &Schema, table: &Table, of: &Type) -> String {
+    let one_of = |ids: &[TableId]| {
+        Vec::from_iter(ids.iter().filter_map(|id| Some(format!("{:?}", schema.table(*id)?.name)))).join(" | ")
+    };
+    let outside = match *of {
+        Type::Place { position, .. } if schema.has_several_owners(table) => {
+            let point = if position { "zonedb.Point | " } else { "" };
+            format!("{point}zonedb.OwnedBy<{}>", one_of(schema.owners(table)))
+        }
+        _ => kind(names, of, Use::Read),
+    };
+    match schema.rooms_for(table.id) {
+        [] => outside,
+        rooms => format!("zonedb.Outside<{outside}> | zonedb.InRoom<{}>", one_of(rooms)),
+    }
 }
 
 fn arguments(names: &Compounds, params: &[Field]) -> String {

@@ -5,7 +5,7 @@ use crate::harness::{Cluster, Shape, eventually};
 use serde_json::{Value as Json, json};
 use zonedb_model::schema::Game;
 use zonedb_model::{Grid, Key};
-use zonedb_script::{Consent, Pause, Sources};
+use zonedb_script::{Pause, Sources};
 
 const GAME: &str = r#"import { call, onEvict, room, t, table } from "zonedb";
 export const vault = room({ id: t.key() }).size(500, 500);
@@ -21,7 +21,7 @@ const CENSUS: &str = "select (select count(*) from vault) as vaults, (select cou
     (select count(*) from hero where at ->> 'in' is null) as outside";
 
 fn compile(sources: &Sources, previous: Option<&Game>) -> Game {
-    zonedb_script::compile_with_rooms(sources, previous, &Consent::default()).unwrap()
+    zonedb_script::compile(sources, previous).unwrap()
 }
 
 fn inside(table: &str, key: Option<u64>, vault: u64) -> Json {
@@ -87,8 +87,7 @@ async fn a_load_makes_rooms_before_their_contents_and_refuses_rows_that_would_be
     assert_eq!(stdout(found.await).trim(), r#"{"vault":5}"#);
 
     std::fs::write(cluster.folder().join("index.ts"), GAME).unwrap();
-    let refusal = stderr_of_failure(cluster.cli(&["publish"]).await);
-    assert!(refusal.contains("cannot run a game with rooms"), "{refusal}");
+    stdout(cluster.cli(&["publish"]).await);
 }
 
 #[tokio::test]

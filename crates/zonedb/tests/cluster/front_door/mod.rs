@@ -10,6 +10,7 @@ mod failover;
 mod keys;
 mod listener;
 mod other_worlds;
+mod rooms;
 mod rust_client;
 mod set_up;
 mod sign_in;

@@ -26,6 +26,16 @@ impl Game {
         async move { answer?.await }
     }
 
+    pub fn dig(&self) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let answer = typed::arguments(()).map(|args| self.0.call("dig", args));
+        async move { answer?.await }
+    }
+
+    pub fn fly(&self, args: FlyArgs) -> impl Future<Output = Result<Committed, Error>> + use<> {
+        let answer = typed::arguments(args).map(|args| self.0.call("fly", args));
+        async move { answer?.await }
+    }
+
     /// Returns once the result is whole.
     pub async fn everyone(&self, args: EveryoneArgs) -> Result<EveryoneQuery, Error> {
         self.0.subscribe("everyone", typed::arguments(args)?).await.map(EveryoneQuery)
@@ -93,6 +103,23 @@ impl Game {
             _ => typed::check_tables(change.row(), &["pack"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("stowed", typed::arguments(())?, listen).await.map(StowedQuery)
+    }
+
+    /// Returns once the result is whole.
+    pub async fn bats(&self, args: BatsArgs) -> Result<BatsQuery, Error> {
+        self.0.subscribe("bats", typed::arguments(args)?).await.map(BatsQuery)
+    }
+
+    /// The same, and `on_change` is told of each row of the snapshot, and of every change and event after it.
+    pub async fn bats_with(
+        &self, args: BatsArgs,
+        mut on_change: impl FnMut(Result<BatsChange, typed::Outdated>) + Send + 'static,
+    ) -> Result<BatsQuery, Error> {
+        let listen = move |change: &zonedb_client::Change| match change.row().table() {
+            "bat" => on_change(typed::RowChange::of(change).map(BatsChange::Bat)),
+            _ => typed::check_tables(change.row(), &["bat"]).unwrap_or_else(|why| on_change(Err(why))),
+        };
+        self.0.subscribe_with("bats", typed::arguments(args)?, listen).await.map(BatsQuery)
     }
 }
 
@@ -204,6 +231,19 @@ pub struct PackRow {
     pub at: typed::Place<typed::OwnedBy>,
 }
 
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct CaveRow {
+    pub id: typed::Key,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(crate = "typed::serde")]
+pub struct BatRow {
+    pub id: typed::Key,
+    pub at: typed::OrIn<typed::Point>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(crate = "typed::serde")]
 pub struct MoveArgs {
@@ -224,6 +264,13 @@ pub struct MakeArgs {
     #[serde(serialize_with = "typed::finite_if_given", skip_serializing_if = "Option::is_none")]
     pub luck: Option<Option<f64>>,
     pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(crate = "typed::serde")]
+pub struct FlyArgs {
+    pub bat: typed::Key,
+    pub out: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -296,4 +343,24 @@ impl StowedQuery {
 #[derive(Clone, Debug, PartialEq)]
 pub enum StowedChange {
     Pack(typed::RowChange<PackRow>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(crate = "typed::serde")]
+pub struct BatsArgs {
+    pub key: typed::Key,
+}
+
+/// A live result. Dropping it unsubscribes.
+pub struct BatsQuery(pub Subscription);
+
+impl BatsQuery {
+    pub fn bat(&self) -> typed::Table<'_, BatRow> {
+        typed::Table::new(&self.0, "bat")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum BatsChange {
+    Bat(typed::RowChange<BatRow>),
 }

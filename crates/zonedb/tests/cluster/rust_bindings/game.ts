@@ -1,6 +1,6 @@
 // A game with every type, and with names that Rust dislikes.
 
-import { call, event, query, shared, t, table } from "zonedb";
+import { call, event, query, room, shared, t, table } from "zonedb";
 
 export const Grade = t.enum("poor", "unknown", "very-fine");
 export const Option = t.struct({ item: t.key(), grade: Grade.default("poor"), wear: t.float().optional() });
@@ -48,3 +48,15 @@ export const stall = table({ id: t.key() });
 export const pack = table({ id: t.key(), at: t.positionOrOwner(walker, stall) });
 export const stow = call(walker, {}, (ctx) => ctx.insert(pack, { at: { owner: 1, table: stall } }));
 export const stowed = query({}, (q) => q.from(pack).ownedBy(stall, 1));
+
+export const cave = room({ id: t.key() }).size(20, 10);
+export const bat = table({ id: t.key(), at: t.position().orIn(cave) });
+export const dig = call(cave, {}, (ctx) => {
+  ctx.insert(cave, { id: ctx.key });
+  return ctx.insert(bat, { at: { in: ctx.key, x: 1.5, y: 2 } });
+});
+export const fly = call(bat, { bat: t.key(), out: t.bool() }, (ctx, { out }) => {
+  const { at } = ctx.get(bat, ctx.key)!;
+  ctx.update(bat, ctx.key, { at: out ? { x: 3, y: 4 } : { ...at, x: at.x + 1 } });
+}).addressedTo("bat");
+export const bats = query({ key: t.key() }, (q, { key }) => q.from(bat).within(5).of(bat, key));

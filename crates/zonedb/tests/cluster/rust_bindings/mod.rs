@@ -6,7 +6,7 @@ mod bindings;
 use crate::backup::{stderr_of_failure, stdout};
 use crate::harness::{Cluster, Shape, eventually, patiently, zonedb};
 use bindings::*;
-use zonedb_client::typed::{Bytes, Key, Owned, OwnedBy, Place, Point, RowChange};
+use zonedb_client::typed::{Bytes, InRoom, Key, OrIn, Owned, OwnedBy, Place, Point, RowChange};
 use zonedb_client::{Error, json};
 use zonedb_model::Value;
 
@@ -145,6 +145,23 @@ async fn an_owner_has_its_table_where_there_are_several_also_after_an_export_and
         (stowed.pack().rows().unwrap() == wanted).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_place_has_its_room_and_never_passes_for_a_point() {
+    let (_cluster, game) = start().await;
+    let made = eventually("a bat", async || game.dig().await.ok()).await;
+    let bat = Key(made.value.as_int().unwrap() as u64);
+    let bats = game.bats(BatsArgs { key: bat }).await.unwrap();
+    let inside = |x| OrIn::In(InRoom { room: Key(1), table: "cave".into(), x, y: 2.0 });
+    for (out, at) in
+        [(false, inside(2.5)), (false, inside(3.5)), (true, OrIn::Outside(Point { x: 3.0, y: 4.0 }))]
+    {
+        game.fly(FlyArgs { bat, out }).await.unwrap();
+        let wanted = Some(BatRow { id: bat, at });
+        eventually("the bat to fly", async || (bats.bat().get(bat).unwrap() == wanted).then_some(())).await;
+    }
+    assert!(serde_json::from_value::<Place>(json!({ "table": "cave", "in": 1, "x": 1, "y": 2 })).is_err());
 }
 
 #[tokio::test]
