@@ -57,6 +57,44 @@ test("a wolf smells a player over a border, and crosses it to bite", MARCH, asyn
   await world.until(() => distance(wolf()!.at, wolf()!.den) < 0.01);
 });
 
+test("each party has its own lair, which falls once its wolves are slain", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const eve = await enter(world, "Eve");
+  const guild = (await ada.db.call("found", { name: "Night Watch" })).value as number;
+  const hall = bob.db.subscribe("hall");
+  await ada.db.call("invite", { guild, who: bob.db.me });
+  const invitation = await world.until(() => [...hall.rows("invitation").keys()][0]);
+  await bob.db.call("enrol", { invitation });
+  await world.until(() => ada.row().guild && bob.row().guild);
+
+  const view = ada.db.subscribe("view");
+  await Promise.all([ada, bob, eve].map(({ db }) => db.call("delve")));
+  await world.until(
+    () => view.rows("player").get(bob.db.me)?.at.in === guild && view.rows("player").size === 2,
+  );
+  assert.equal([ada.row().at.in, eve.row().at.in], [guild, eve.db.me]);
+  await assert.rejects(ada.db.call("walk", { to: { x: 70, y: 5 } }), "the world ends there");
+  const pack = (lair: number) => world.rows<Tables["wolf"]>("wolf").filter(({ at }) => at.in === lair);
+  assert.equal([pack(guild).length, pack(eve.db.me).length], [3, 3]);
+
+  // Eve stands at the same point of another lair, and her blow does not come through.
+  const prey = () =>
+    pack(guild)
+      .filter(({ hp }) => hp)
+      .sort((a, b) => a.at.x - b.at.x)[0];
+  world.load("wolf", [{ at: { in: guild, x: 4, y: 15 }, den: { x: 4, y: 15 } }]);
+  await assert.rejects(eve.db.call("attack", { wolf: prey().id }), "out of reach");
+  for (let wolf; (wolf = prey()); await world.advance(500))
+    for (const { db } of [ada, bob]) {
+      await db.call("walk", { to: { x: wolf.at.x, y: wolf.at.y } });
+      await db.call("attack", { wolf: wolf.id }).catch(() => {});
+    }
+  await world.until(() => [ada, bob].every(({ row }) => distance(row().at, TOWN) === 0));
+  assert.equal([pack(guild), ada.row().kills + bob.row().kills, eve.row().at.in], [[], 4, eve.db.me]);
+  await eve.db.call("climb");
+  await world.until(() => view.rows("player").size === 3);
+});
+
 test("a wolf robs whom it bites, and its killer gets the gold and some loot", MARCH, async (world) => {
   const ada = await enter(world, "Ada");
   const wolves = () => world.rows<Tables["wolf"]>("wolf");

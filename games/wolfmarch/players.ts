@@ -2,7 +2,7 @@
 
 import { call, everyRow, onConnect, onDisconnect, query, t } from "zonedb";
 import { me } from "./common.js";
-import { distance, STARTING_GOLD, TOWN_RADIUS, towards } from "./shared/rules.js";
+import { LAIR, STARTING_GOLD, TOWN_RADIUS, towards } from "./shared/rules.js";
 import { item, itemKind, player } from "./tables.js";
 
 const METRES_A_SECOND = 7;
@@ -21,15 +21,15 @@ export const depart = onDisconnect(player, (ctx) =>
 );
 
 export const walk = call(player, { to: t.point() }, (ctx, { to }) => {
-  const { min, max } = ctx.world;
-  if (to.x < min.x || to.y < min.y || to.x >= max.x || to.y >= max.y) ctx.reject("the world ends there");
-  ctx.update(player, me(ctx).id, { goal: to });
+  const max = me(ctx).at.in === undefined ? ctx.world.max : { x: LAIR.width, y: LAIR.height };
+  if (to.x < 0 || to.y < 0 || to.x >= max.x || to.y >= max.y) ctx.reject("the world ends there");
+  ctx.update(player, ctx.key, { goal: to });
 });
 
 export const step = everyRow(player, 100, (ctx, { id, at, goal }, elapsed) => {
   if (!goal) return;
   const next = towards(at, goal, (METRES_A_SECOND * elapsed) / 1000);
-  ctx.update(player, id, { at: next, goal: distance(next, goal) > 0 ? goal : null });
+  ctx.update(player, id, { at: next, goal: next.x === goal.x && next.y === goal.y ? null : goal });
 });
 
 export const bag = query({}, (q) => [q.from(player).keys(q.caller), q.from(item).ownedBy(player, q.caller)]);

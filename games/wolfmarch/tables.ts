@@ -1,7 +1,7 @@
 // The tables that several parts of the game use.
 
-import { event, shared, t, table } from "zonedb";
-import { FULL_HEALTH, SCENT } from "./shared/rules.js";
+import { event, room, shared, t, table } from "zonedb";
+import { FULL_HEALTH, LAIR, SCENT, WOLF_HEALTH } from "./shared/rules.js";
 
 /** The catalogue. Every zone can read it, and its rows come from shared-tables.json. */
 export const itemKind = shared({
@@ -11,9 +11,12 @@ export const itemKind = shared({
   source: t.enum("starter", "wolves"),
 });
 
+/** A party's dungeon. Its key is the party's. */
+export const lair = room({ id: t.key() }).size(LAIR.width, LAIR.height);
+
 export const player = table({
   id: t.key(),
-  at: t.position(),
+  at: t.position().orIn(lair),
   goal: t.point().optional(),
   name: t.string().optional(),
   online: t.bool().default(true),
@@ -33,5 +36,15 @@ export const item = table({
   inEscrow: t.bool().default(false),
 });
 
+export const wolf = table({
+  id: t.key(),
+  at: t.position().orIn(lair),
+  den: t.point(),
+  hp: t.u8().default(WOLF_HEALTH),
+  gold: t.int(0).default(0),
+  // It next bites at this time or, if it is dead, comes back.
+  readyAt: t.int(0).default(0),
+});
+
 /** Those nearby see the number fly up. No table keeps it. */
-export const blow = event({ at: t.position(), damage: t.u8(), onPlayer: t.bool() });
+export const blow = event({ at: t.position().orIn(lair), damage: t.u8(), onPlayer: t.bool() });

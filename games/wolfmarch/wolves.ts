@@ -3,12 +3,13 @@
 // What a wolf smells in another zone is a slightly older copy. So every bite and blow is a request, and the row that
 // is hit checks the distance again.
 
-import { call, everyRow, onZoneStart, query, request, t, table } from "zonedb";
-import type { Context, Point } from "zonedb";
+import { call, everyRow, onZoneStart, query, request, t } from "zonedb";
+import type { Context, Values } from "zonedb";
 import { addGold, me } from "./common.js";
+import { collapseIfCleared } from "./lairs.js";
 import { BLOW_EVERY, distance, FULL_HEALTH, REACH, SCENT, SIGHT } from "./shared/rules.js";
-import { TOWN_RADIUS, towards, WOLF_HEALTH } from "./shared/rules.js";
-import { blow, item, itemKind, player } from "./tables.js";
+import { type Point, TOWN_RADIUS, towards, WOLF_HEALTH } from "./shared/rules.js";
+import { blow, item, itemKind, player, wolf } from "./tables.js";
 
 const WOLVES_A_ZONE = 2;
 const METRES_A_SECOND = 5;
@@ -18,15 +19,11 @@ const BITE_DAMAGE = 6;
 const FIST_DAMAGE = 3;
 const DEAD_FOR = 10_000;
 
-export const wolf = table({
-  id: t.key(),
-  at: t.position(),
-  den: t.point(),
-  hp: t.u8().default(WOLF_HEALTH),
-  gold: t.int(0).default(0),
-  // It next bites at this time or, if it is dead, comes back.
-  readyAt: t.int(0).default(0),
-});
+/** Where a bite or a blow comes from. An argument cannot be a place, so the lair goes beside the point. */
+const origin = { from: t.point(), lair: t.key().optional() };
+const originOf = ({ x, y, in: lair }: Point) => ({ from: { x, y }, lair });
+const isInReach = ({ from, lair }: Values<typeof origin>, at: Point) =>
+  distance({ ...from, in: lair ?? undefined }, at) <= REACH;
 
 const isInTown = (ctx: Context, at: Point) => distance(at, ctx.world.centre) <= TOWN_RADIUS;
 
@@ -42,33 +39,37 @@ export const populate = onZoneStart((ctx) => {
 // A wolf that is at home with nobody near changes nothing, so an empty zone writes nothing.
 export const hunt = everyRow(wolf, 100, (ctx, { id, at, den, hp, readyAt }, elapsed) => {
   const isReady = ctx.now >= readyAt;
-  if (hp === 0) return isReady ? ctx.update(wolf, id, { at: den, hp: WOLF_HEALTH }) : undefined;
+  if (hp === 0)
+    return isReady && at.in === undefined ? ctx.update(wolf, id, { at: den, hp: WOLF_HEALTH }) : undefined;
   const prey = ctx
     .nearby(player, at, SCENT)
-    .find((one) => one.online && !isInTown(ctx, one.at) && distance(one.at, den) <= TERRITORY);
+    .find((one) => one.online && !isInTown(ctx, one.at) && distance(one.at, { ...at, ...den }) <= TERRITORY);
   if (!prey || distance(at, prey.at) > REACH / 2) {
     ctx.update(wolf, id, {
       at: towards(at, prey?.at ?? den, (METRES_A_SECOND * Math.min(elapsed, 1000)) / 1000),
     });
   } else if (isReady) {
     ctx.update(wolf, id, { readyAt: ctx.now + BLOW_EVERY });
-    ctx.ask(player, prey.id, bite, { from: at });
+    ctx.ask(player, prey.id, bite, originOf(at));
   }
 });
 
 /** Replies with the gold that the player has lost. */
-export const bite = request({ from: t.point() }, (ctx, { from }) => {
+export const bite = request(origin, (ctx, from) => {
   const { at, hp, gold } = me(ctx);
-  if (distance(from, at) > REACH || isInTown(ctx, at)) return 0;
+  if (!isInReach(from, at) || isInTown(ctx, at)) return 0;
   ctx.emit(blow, { at, damage: BITE_DAMAGE, onPlayer: true });
-  const lost = Math.min(gold, 1);
+  // A lair's wolves take no gold, since it would be deleted with them.
+  const lost = at.in === undefined ? Math.min(gold, 1) : 0;
   const wakesInTown = { at: ctx.world.centre, goal: null, hp: FULL_HEALTH };
   ctx.update(player, ctx.key, {
     gold: gold - lost,
     ...(hp > BITE_DAMAGE ? { hp: hp - BITE_DAMAGE } : wakesInTown),
   });
   return lost;
-}).replied((ctx, _, gold) => ctx.update(wolf, ctx.key, { gold: ctx.get(wolf, ctx.key)!.gold + gold }));
+}).replied((ctx, _, gold) => {
+  if (gold) ctx.update(wolf, ctx.key, { gold: ctx.get(wolf, ctx.key)!.gold + gold });
+});
 
 /** Strikes with the best weapon in the bag. The result says whether the wolf died. */
 export const attack = call(player, { wolf: t.key() }, (ctx, { wolf: target }) => {
@@ -76,20 +77,21 @@ export const attack = call(player, { wolf: t.key() }, (ctx, { wolf: target }) =>
   if (ctx.now < struckAt + BLOW_EVERY) ctx.reject("not so fast");
   ctx.update(player, ctx.key, { struckAt: ctx.now });
   const weapons = ctx.ownedBy(item, ctx.key).map(({ kind }) => ctx.get(itemKind, kind)?.damage ?? 0);
-  ctx.ask(wolf, target, wound, { from: at, damage: Math.max(FIST_DAMAGE, ...weapons) });
+  ctx.ask(wolf, target, wound, { ...originOf(at), damage: Math.max(FIST_DAMAGE, ...weapons) });
 });
 
 /** Replies with the wolf's gold if it has died, and otherwise with null. */
-export const wound = request({ from: t.point(), damage: t.u8() }, (ctx, { from, damage }) => {
+export const wound = request({ ...origin, damage: t.u8() }, (ctx, { damage, ...from }) => {
   const target = ctx.get(wolf, ctx.key);
   if (!target?.hp) return ctx.reject("it is dead");
-  if (distance(from, target.at) > REACH) ctx.reject("it is out of reach");
+  if (!isInReach(from, target.at)) ctx.reject("it is out of reach");
   ctx.emit(blow, { at: target.at, damage, onPlayer: false });
   if (target.hp > damage) {
     ctx.update(wolf, ctx.key, { hp: target.hp - damage });
     return null;
   }
   ctx.update(wolf, ctx.key, { hp: 0, gold: 0, readyAt: ctx.now + DEAD_FOR });
+  if (target.at.in !== undefined) collapseIfCleared(ctx, target.at.in);
   return target.gold;
 }).replied((ctx, _, gold) => {
   if (gold === null) return false;

@@ -117,3 +117,47 @@ test("two players name themselves, trade, use the market, share a guild and figh
   await bob.reload();
   await shows(bob, "notice", "banned: a game master has sent you away");
 });
+
+test("a party clears its lair in two tabs, and is returned to the town", async (t) => {
+  const dev = new Dev(t);
+  cpSync(GAME, dev.folder, { recursive: true, filter: (path) => !path.includes("zonedb-data") });
+  const { origin } = new URL((await dev.start()).links.open);
+  const [ada, bob] = [await dev.tab(origin), await dev.tab(origin)];
+  for (const tab of [ada, bob]) await shows(tab, "gold", "100");
+  await submit(ada, "rename", "Ada");
+  await submit(bob, "rename", "Bob");
+
+  // Each is a party of one, so they have a lair each, and do not meet.
+  await line(bob, "neighbours", "Ada").waitFor();
+  for (const tab of [ada, bob]) await press(tab, "lair", "you alone", "Enter");
+  for (const tab of [ada, bob]) await line(tab, "lair", "In the lair").waitFor();
+  await line(bob, "neighbours", "Ada").waitFor({ state: "detached" });
+  for (const tab of [ada, bob]) await press(tab, "lair", "In the lair", "Leave");
+
+  await submit(ada, "found", "Night Watch");
+  await press(ada, "neighbours", "Bob", "Invite");
+  await press(bob, "members", "Night Watch invites you", "Join");
+  await press(ada, "lair", "Night Watch", "Enter");
+  await line(bob, "neighbours", "Ada").waitFor({ state: "detached" });
+  await press(bob, "lair", "Night Watch", "Enter");
+  await line(bob, "neighbours", "Ada").waitFor();
+  await bob.reload();
+  await line(bob, "lair", "In the lair").waitFor();
+  await screenshot(bob, "wolfmarch-lair");
+
+  const kills = async (tab: Page) => Number(await tab.textContent("#kills"));
+  for (
+    const started = Date.now();
+    (await kills(ada)) + (await kills(bob)) < 3;
+    await ada.waitForTimeout(400)
+  ) {
+    assert.ok(Date.now() - started < 120_000, "gave up waiting until the lair is cleared");
+    for (const tab of [ada, bob]) {
+      const { x, y } = await tab.evaluate(aimAtWolf);
+      await tab.mouse.click(x, y);
+    }
+  }
+  for (const tab of [ada, bob]) await line(tab, "lair", "A lair for Night Watch").waitFor();
+  await line(ada, "neighbours", "Bob").waitFor();
+  assert.deepEqual(dev.pageErrors, []);
+});

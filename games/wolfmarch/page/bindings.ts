@@ -12,10 +12,11 @@ export type GuildExpelled = { who: zonedb.Key; until: number };
 
 export interface Tables {
   itemKind: { id: zonedb.Key; name: string; damage: number; source: ItemKindSource };
-  player: { id: zonedb.Key; at: zonedb.Point; goal: zonedb.Point | null; name: string | null; online: boolean; hp: number; gold: number; kills: number; struckAt: number; guild: zonedb.Key | null; bannedFor: string | null };
+  lair: { id: zonedb.Key };
+  player: { id: zonedb.Key; at: zonedb.Outside<zonedb.Point> | zonedb.InRoom<"lair">; goal: zonedb.Point | null; name: string | null; online: boolean; hp: number; gold: number; kills: number; struckAt: number; guild: zonedb.Key | null; bannedFor: string | null };
   item: { id: zonedb.Key; at: zonedb.Owned; kind: zonedb.Key; inEscrow: boolean };
+  wolf: { id: zonedb.Key; at: zonedb.Outside<zonedb.Point> | zonedb.InRoom<"lair">; den: zonedb.Point; hp: number; gold: number; readyAt: number };
   takenName: { id: zonedb.Key; by: zonedb.Key };
-  wolf: { id: zonedb.Key; at: zonedb.Point; den: zonedb.Point; hp: number; gold: number; readyAt: number };
   offer: { id: zonedb.Key; at: zonedb.Owned; from: zonedb.Key; name: string; gives: Goods; wants: Goods; madeAt: number };
   stall: { id: zonedb.Key };
   listing: { id: zonedb.Key; at: zonedb.Owned; price: number; seller: zonedb.Key; name: string };
@@ -25,13 +26,15 @@ export interface Tables {
 }
 
 export interface Events {
-  blow: { at: zonedb.Point; damage: number; onPlayer: boolean };
+  blow: { at: zonedb.Outside<zonedb.Point> | zonedb.InRoom<"lair">; damage: number; onPlayer: boolean };
 }
 
 export type Game = {
   calls: {
     walk: { to: zonedb.Point };
     rename: { name: string };
+    delve: {};
+    climb: {};
     attack: { wolf: zonedb.Key };
     propose: { to: zonedb.Key; gives: Goods; wants: Goods };
     decline: { offer: zonedb.Key };

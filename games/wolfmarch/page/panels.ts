@@ -163,6 +163,16 @@ function showGuild(): void {
   showList("chat", lines.reverse());
 }
 
+function showLair(): void {
+  const isInside = me()?.at.in !== undefined;
+  const text = isInside ? "In the lair" : `A lair for ${myGuild()?.name ?? "you alone"}`;
+  const buttons = {
+    Enter: !isInside && (() => db.call("delve")),
+    Leave: isInside && (() => db.call("climb")),
+  };
+  showList("lair", [{ key: 0, text, buttons }]);
+}
+
 function showPlayer(): void {
   element("state").textContent = element("state").dataset.state = db.state;
   for (const column of ["hp", "gold", "kills"] as const)
@@ -171,6 +181,9 @@ function showPlayer(): void {
 }
 
 setInterval(
-  () => [showPlayer, showBag, showOffers, showNeighbours, showMarket, showGuild].forEach((show) => show()),
+  () =>
+    [showPlayer, showLair, showBag, showOffers, showNeighbours, showMarket, showGuild].forEach((show) =>
+      show(),
+    ),
   100,
 );

@@ -10,7 +10,7 @@ const pen = canvas.getContext("2d")!;
 const { columns, rows, zoneSize } = db.grid;
 const town = { x: (columns * zoneSize) / 2, y: (rows * zoneSize) / 2 };
 
-let camera = town;
+let camera: Point = town;
 let drawn = new Map<string, Point>();
 let blows: { at: Point; damage: number; onPlayer: boolean; since: number }[] = [];
 view.on("event", (_, blow) => blows.push({ ...blow, since: performance.now() }));
@@ -74,8 +74,10 @@ function draw(now: number): void {
   const [share, before] = [1 - Math.exp((lastDrawing - now) / 80), drawn];
   [lastDrawing, drawn] = [now, new Map()];
   const glide = (name: string, to: Point) => {
-    const from = before.get(name) ?? to;
-    drawn.set(name, { x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share });
+    // Nothing glides through a lair's walls.
+    const last = before.get(name);
+    const from = last && last.in === to.in ? last : to;
+    drawn.set(name, { in: to.in, x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share });
     return drawn.get(name)!;
   };
   camera = glide("camera", me()?.at ?? camera);
@@ -91,7 +93,8 @@ function draw(now: number): void {
     canvas.height / 2 - camera.y * scale,
   );
   [pen.font, pen.textAlign] = ["600 1.2px system-ui", "center"];
-  drawLand();
+  if (camera.in === undefined) drawLand();
+  else disc(camera, SIGHT, "#2a1f2b");
   for (const { id, at, hp } of view.rows("wolf").values()) drawWolf(glide(`wolf ${id}`, at), hp);
   for (const player of view.rows("player").values()) {
     const at = glide(`player ${player.id}`, player.at);

@@ -1,6 +1,7 @@
 // The numbers and rules that the game and its page both use. Distances are metres, and times are milliseconds.
 
-export type Point = { x: number; y: number };
+/** A point of the open world, or of the lair that has the key `in`. */
+export type Point = { x: number; y: number; in?: number };
 
 export const STARTING_GOLD = 100;
 export const FULL_HEALTH = 100;
@@ -14,11 +15,15 @@ export const REACH = 3;
 export const BLOW_EVERY = 500;
 /** Wolves do not hunt within this distance of the middle of the world. */
 export const TOWN_RADIUS = 10;
+export const LAIR = { width: 60, height: 30 };
 
-export const distance = (a: Point, b: Point) => Math.hypot(a.x - b.x, a.y - b.y);
+/** Nothing reaches through a lair's walls. */
+export const distance = (a: Point, b: Point) => (a.in === b.in ? Math.hypot(a.x - b.x, a.y - b.y) : Infinity);
 
-/** The point that is `metres` along the way, or the end of the way if that is nearer. */
-export function towards(from: Point, to: Point, metres: number): Point {
-  const share = metres / distance(from, to);
-  return share < 1 ? { x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share } : to;
+/** The place that is `metres` along the way, or the end of the way if that is nearer. It is in the same lair as `from`. */
+export function towards<T extends Point>(from: T, to: Point, metres: number): T {
+  const share = metres / Math.hypot(to.x - from.x, to.y - from.y);
+  const [x, y] =
+    share < 1 ? [from.x + (to.x - from.x) * share, from.y + (to.y - from.y) * share] : [to.x, to.y];
+  return { ...from, x, y };
 }
