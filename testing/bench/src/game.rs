@@ -22,6 +22,11 @@ impl Driftmere {
         self.tables[kind as usize]
     }
 
+    /// The table of rooms, which the game has only if the workload has rooms.
+    pub fn vault(&self) -> TableId {
+        self.schema.table_named("vault").expect("the workload has rooms").id
+    }
+
     pub fn call_args<const N: usize>(&self, call: &str, args: [(&str, Value); N]) -> Cells {
         named(&self.schema.call_named(call).expect("Driftmere has this call").params, args)
     }

@@ -6,12 +6,33 @@
 use zonedb_format::log::{Cause, Fate, RowMessage};
 use zonedb_format::request::Outcome;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Row, RowId, TableId, Value};
+use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Rect, Row, RowId, TableId, Value};
 
 /// Driftmere's source with room for far more chat, since loads make large and short-lived rows by talking.
 pub fn with_loud_chat(source: &str) -> String {
     let (before, after) = source.split_once("bytesEach: 4096, shortestTtl: 1,").expect("it limits chat");
     format!("{before}bytesEach: 1 << 20, shortestTtl: 0,{after}")
+}
+
+/// Driftmere's source with square rooms of this side. Its `move` and `teleport` lead into one if they are given its key.
+pub fn with_rooms(source: &str, side_metres: f64) -> String {
+    let vault = format!("export const vault = room({{ id: t.key() }}).size({side_metres}, {side_metres});");
+    let evicted = "export const evicted = onEvict(player, (ctx) => ctx.delete(player, ctx.key));";
+    let edits = [
+        ("handler, query,", "handler, onEvict, query, room,"),
+        ("export const player", &format!("{vault}\nexport const player")),
+        ("precision(0.01)", "precision(0.01).orIn(vault)"),
+        ("t.position(), from:", "t.position().orIn(vault), from:"),
+        (
+            "{ to: t.point() }, (ctx, { to })",
+            "{ to: t.point(), vault: t.key().optional() }, (ctx, { to, vault })",
+        ),
+        ("{ at: to }", "{ at: vault === null ? to : { in: vault, x: to.x, y: to.y } }"),
+    ];
+    edits.iter().fold(source.to_owned(), |source, (old, new)| {
+        assert!(source.contains(old), "Driftmere no longer has `{old}`");
+        source.replace(old, new)
+    }) + evicted
 }
 
 /// The reasons that the game itself gives. It may also be stopped by the runtime's limits.
@@ -52,6 +73,8 @@ pub struct Driftmere<'a> {
     npc: TableId,
     item: TableId,
     chat: TableId,
+    /// Only a game [with rooms](with_rooms) has it.
+    vault: Option<TableId>,
 }
 
 /// The rows of one shard, just before a transaction.
@@ -67,6 +90,7 @@ impl<'a> Driftmere<'a> {
             npc: table("npc"),
             item: table("item"),
             chat: table("chat"),
+            vault: schema.table_named("vault").map(|vault| vault.id).filter(|vault| schema.is_room(*vault)),
         }
     }
 
@@ -121,20 +145,23 @@ impl<'a> Driftmere<'a> {
         let params = &self.schema.call_named(name)?.params;
         let arg = |index: usize| params.get(index).map_or(Value::Null, |param| param.read(args));
         let row = |table, index| Some(RowId::new(table, Key(u64::try_from(arg(index).as_int()?).ok()?)));
-        let in_world = |index| {
-            let Point { x, y } = arg(index).as_point().filter(|point| self.grid.world().contains(*point))?;
-            let end = self.grid.world().max;
-            Some(Value::Point(Point { x: self.as_stored(x, end.x), y: self.as_stored(y, end.y) }))
+        let inside = |bounds: Rect| {
+            let Point { x, y } = arg(0).as_point().filter(|point| bounds.contains(*point))?;
+            Some(Point { x: self.as_stored(x, bounds.max.x), y: self.as_stored(y, bounds.max.y) })
+        };
+        let destination = || match self.vault.and_then(|vault| row(vault, 1)) {
+            Some(room) => Some(Value::InRoom(room, inside(self.schema.room_bounds(room.table())?)?)),
+            None => inside(self.grid.world()).map(Value::Point),
         };
         let me = RowId::new(self.player, caller);
         let Some(mine) = before(me) else {
-            let cells = Cells::new([(AT, in_world(0).filter(|_| name == "join")?)]);
+            let cells = Cells::new([(AT, destination().filter(|_| name == "join")?)]);
             return Some(vec![Effect::Create(self.player, Some(caller), cells)]);
         };
         let here = mine.get(AT)?;
         Some(match name {
             "join" => Vec::new(),
-            "move" | "teleport" => vec![Effect::Set(me, AT, in_world(0)?)],
+            "move" | "teleport" => vec![Effect::Set(me, AT, destination()?)],
             "say" => {
                 let line = [(AT, here), (CHAT_FROM, Value::Int(caller.0 as i64)), (CHAT_PAYLOAD, arg(0))];
                 vec![Effect::Create(self.chat, None, Cells::new(line))]

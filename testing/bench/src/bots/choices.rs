@@ -1,13 +1,13 @@
 //! The arguments of a bot's calls and queries.
 
-use super::walk::Walk;
+use super::walk::{Room, Walk};
 use crate::game::{Driftmere, payload};
 use crate::plan::{Plan, Ranks};
 use crate::workload::{Action, Area, CallClass, Kind, Query};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use zonedb_client::Core;
-use zonedb_model::{Cells, Key, Moment, Place, Point, RowId, Value};
+use zonedb_model::{Cells, Key, Moment, Place, Point, RowId, ShardId, Value};
 
 /// One for all the bots of a process.
 pub struct Chooser<'a> {
@@ -28,8 +28,8 @@ pub struct Caller<'a> {
 pub struct Chosen {
     pub class: CallClass,
     pub args: Cells,
-    /// Where it puts the player.
-    pub to: Option<Point>,
+    /// The zone that it puts the player in.
+    pub to: Option<ShardId>,
 }
 
 impl<'a> Chooser<'a> {
@@ -40,17 +40,27 @@ impl<'a> Chooser<'a> {
     /// `None` if it has no candidate, and is skipped.
     pub fn call(&mut self, now: Moment, action: &Action, mut caller: Caller) -> Option<Chosen> {
         let (plan, game, key) = (self.plan, self.game, |id: Key| Value::Int(id.0 as i64));
-        let go = |class: CallClass, to| Chosen {
-            class,
-            args: game.call_args(class.name(), [("to", Value::Point(to))]),
-            to: Some(to),
+        let go = |class: CallClass, walk: &Walk| {
+            let args =
+                [("to", Value::Point(walk.reported())), ("vault", walk.room().map_or(Value::Null, key))];
+            Some(Chosen { class, args: game.call_args(class.name(), args), to: Some(walk.zone()) })
         };
         let (class, args) = match action {
-            Action::Move {} => return Some(go(CallClass::Move, caller.walk.report(now))),
+            Action::Move {} => {
+                caller.walk.report(now);
+                return go(CallClass::Move, caller.walk);
+            }
             Action::Teleport { area, skew } => {
                 let to = self.ranks.point(plan.grid, plan.rect(*area), *skew, caller.rng);
-                caller.walk.teleport(now, to);
-                return Some(go(CallClass::Teleport, to));
+                caller.walk.teleport(now, to, None);
+                return go(CallClass::Teleport, caller.walk);
+            }
+            Action::Enter { skew } => {
+                let rank = self.ranks.pick(plan.workload.world.rooms as usize, *skew, caller.rng)?;
+                let bounds = game.schema.room_bounds(game.vault()).expect("a vault is a room");
+                let [x, y] = [bounds.max.x, bounds.max.y].map(|side| caller.rng.random_range(0..side));
+                caller.walk.teleport(now, Point { x, y }, Some(Room { key: Key(rank as u64 + 1), bounds }));
+                return go(CallClass::Teleport, caller.walk);
             }
             Action::Say { bytes } => {
                 let ttl = Value::Float(plan.workload.world.chat_ttl);

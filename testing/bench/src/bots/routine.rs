@@ -186,10 +186,9 @@ impl<'a> Bot<'a> {
         if !self.core.is_online() || scheduled >= shared.end {
             return;
         }
-        let zone = |point| shared.plan.grid.shard_at(point).expect("bots stay in the world");
         for _ in 0..burst {
             let Routine { walk, targets: rng, .. } = &mut self.routine;
-            let shard = zone(walk.reported());
+            let shard = walk.zone();
             let caller = Caller { key: self.diary.member.key, core: &self.core, walk, rng };
             let Some(chosen) = shared.chooser.call(scheduled, action, caller) else {
                 shared.tally.skipped += 1;
@@ -198,7 +197,7 @@ impl<'a> Bot<'a> {
             self.core
                 .call(now, chosen.class.name(), chosen.args)
                 .expect("bots have no limit on unanswered calls");
-            let (class, to) = (chosen.class, chosen.to.map(zone));
+            let (class, to) = (chosen.class, chosen.to);
             self.diary.zones.extend(to.filter(|to| *to != shard).map(|to| (scheduled, to)));
             self.diary.calls.push(CallEntry {
                 scheduled,

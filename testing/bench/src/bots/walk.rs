@@ -5,7 +5,7 @@ use crate::plan::Ranks;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::f64::consts::TAU;
-use zonedb_model::{Grid, Moment, Point, Rect};
+use zonedb_model::{Grid, Key, Moment, Point, Rect, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Gait {
@@ -17,8 +17,16 @@ pub struct Gait {
 /// Legs that go nowhere would never use up the time, so each takes as long as this far would.
 const SHORTEST_LEG_MM: f64 = 10.0;
 
+/// A room that a bot walks in.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub key: Key,
+    pub bounds: Rect,
+}
+
 pub struct Walk {
     grid: Grid,
+    room: Option<Room>,
     gait: Gait,
     /// Its placement or last teleport.
     anchor: Point,
@@ -34,14 +42,25 @@ pub struct Walk {
 impl Walk {
     /// It stands still until `start` is called.
     pub fn new(grid: Grid, gait: Gait, place: Point, rng: SmallRng) -> Self {
-        Self { grid, gait, anchor: place, reported: place, from: place, to: None, since: f64::INFINITY, rng }
+        Self {
+            grid,
+            room: None,
+            gait,
+            anchor: place,
+            reported: place,
+            from: place,
+            to: None,
+            since: f64::INFINITY,
+            rng,
+        }
     }
 
     pub fn start(&mut self, now: Moment) {
         self.since = now.0 as f64 / 1e6;
     }
 
-    pub fn teleport(&mut self, now: Moment, to: Point) {
+    pub fn teleport(&mut self, now: Moment, to: Point, room: Option<Room>) {
+        self.room = room;
         (self.anchor, self.reported, self.from, self.to) = (to, to, to, None);
         self.start(now);
     }
@@ -61,6 +80,16 @@ impl Walk {
 
     pub fn reported(&self) -> Point {
         self.reported
+    }
+
+    pub fn room(&self) -> Option<Key> {
+        self.room.map(|room| room.key)
+    }
+
+    /// The zone in which it last told the game that it is.
+    pub fn zone(&self) -> ShardId {
+        let outside = || self.grid.shard_at(self.reported).expect("bots stay in the world");
+        self.room().map_or_else(outside, |room| self.grid.home(room))
     }
 
     fn position(&mut self, now: Moment) -> Point {
@@ -83,13 +112,13 @@ impl Walk {
     }
 
     fn next_point(&mut self) -> Point {
-        if let Some(area) = self.gait.toward {
+        if let Some(area) = self.gait.toward.filter(|_| self.room.is_none()) {
             return Ranks::default().point(self.grid, area, 0.0, &mut self.rng);
         }
         let distance = self.gait.roam_mm * self.rng.random::<f64>().sqrt();
         let (sin, cos) = (self.rng.random::<f64>() * TAU).sin_cos();
         let shift = |from: i32, by: f64| from.saturating_add(by as i32);
-        self.grid.world().nearest(Point {
+        self.room.map_or(self.grid.world(), |room| room.bounds).nearest(Point {
             x: shift(self.anchor.x, distance * cos),
             y: shift(self.anchor.y, distance * sin),
         })

@@ -26,7 +26,12 @@ pub async fn found_world(plan: &Plan, operator: &Operator, gateways: usize) -> R
 
 /// Publishes Driftmere and loads the rows. Returns how many there were.
 pub async fn fill_world(plan: &Plan, operator: &Operator) -> Result<u64> {
-    let sources = zonedb_script::Sources::single(&zonedb_checker::with_loud_chat(zonedb_script::DRIFTMERE));
+    let (world, mut source) =
+        (&plan.workload.world, zonedb_checker::with_loud_chat(zonedb_script::DRIFTMERE));
+    if world.rooms > 0 {
+        source = zonedb_checker::with_rooms(&source, world.room_size);
+    }
+    let sources = zonedb_script::Sources::single(&source);
     let game = zonedb_script::compile(&sources, None).expect("Driftmere compiles");
     let driftmere = Driftmere::new(game.schema.clone());
     operator.publish(game, 0).await.context("publishing Driftmere")?;

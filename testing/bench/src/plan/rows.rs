@@ -11,13 +11,15 @@ use zonedb_model::{Cells, Key, NewRow, RowId, Value};
 const CARRIED_ITEM_BYTES: u32 = 32;
 
 impl Plan {
-    /// Each bot's player followed by its items, and then the workload's rows.
+    /// Each bot's player followed by its items, then the workload's rows, and then its rooms, whose keys count from 1.
     pub fn rows<'a>(&'a self, game: &'a Driftmere) -> impl Iterator<Item = NewRow> + 'a {
         let mut ranks = Ranks::default();
         let bots = (0..self.workload.groups.len())
             .flat_map(|group| self.keys(group).map(move |key| (group, Key(key))));
         let bots = bots.flat_map(move |(group, key)| self.possessions(game, group, key, &mut ranks));
+        let room = |key| NewRow { table: game.vault(), key: Some(Key(key)), cells: Cells::default() };
         bots.chain((0..self.workload.rows.len()).flat_map(move |index| self.scenery(game, index)))
+            .chain((1..=u64::from(self.workload.world.rooms)).map(room))
     }
 
     fn possessions(&self, game: &Driftmere, group: usize, key: Key, ranks: &mut Ranks) -> Vec<NewRow> {

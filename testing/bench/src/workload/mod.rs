@@ -118,6 +118,10 @@ pub struct World {
     pub zone_size: f64,
     #[serde(default = "number::<10>")]
     pub chat_ttl: f64,
+    #[serde(default)]
+    pub rooms: u32,
+    #[serde(default = "number::<50>")]
+    pub room_size: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -242,6 +246,10 @@ pub enum Action {
     Move {},
     Teleport {
         area: Area,
+        #[serde(default)]
+        skew: f64,
+    },
+    Enter {
         #[serde(default)]
         skew: f64,
     },

@@ -40,6 +40,7 @@ fn world(world: &World) -> Result<()> {
         world.chat_ttl <= 60.0,
         "`chat_ttl` must be at most 60, which is as long as Driftmere keeps a line"
     );
+    ensure!((1.0..=100_000.0).contains(&world.room_size), "`room_size` must be from 1 to 100,000");
     not_negative("chat_ttl", world.chat_ttl)
 }
 
@@ -102,6 +103,11 @@ impl Workload {
     fn check_call(&self, action: &Action, burst: u32) -> Result<()> {
         ensure!(burst >= 1, "`burst` must be at least 1");
         match action {
+            Action::Enter { .. } if self.world.rooms == 0 => bail!("`enter` needs `rooms` in [world]"),
+            Action::Attack { .. } | Action::PickUp { .. } | Action::Drop {} if self.world.rooms > 0 => {
+                bail!("a world with `rooms` has no `attack`, `pick_up` or `drop`")
+            }
+            Action::Enter { skew: by } => skew(*by),
             Action::Move {} | Action::Drop {} => Ok(()),
             Action::Teleport { area, skew: by } => self.check_area(*area).and(skew(*by)),
             Action::Say { bytes } => payload(*bytes),
