@@ -2,8 +2,7 @@
 
 **The problem.** A studio could not make a dungeon for each party, or a house for each player. A trial from the documents took 60 lines and half the grid, and gave 16 rooms for ever.
 
-**Where it stands.** The model, the script, the shard, loads, exports, backups, SQL, [views and gateways](rooms-in-views.md), the checker and the simulator have rooms. Clients do not, so `check_released` in `script/src/rooms.rs` refuses such a game wherever one is compiled.
-Tests pass it by with `compile_with_rooms`. The types are in `script/js/rooms.d.ts`, which no project is given yet. [What remains](#what-remains) is listed below.
+[The guide](../docs/guides/rooms.md) says how a game uses them, and [another entry](rooms-in-views.md) how views and gateways do.
 
 ## The design
 
@@ -40,17 +39,7 @@ Nor could the source of a move check the point against the room's size, and a de
 
 ## The promises
 
-These go into `docs/guarantees.md` with the guide. All the others hold for a row that moves between rooms and the open world.
-
-**W1. Emptied.** A row whose room does not exist leaves it, through any failure, restore or load. If its table has an `onEvict`, that hook takes effect for it once, unless the row has left first. Any other such row is deleted, with what it owns.
-No row of a room that exists is treated so. This waits while the game is paused. A hook that fails, or leaves its row in that room, takes no effect and waits like a reply.
-
-**W2. New rooms are empty.** A room that the game creates has no rows but those that the same transaction puts there.
-
-**W3. Walls.** A room's contents are in the room's shard, where one transaction reaches them all. `ctx.within`, `ctx.nearby` and a query's area find rows only on their centre's side of the walls, and an event is heard only on its own side.
-`ctx.all`, `ctx.find` and `ctx.between` are not areas, and read the whole zone with its rooms.
-
-The checker has W1's safety and W2, and holds a room's rows and events to its shard under C6 and S8. `zonedb-sim --focus rooms` checks that no row stays stranded, and its game compares each search with a plain reading of the zone.
+They are [W1 to W3](../docs/guarantees.md#rooms). The checker has W1's safety and W2, and holds a room's rows and events to its shard under C6 and S8. `zonedb-sim --focus rooms` checks that no row stays stranded, and its game compares each search with a plain reading of the zone.
 
 ## What it costs
 
@@ -84,66 +73,35 @@ A generated key's home is the zone that made it, so that a line of chat costs no
 To change the homes would move stored rows, and cost each new row a trip. So the documents now say what happens, and `ctx.randomKey()` gives a chosen key whose home is any zone. It costs the request that creates the row.
 For rooms both are of use: a random key spreads dungeons, and a generated one keeps a house in its door's zone.
 
-## A draft of the guide
+## Clients
 
-A **room** is a row that other rows can be in, such as a dungeon or a house. It has a plane of its own, and takes no space in the world.
+A released binary client cannot skip a value whose tag it does not know, and the Rust one cannot decode the schema's new extension.
 
-```ts
-import { call, onEvict, query, request, room, t, table } from "zonedb";
+| Option, all judged by reasoning | Why it lost or won |
+|---|---|
+| A new subprotocol | It would turn away old clients from every game, also those without rooms |
+| Send old clients a plain point | They would draw a dungeon's rows in the open world, and frames could no longer be shared between clients |
+| Fail only the subscriptions that show such a table | The old Rust client would still fail on the schema, and a game without its main view is of no use |
+| **A feature bit, without which a game with rooms says `Goodbye`** | Other games are untouched, and the message says what to do |
 
-export const dungeon = room({ id: t.key(), boss: t.key().optional() }).size(200, 200);
-export const hero = table({ id: t.key(), at: t.position().orIn(dungeon) });
-export const mob = table({ id: t.key(), at: t.position().orIn(dungeon), hp: t.u8().default(100) });
+The edge checks it, since every `Welcome` and `Game` passes there, also after a hand-over. So a refused client's `onConnect` may have run. JSON needs no bit, because it describes itself.
 
-// A random key spreads the dungeons over all zones.
-export const enter = call(hero, {}, (ctx) => ctx.ask(dungeon, ctx.randomKey(), open));
+**Old bindings must not take a room for the open world.** Serde ignores unknown members, so Rust's `Point` read `{ table, in, x, y }` without complaint. It now refuses them, and the row is `Outdated`. C#'s `AsPoint` throws.
+A C# `Place` and a TypeScript object still give their `x` and `y` to code that does not ask for the room.
 
-export const open = request({}, (ctx) => {
-  const boss = ctx.insert(mob, { at: { in: ctx.key, x: 90, y: 90 } });
-  return ctx.insert(dungeon, { id: ctx.key, boss });
-}).replied((ctx, _, key) => {
-  if (ctx.get(hero, ctx.key)) ctx.update(hero, ctx.key, { at: { in: key, x: 5, y: 5 } });
-});
+**The names of a table's rooms are part of a query's definition,** as those of several owners are. A client names a room's table when it decodes the row, so it needs a snapshot if a row came before the schema that has that table.
 
-// A place without `in` is in the open world, so a step keeps the rest of the place.
-export const move = call(hero, { to: t.point() }, (ctx, { to }) => {
-  ctx.update(hero, ctx.key, { at: { ...ctx.get(hero, ctx.key)!.at, ...to } });
-});
+We had listed the renumbering of a room's table between histories as work to do. There is none, since only arguments are renumbered and none can be a place.
+That rule does cost a game something: Wolfmarch's bites and blows carry a point and a lair's key apart.
 
-export const finish = call(hero, {}, (ctx) => {
-  const { at } = ctx.get(hero, ctx.key)!;
-  if (at.in === undefined) return ctx.reject("you are in no dungeon");
-  if (ctx.inRoom(mob, dungeon, at.in, { limit: 1 }).length > 0) ctx.reject("something still lives here");
-  ctx.delete(dungeon, at.in);
-});
-
-export const evicted = onEvict(hero, (ctx) => ctx.update(hero, ctx.key, { at: { x: 50, y: 50 } }));
-
-// It shows the hero's room, or the open world.
-export const view = query({}, (q) => q.from(hero, mob).within(30).of(hero, q.caller));
-```
-
-- Create a room before you send anything there. A row that comes to a room which does not exist is evicted, or deleted if its table has no `onEvict`.
-- After a deletion the contents go within a few transactions. Until then `ctx.get(at.table, at.in)` finds no room for them.
-- With `.orIn(dungeon, house)`, give `table` too, as in `{ in: key, table: house, x, y }`. A place that you read always has it.
-- Give a room a timer to end it, and a repeating one for its tick. Both go with the room.
-- A room shares its zone's writer, so it can be as busy as a zone and no busier.
+**A seed found a gap in the checker.** The longer schema changed the timing of seed 15 of `--focus rooms`. A bad token's subscription then waited for a stopped shard, so its reset listed it as ended, as the protocol allows.
+The checker knew that only of results that it had seen, and took the later snapshot for a leak.
 
 ## What remains
 
-**Views.** `.inside()` and a centre that is a point mean the open world. A scope for a whole room by its key would serve spectators, and is not designed.
-
-**Protocol.**
-
-1. Binary clients must decode tag 13: the room's id as a varint, and then x and y as four bytes each. JSON already has `{ table, in, x, y }`, but its errors and `describe` do not offer that form.
-2. Send `Extension::Rooms` to clients (`is_for_clients`), without the hooks, as [`Extension::Owners`](several-owners.md) is sent. Refuse a client that lacks a new capability, since it could not even skip the value.
-3. A step in a room takes the short form, and leaves its row in that room. Gateways, `Expander` and the Rust core do that. TypeScript, C# and `protocol.md` must too.
-4. Add vectors for both, and seeds for the fuzzers.
-
-**Clients.** The values of TypeScript (`values.ts`, `codec.ts`), C# (`Value.cs`) and Rust (`typed.rs`), each client's renumbering of the table in a place, the three generators of bindings, and the console's map and `/v1/schema`.
-
-**The rest.** `zonedb test` must load rooms first, and take a place as a game writes it (`testbed/src/operator.rs`). Then come Wolfmarch's dungeon, a workload of 10,000 players in 2,000 rooms, and the audit's model.
-Last, join `rooms.d.ts` to `zonedb.d.ts`, delete `check_released` and `compile_with_rooms`, and write the manual: the guide, the promises, the limits (a room is at most 100 km wide and high), `ownership.md`, `game-api.md`, `sql.md`, loading, spreadsheets, the tag in `protocol.md`, and the causes `evict` and `stranded` in `zonedb log --help`.
+- `.inside()` and a centre that is a point mean the open world. A scope for a whole room by its key would serve spectators, and is not designed.
+- The console's map leaves out the rows in rooms, and only its tables show them.
+- The audit's model and its Python client have no rooms.
 
 **Known limits.**
 
