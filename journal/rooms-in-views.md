@@ -33,6 +33,30 @@ Steering needed no change, because it goes by the shard that holds the player.
 **A prepared update grew from 40 to 48 bytes.** It holds the full form beside the short one, and a room with a random key makes that 9 bytes longer. Without the growth no step in a room would be copied.
 To leave the room out, and have each caller supply it, would have touched every place that copies an update.
 
+## What it costs
+
+All figures are instructions by valgrind, in `tuning` builds of the commit before rooms, without and with them.
+
+**The open world is 0.6 to 1.1% slower,** which misses the aim of no cost. These are two seconds of `zonedb-replay`, with equal digests.
+
+| Tape | Before | First version | Now |
+|---|---|---|---|
+| A town of 2,463 players, at 13.7 frames a second | 1,369 million | 1,386 | 1,384 |
+| Armies of 3,500, at 13.2 | 3,248 million | 3,284 | 3,269 |
+
+The first version passed a window's visitor to a function for rooms that was not inlined, which moved the loop's variables to memory, and shared a loop of `top_strip`.
+What is left is mostly the test for a room in `Binding::matches`, and copies of regions and updates that have each grown by a word.
+
+**A view in a room costs 14 to 18% more** than one outside. In the gateway tests' rig, 200 parties of five take five steps a second for two seconds, each in a room or apart in one zone. The figures are the whole gateway's, with the snapshots.
+
+| Beside them in the zone | In the open world | In rooms |
+|---|---|---|
+| Nobody | 300 million, in 1,312 groups | 354 million, in 9,575 groups |
+| A festival of 4,000, which nobody watches | 433 million | 496 million |
+
+So a festival on its feed costs a dungeon about what it costs any other view. The rest is each small group's own cut and window, and reading a room's id from the cells.
+A random key takes nine bytes, and reading those in a loop was half of the difference until it was done in one word.
+
 ## What the tests found
 
 The oracle's rooms have the open world's coordinates, and two of them share their words in the index. Both judges find each of three planted bugs within two seeds.

@@ -7,6 +7,7 @@ pub mod borders;
 mod cells;
 pub mod clocks;
 pub mod codec;
+pub mod conditions;
 mod cow_map;
 pub mod family;
 mod faults;

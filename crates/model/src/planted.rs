@@ -40,6 +40,10 @@ pub enum Bug {
     StepsPassWalls,
     /// The same in a group's window.
     GroupSeesThroughWalls,
+    /// A filter keeps the first value that it has read from a column.
+    FiltersOutlastColumn,
+    /// A group takes a member through the change of a column that its filters read.
+    GroupIgnoresViewersColumn,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -188,7 +192,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 89] = [
+    pub const ALL: [Self; 91] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -208,6 +212,8 @@ impl Bug {
         Self::RoomsOverlap,
         Self::StepsPassWalls,
         Self::GroupSeesThroughWalls,
+        Self::FiltersOutlastColumn,
+        Self::GroupIgnoresViewersColumn,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::QueueOfLoginsStaysShut,

@@ -151,6 +151,8 @@ pub enum Test {
     AtMost,
     Greater,
     AtLeast,
+    /// The cell equals an item of a list. Only [conditions](crate::conditions) have this test.
+    In,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,7 +162,8 @@ pub enum Operand {
     /// The caller's key.
     Caller,
     /// The key, or list of keys, that a column of one row holds at each frontier. There are none while that row does
-    /// not exist. Only `Scope::Keys`, `Scope::OwnedBy` and another `Column` take their keys from one.
+    /// not exist. `Scope::Keys`, `Scope::OwnedBy`, `Centre::Row` and another `Column` can take their keys from one, and
+    /// [conditions](crate::conditions) any value.
     Column {
         table: TableId,
         #[serde(deserialize_with = "crate::codec::nested")]

@@ -491,6 +491,14 @@ declare module "zonedb" {
     readonly __column: T;
   }
 
+  /**
+   * A column, a test and a value. The constant `null` tests for null, with `==` or `!=`. A column of `q.row()` that is
+   * null, or whose row is missing, fails every test.
+   */
+  export type Filter =
+    | [column: string, test: "==" | "!=" | "<" | "<=" | ">" | ">=", value: Operand<Plain> | Column<Plain>]
+    | [column: string, test: "in", values: Plain[] | Argument<Plain[] | null> | Column<Plain[] | null>];
+
   export interface Select {
     /** Narrows the tables to those named, unless the argument is null. */
     only(tables: Operand<string[] | null>): this;
@@ -500,11 +508,13 @@ declare module "zonedb" {
      * Only numbers, keys and strings have an order. The column must be of the same kind in all the tables that have
      * it.
      */
-    where(column: string, test: "==" | "!=" | "<" | "<=" | ">" | ">=", value: Operand<Plain>): this;
+    where(...filter: Filter): this;
+    /** Holds if any of these does. One whose argument is null is left out, and if all are, it holds for every row. */
+    whereAny(...alternatives: [Filter, ...Filter[]]): this;
   }
   export interface Unscoped extends Select {
     within(radius: Operand<number>): {
-      of(table: AnyTable, key: Operand<Key>): Around;
+      of(table: AnyTable, key: Operand<Key> | Column<Key | null>): Around;
       of(point: Operand<Point>): Around;
     };
     /** From `min` up to, and not including, `max`. */
@@ -520,6 +530,10 @@ declare module "zonedb" {
     orderBy(column: string, direction?: "asc" | "desc"): Ordered;
   }
   export interface Ordered extends Scoped {
+    /** Only the rows that come after the one with this value and this key, unless the key is null. */
+    after(value: Operand<number | string | null>, key: Operand<Key | null>): Ordered;
+    /** The same where the order is by key. */
+    after(key: Operand<Key | null>): Ordered;
     /** Only the first rows of those that pass the filters, unless the argument is null. */
     limit(count: Operand<number | null>): Scoped;
   }
@@ -530,7 +544,7 @@ declare module "zonedb" {
   export interface QueryBuilder {
     readonly caller: Argument<Key>;
     from(...tables: Source[]): Unscoped;
-    /** A row whose columns aim `.ownedBy()` or `.keys()`. The query turns when the column changes. */
+    /** A row whose columns aim a scope, or give filters their values. The query turns when the column changes. */
     row<T extends AnyTable>(
       table: T,
       key: Operand<Key> | Column<Key | null>,

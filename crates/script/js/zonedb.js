@@ -510,7 +510,8 @@ class Operand {
 function operand(value) {
   need(
     !(value instanceof Operand && value.spec.column),
-    "only .ownedBy(), .keys() and q.row() take a column of q.row(): give the others an argument or a constant",
+    "only .ownedBy(), .keys(), .of(table, key), filters and q.row() take a column of q.row(): " +
+      "give the others an argument or a constant",
   );
   return value instanceof Operand ? value.spec : { constant: value ?? null };
 }
@@ -523,6 +524,19 @@ function keyOperand(value, takesList = false) {
     `\`${value.spec.column[2]}\` cannot aim this query: declare it as t.key(), or for .keys() as t.list(t.key())`,
   );
   return value.spec;
+}
+
+/** One test of a column. Its value may also be null, or any column of `q.row()`. */
+function filterOf(column, test, value) {
+  need(
+    ["==", "!=", "<", "<=", ">", ">=", "in"].includes(test),
+    "a filter's test is one of == != < <= > >= in",
+  );
+  return {
+    column,
+    test,
+    value: value === null ? "null" : value instanceof Operand ? value.spec : operand(value),
+  };
 }
 
 /** Checks that clients can sort one of a select's tables by a column. */
@@ -549,10 +563,15 @@ class Select {
     return refined(this, ".only", { only: operand(tables) });
   }
   where(column, test, value) {
-    need(["==", "!=", "<", "<=", ">", ">="].includes(test), "a filter's test is one of == != < <= > >=");
-    return refined(this, ".where", {
-      filters: [...this.spec.filters, { column, test, value: operand(value) }],
-    });
+    return refined(this, ".where", { filters: [...this.spec.filters, [filterOf(column, test, value)]] });
+  }
+  whereAny(...alternatives) {
+    need(
+      alternatives.length > 0 && alternatives.every((it) => Array.isArray(it) && it.length === 3),
+      '.whereAny() takes one or more filters, each as a list such as ["hidden", "==", false]',
+    );
+    const clause = alternatives.map((it) => filterOf(...it));
+    return refined(this, ".whereAny", { filters: [...this.spec.filters, clause] });
   }
   within(radius) {
     const around = (centre) => scoped(this, ".of", { within: { centre, radius: operand(radius) } });
@@ -561,7 +580,7 @@ class Select {
         on instanceof Table || key === undefined,
         ".of() needs a point alone, or a table and a key",
       );
-      return around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) });
+      return around(on instanceof Table ? { row: [on.number, keyOperand(key)] } : { point: operand(on) });
     };
     return { of: taking(2, ".of", of) };
   }
@@ -578,6 +597,20 @@ class Select {
     need(["asc", "desc"].includes(direction), 'the direction of .orderBy() is "asc" or "desc"');
     this.spec.sources.forEach((source) => needOrder(source, column));
     return refined(this, ".orderBy", { order: { column, descending: direction === "desc" } });
+  }
+  after(...cursor) {
+    need(this.spec.order, ".after() follows .orderBy(column), which says which rows come later");
+    need(this.spec.sources.length === 1, "a cursor names no table, so .after() needs a select of one table");
+    const isByKey = this.spec.sources[0].fields[0].name === this.spec.order.column;
+    need(
+      cursor.length === (isByKey ? 1 : 2),
+      isByKey
+        ? ".after() takes just a key where the order is by key"
+        : ".after() takes the last row's value and its key, so that it can page through equal values",
+    );
+    needOnce(this.spec.order.after, ".after");
+    const after = [cursor[0], cursor.at(-1)].map((it) => (it === null ? "null" : operand(it)));
+    return refined(this, ".after", { order: { ...this.spec.order, after } });
   }
   limit(count) {
     need(this.spec.order, ".limit() follows .orderBy(column), which says which rows come first");
@@ -603,7 +636,7 @@ class Select {
   }
 }
 
-limitArguments(Select.prototype, ".", { only: 1, where: 3, orderBy: 2, limit: 1, nearest: 1 });
+limitArguments(Select.prototype, ".", { only: 1, where: 3, orderBy: 2, after: 2, limit: 1, nearest: 1 });
 limitArguments(Select.prototype, ".", { within: 1, inside: 2, keys: 1, all: 0, ownedBy: 2 });
 
 /** A copy of a select, to which its method `name` has added `parts`. */

@@ -277,8 +277,10 @@ impl Declared {
             }
             Spec::Query { params: specs, selects, roles } => {
                 self.access.queries.extend(required(roles));
-                let query = queries::read(name, params(Role::Query, specs)?, selects, schema, reading)?;
+                let (query, conditions) =
+                    queries::read(name, params(Role::Query, specs)?, selects, schema, reading)?;
                 schema.queries.push(query);
+                schema.extensions.extend(conditions.into_iter().map(|it| Extension::Conditions(it.into())));
             }
             Spec::Tick(_) | Spec::Migration { .. } if !self.run_by_name.insert(export.number) => {
                 return Err("it is also exported under another name, and would run twice".into());

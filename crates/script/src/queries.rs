@@ -3,17 +3,19 @@
 use crate::convert::expected;
 use crate::declare::{self, Number, Purpose, Reading};
 use serde::Deserialize;
+use zonedb_model::conditions::{Conditions, Cursor};
 use zonedb_model::order::Order;
 use zonedb_model::query::{Centre, Filter, Operand, QueryDef, Scope, Select, Source, Test};
 use zonedb_model::schema::{Field, Schema, Table, Type};
-use zonedb_model::{ColumnId, ColumnSet, FastSet, TableId};
+use zonedb_model::{ColumnId, ColumnSet, FastSet, TableId, Value};
 
 #[derive(Deserialize)]
 pub(crate) struct SelectSpec {
     sources: Vec<SourceSpec>,
     only: Option<OperandSpec>,
     scope: ScopeSpec,
-    filters: Vec<FilterSpec>,
+    /// Each is a list of alternatives.
+    filters: Vec<Vec<FilterSpec>>,
     order: Option<OrderSpec>,
 }
 
@@ -22,6 +24,8 @@ struct OrderSpec {
     column: String,
     descending: bool,
     limit: Option<OperandSpec>,
+    /// A value and a key.
+    after: Option<(OperandSpec, OperandSpec)>,
 }
 
 #[derive(Deserialize)]
@@ -63,6 +67,8 @@ enum OperandSpec {
     /// By its place in the declaration.
     Param(u8),
     Caller,
+    /// The constant of a test for null, or of a cursor.
+    Null,
     /// A table, the key of one of its rows, and a column's name.
     Column(Number, Box<OperandSpec>, String),
 }
@@ -73,16 +79,21 @@ pub(crate) fn read(
     specs: &[SelectSpec],
     schema: &Schema,
     reading: &Reading,
-) -> Result<QueryDef, String> {
+) -> Result<(QueryDef, Vec<Conditions>), String> {
     let reader = Reader { params: &params, schema, reading };
-    let selects: Vec<_> = specs.iter().map(|spec| reader.select(spec)).collect::<Result<_, _>>()?;
+    let (mut selects, mut conditions) = (Vec::new(), Vec::new());
+    for (index, spec) in specs.iter().enumerate() {
+        let mut further = Conditions { query: name.clone(), select: index, clauses: Vec::new(), after: None };
+        selects.push(reader.select(spec, &mut further)?);
+        conditions.extend((!further.clauses.is_empty() || further.after.is_some()).then_some(further));
+    }
     let mut seen = FastSet::default();
     if !selects.iter().flat_map(|select| &select.sources).all(|source| seen.insert(source.table))
         || seen.is_empty()
     {
         return Err("a query reads one table or more, and each only once".into());
     }
-    Ok(QueryDef { name, params: declare::by_id(params), selects })
+    Ok((QueryDef { name, params: declare::by_id(params), selects }, conditions))
 }
 
 struct Reader<'a> {
@@ -96,12 +107,13 @@ impl Reader<'_> {
         Ok(declare::find(self.schema, self.reading.ids.get(number)?).expect("tables are read first"))
     }
 
-    fn select(&self, spec: &SelectSpec) -> Result<Select, String> {
+    /// What a `Select` has no place for is added to `further`.
+    fn select(&self, spec: &SelectSpec, further: &mut Conditions) -> Result<Select, String> {
         let tables: Vec<_> =
             spec.sources.iter().map(|source| self.table(source.table)).collect::<Result<_, _>>()?;
         let names = Type::List(Box::new(Type::Text));
         let mut scope = self.scope(&spec.scope, &tables)?;
-        if let Some(OrderSpec { column, descending, limit }) = &spec.order {
+        if let Some(OrderSpec { column, descending, limit, after }) = &spec.order {
             if let Some(event) = tables.iter().find(|table| table.is_event()) {
                 return Err(format!(
                     "`{}` is an event, so it has no order or limit: read it in a select of its own",
@@ -110,8 +122,27 @@ impl Reader<'_> {
             }
             let count = Type::Int { min: 0, max: i64::MAX };
             let limit = limit.as_ref().map(|limit| self.operand(".limit()", limit, &count)).transpose()?;
+            if let Some(((value, key), table)) = after.as_ref().zip(tables.first()) {
+                let kind = table.column_named(column).map_or(Type::Key, |column| compared_as(&column.kind));
+                let part = |spec: &OperandSpec, kind| match spec {
+                    OperandSpec::Null => Ok(Operand::Constant(Value::Null)),
+                    _ => self.operand(".after()", spec, kind),
+                };
+                further.after = Some(Cursor { value: part(value, &kind)?, key: part(key, &Type::Key)? });
+            }
             let order = Order { column: column.clone(), descending: *descending, limit };
             scope = Scope::Ordered { scope: Box::new(scope), order };
+        }
+        let mut filters = Vec::new();
+        for clause in &spec.filters {
+            let clause: Vec<_> =
+                clause.iter().map(|it| self.filter(it, &tables)).collect::<Result<_, _>>()?;
+            match &clause[..] {
+                [plain] if plain.test != Test::In && !matches!(plain.value, Operand::Column { .. }) => {
+                    filters.extend(clause)
+                }
+                _ => further.clauses.push(clause),
+            }
         }
         Ok(Select {
             sources: spec
@@ -122,11 +153,7 @@ impl Reader<'_> {
                 .collect::<Result<_, _>>()?,
             only: spec.only.as_ref().map(|only| self.operand(".only()", only, &names)).transpose()?,
             scope,
-            filters: spec
-                .filters
-                .iter()
-                .map(|filter| self.filter(filter, &tables))
-                .collect::<Result<_, _>>()?,
+            filters,
         })
     }
 
@@ -187,19 +214,35 @@ impl Reader<'_> {
                 spec.column
             ));
         }
-        let kind = if let Type::Int { .. } = column.kind { &Type::Float } else { &column.kind };
         let test = match spec.test.as_str() {
             "==" => Test::Equal,
             "!=" => Test::NotEqual,
             "<" => Test::Less,
             "<=" => Test::AtMost,
             ">" => Test::Greater,
+            "in" => Test::In,
             _ => Test::AtLeast,
         };
-        if !matches!(test, Test::Equal | Test::NotEqual) && self.reading.purpose == Purpose::Publish {
+        if !matches!(test, Test::Equal | Test::NotEqual | Test::In)
+            && self.reading.purpose == Purpose::Publish
+        {
             tables.iter().try_for_each(|table| ordered(table, &spec.column))?;
         }
-        Ok(Filter { column: spec.column.clone(), test, value: self.operand(".where()", &spec.value, kind)? })
+        let (name, kind) = (&spec.column, compared_as(&column.kind));
+        let value = match (&spec.value, test) {
+            (OperandSpec::Null, Test::Equal | Test::NotEqual) => {
+                if !tables.iter().filter_map(|table| table.column_named(name)).any(|it| it.optional) {
+                    return Err(format!("`{name}` is never null, since it is not .optional()"));
+                }
+                Operand::Constant(Value::Null)
+            }
+            (_, Test::In) if matches!(kind, Type::List(_)) => {
+                return Err(format!("`{name}` is a list, and `in` looks for a column's one value in a list"));
+            }
+            (value, Test::In) => self.operand("`in`", value, &Type::List(kind.into()))?,
+            (value, _) => self.operand(".where()", value, &kind)?,
+        };
+        Ok(Filter { column: name.clone(), test, value })
     }
 
     fn required(&self, user: &str, spec: &OperandSpec, kind: &Type) -> Result<Operand, String> {
@@ -212,11 +255,9 @@ impl Reader<'_> {
     }
 
     fn operand(&self, user: &str, spec: &OperandSpec, kind: &Type) -> Result<Operand, String> {
-        let fits = |given: &Type| {
-            if let (Type::Enum(given), Type::Enum(wanted)) = (given, kind) {
-                return given.is_plain() && given.variants.iter().all(|it| wanted.variant(it.id).is_some());
-            }
-            given == kind || matches!((given, kind), (Type::Int { .. }, Type::Int { .. } | Type::Float))
+        let fits = |given: &Type| match (given, kind) {
+            (Type::List(given), Type::List(wanted)) => can_stand_for(given, wanted),
+            _ => can_stand_for(given, kind),
         };
         let operand = match spec {
             OperandSpec::Constant(json) => {
@@ -234,9 +275,22 @@ impl Reader<'_> {
                 column.map(|column| Operand::Column { table: table.id, key, column: column.id })
             }
             OperandSpec::Caller => fits(&Type::Key).then_some(Operand::Caller),
+            OperandSpec::Null => None,
         };
         operand.ok_or_else(|| format!("{user} needs {}", expected(kind)))
     }
+}
+
+fn can_stand_for(given: &Type, wanted: &Type) -> bool {
+    if let (Type::Enum(given), Type::Enum(wanted)) = (given, wanted) {
+        return given.is_plain() && given.variants.iter().all(|it| wanted.variant(it.id).is_some());
+    }
+    given == wanted || matches!((given, wanted), (Type::Int { .. }, Type::Int { .. } | Type::Float))
+}
+
+/// The type of the values with which a column of this type can be compared.
+fn compared_as(kind: &Type) -> Type {
+    if let Type::Int { .. } = kind { Type::Float } else { kind.clone() }
 }
 
 /// Refuses a column whose values are never less or greater than any other.

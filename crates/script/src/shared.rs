@@ -1,7 +1,7 @@
 //! What a game may declare about its shared tables.
 
 use zonedb_model::TableId;
-use zonedb_model::query::{Operand, QueryDef, Scope};
+use zonedb_model::query::{Centre, Operand, QueryDef, Scope};
 use zonedb_model::schema::{Extension, Schema};
 use zonedb_model::ticks::Schedule;
 
@@ -60,9 +60,14 @@ fn check_query(schema: &Schema, query: &QueryDef) -> Result<(), &'static str> {
     if is_shared && !sources.all(|source| schema.is_shared(source.table)) {
         return Err("a query reads either shared tables or others: make two queries");
     }
-    for select in &query.selects {
-        let (Scope::Keys(key) | Scope::OwnedBy { key, .. }) = select.scope.unordered() else { continue };
-        let mut operand = key;
+    let keys = query.selects.iter().filter_map(|select| match select.scope.unordered() {
+        Scope::Keys(key)
+        | Scope::OwnedBy { key, .. }
+        | Scope::Within { centre: Centre::Row { key, .. }, .. } => Some(key),
+        _ => None,
+    });
+    let alternatives = schema.conditions_of(&query.name).flat_map(|conditions| conditions.alternatives());
+    for mut operand in keys.chain(alternatives.map(|filter| &filter.value)) {
         while let Operand::Column { table, key, .. } = operand {
             if is_shared || schema.is_shared(*table) {
                 return Err(

@@ -4,6 +4,7 @@
 //! or any package that it imports can change a declaration afterwards. So nothing rests on those checks.
 
 use crate::declare::Declared;
+use zonedb_model::conditions::{Conditions, Cursor};
 use zonedb_model::query::{Centre, Operand, Scope, Select};
 use zonedb_model::schema::{Enum, Extension, Field, Schema, Table, Type};
 use zonedb_model::ticks::{Interval, Schedule};
@@ -39,7 +40,9 @@ pub(crate) fn check(declared: &Declared, previous: &Schema) -> Result<(), String
         judge(&handler.name, check_fields(&handler.params))?;
     }
     for query in &schema.queries {
-        let selects = query.selects.iter().try_for_each(|select| check_select(schema, select));
+        let selects = query.selects.iter().enumerate().try_for_each(|(index, select)| {
+            check_select(schema, select, schema.conditions(&query.name, index))
+        });
         judge(&query.name, selects.and(check_fields(&query.params)))?;
     }
     for tick in schema.ticks() {
@@ -159,21 +162,28 @@ fn check_schedule(schema: &Schema, schedule: Schedule) -> Result<(), String> {
     if let Schedule::EveryRow(_, table) = schedule { has_rows(schema, table) } else { Ok(()) }
 }
 
-fn check_select(schema: &Schema, select: &Select) -> Result<(), String> {
+fn check_select(schema: &Schema, select: &Select, conditions: Option<&Conditions>) -> Result<(), String> {
     need(!select.sources.is_empty(), "q.from() needs one table or more")?;
     let order = select.scope.order();
     let mut plain: Vec<&Operand> = select.filters.iter().map(|filter| &filter.value).collect();
     plain.extend(select.only.iter().chain(order.and_then(|order| order.limit.as_ref())));
     match select.scope.unordered() {
         Scope::Within { centre, radius, nearest } => {
-            let (Centre::Point(at) | Centre::Row { key: at, .. }) = centre;
-            plain.extend([at, radius].into_iter().chain(nearest));
+            let point = if let Centre::Point(point) = centre { Some(point) } else { None };
+            plain.extend(point.into_iter().chain([radius]).chain(nearest));
         }
         Scope::Rect { min, max } => plain.extend([min, max]),
         _ => {}
     }
+    if let Some(Cursor { value, key }) = conditions.and_then(|it| it.after.as_ref()) {
+        need(order.is_some() && select.sources.len() == 1, ".after() needs one table, and an .orderBy()")?;
+        plain.extend([value, key]);
+    }
     let reads_column = plain.iter().any(|operand| matches!(operand, Operand::Column { .. }));
-    need(!reads_column, "only .ownedBy(), .keys() and q.row() take a column of q.row()")?;
+    need(
+        !reads_column,
+        "only .ownedBy(), .keys(), .of(table, key), filters and q.row() take a column of q.row()",
+    )?;
     for source in &select.sources {
         let Some((table, order)) = schema.table(source.table).zip(order) else { continue };
         let is_sortable = |column: &Field| {
@@ -185,5 +195,6 @@ fn check_select(schema: &Schema, select: &Select) -> Result<(), String> {
             ".orderBy() needs a number, a key or a string that each of its tables has and shows",
         )?;
     }
-    select.check(schema)
+    let filters = select.filters.iter().chain(conditions.into_iter().flat_map(Conditions::alternatives));
+    Select { filters: filters.cloned().collect(), ..select.clone() }.check(schema)
 }

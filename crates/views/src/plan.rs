@@ -1,17 +1,21 @@
 //! A query with its arguments filled in: all that a stream needs to know of it.
 
+mod conditions;
 mod definition;
 mod limit;
 mod reference;
 mod requirements;
+mod viewer;
 
 pub use definition::Definition;
 pub use limit::{IndexRange, Limit};
 pub use reference::{Reference, Resolved};
 pub use requirements::Requirement;
+pub use viewer::Viewer;
 
 use crate::Limits;
 use crate::mirror::{Mark, Packed};
+use conditions::{Conditions, Readings};
 use serde::Serialize;
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
@@ -34,7 +38,7 @@ pub struct Plan {
     pub hash: u64,
     /// Its bindings never change.
     pub is_fixed: bool,
-    /// Some selection reads its keys from a column.
+    /// Some selection reads a column of another row.
     pub has_references: bool,
     /// The tables whose rows it finds otherwise than through its anchors.
     pub searched_tables: SmallVec<[TableId; 8]>,
@@ -73,6 +77,10 @@ pub struct Selection {
     pub limit: Option<Box<Limit>>,
     /// If it has one, that takes the place of `scope`.
     pub reference: Option<Box<Reference>>,
+    /// It is set if its centre or its filters read columns, unless this is an aimed form.
+    pub viewer: Option<Box<Viewer>>,
+    /// Those columns, of whichever tables.
+    pub viewer_columns: ColumnSet,
 }
 
 /// The tables that a selection reads, with their filters and the columns that it shows. Many clients have the same.
@@ -81,6 +89,7 @@ pub struct Projection {
     pub tables: SmallVec<[TableId; 8]>,
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
+    readings: Readings,
     /// It has a filter.
     pub is_filtered: bool,
     /// By the low bits of a table's id: the columns that are shown, and that no filter or limit reads.
@@ -120,19 +129,27 @@ pub enum Scope {
 pub enum Centre {
     Point(Point),
     Row(RowId),
+    /// The row of this table whose key a column holds. An aimed form has this only while that names none.
+    Named(TableId),
 }
 
 #[derive(Clone, Serialize)]
 struct Rule {
     columns: ColumnSet,
     filters: Vec<(Field, Test, Value)>,
+    conditions: Option<Box<Conditions>>,
     /// Leaves out the rows that lack a migration which the subscription requires. No frame ends at such a row.
     min_revision: Option<MinRevision>,
 }
 
 impl Rule {
     fn columns_read(&self) -> ColumnSet {
-        self.columns | self.filters.iter().map(|(field, ..)| field.id).collect()
+        self.columns | self.columns_tested()
+    }
+
+    fn columns_tested(&self) -> ColumnSet {
+        let filtered = self.filters.iter().map(|(field, ..)| field);
+        filtered.chain(self.conditions.iter().flat_map(|it| it.fields())).map(|field| field.id).collect()
     }
 }
 
@@ -146,19 +163,21 @@ impl Selection {
 
     /// The columns by which it is filtered, limited or aimed.
     fn fields_read(&mut self) -> impl Iterator<Item = &mut Field> {
-        let filtered = Arc::make_mut(&mut self.projection)
-            .rules
-            .iter_mut()
-            .flat_map(|rule| &mut rule.filters)
-            .map(|(field, ..)| field);
+        let filtered = Arc::make_mut(&mut self.projection).rules.iter_mut().flat_map(|rule| {
+            let plain = rule.filters.iter_mut().map(|(field, ..)| field);
+            plain.chain(rule.conditions.iter_mut().flat_map(|it| it.fields_mut()))
+        });
         let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
         let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
-        let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field, _)| field);
+        let binding_row = columns_of(&mut self.reference, &mut self.viewer).map(|(_, field, _)| field);
         filtered.chain(sorted).chain(binding_row)
     }
 
     /// The rows whose whereabouts decide what this selection reads, less those that its columns name.
     pub fn anchors(&self) -> &[RowId] {
+        if let Some(viewer) = &self.viewer {
+            return &viewer.anchors;
+        }
         if let Some(reference) = &self.reference {
             return std::slice::from_ref(&reference.first);
         }
@@ -220,18 +239,31 @@ impl Selection {
     }
 }
 
+/// All the columns that a selection with these parts reads of other rows.
+fn columns_of<'s>(
+    reference: &'s mut Option<Box<Reference>>,
+    viewer: &'s mut Option<Box<Viewer>>,
+) -> impl Iterator<Item = &'s mut (TableId, Field, Option<MinRevision>)> {
+    let of_viewer =
+        viewer.as_deref_mut().into_iter().flat_map(|it| it.centre.iter_mut().chain(&mut it.values));
+    reference.as_deref_mut().into_iter().chain(of_viewer).flat_map(|reference| &mut reference.columns)
+}
+
 impl Projection {
     /// Works out what follows from its rules.
     fn derive(&mut self, has_limit: bool, secret: &[u8; 16]) {
-        self.is_filtered |= self.rules.iter().any(|rule| rule.min_revision.is_some());
-        self.copied = [if has_limit { ColumnSet::NONE } else { ColumnSet::ALL }; 8];
-        for (&TableId(table), Rule { columns, filters, min_revision }) in self.tables.iter().zip(&self.rules)
-        {
-            let shown = *columns & !ColumnSet::from_iter(min_revision.map(MinRevision::carrier));
-            let untested = filters.iter().fold(shown, |all, (field, ..)| all & !ColumnSet::of(field.id));
-            self.copied[usize::from(table) % 8].0 &= untested.0;
-        }
+        self.is_filtered |=
+            self.rules.iter().any(|rule| rule.min_revision.is_some() || rule.conditions.is_some());
+        self.find_copied(has_limit);
         self.hash = SipHasher13::new_with_key(secret).hash(&codec::encode(&(&self, self.copied)));
+    }
+
+    fn find_copied(&mut self, has_limit: bool) {
+        self.copied = [if has_limit { ColumnSet::NONE } else { ColumnSet::ALL }; 8];
+        for (&TableId(table), rule) in self.tables.iter().zip(&self.rules) {
+            let shown = rule.columns & !ColumnSet::from_iter(rule.min_revision.map(MinRevision::carrier));
+            self.copied[usize::from(table) % 8].0 &= (shown & !rule.columns_tested()).0;
+        }
     }
 
     #[inline]
@@ -257,9 +289,10 @@ impl Projection {
     #[inline]
     pub fn passes_filters(&self, id: RowId, cells: &Cells) -> bool {
         !self.is_filtered || {
-            let Rule { filters, min_revision, .. } = self.rule(id);
+            let Rule { filters, conditions, min_revision, .. } = self.rule(id);
             min_revision.is_none_or(|min| min.admits(cells.view()))
                 && filters.iter().all(|(field, test, value)| holds(&field.read(cells), *test, value))
+                && conditions.as_ref().is_none_or(|it| it.admit(id, cells, &self.readings))
         }
     }
 
@@ -273,6 +306,9 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
     let order = match (cell, value) {
         (Value::Int(cell), Value::Int(value)) => Some(cell.cmp(value)),
         (Value::Text(cell), Value::Text(value)) => Some(cell.cmp(value)),
+        (_, Value::List(items)) if test == Test::In => {
+            return items.iter().any(|it| holds(cell, Test::Equal, it));
+        }
         // A list of floats may hold integers from before it was widened.
         (Value::List(cell), Value::List(value)) if matches!(test, Test::Equal | Test::NotEqual) => {
             let are_equal =
@@ -287,6 +323,7 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
         Test::AtMost => order.is_some_and(Ordering::is_le),
         Test::Greater => order.is_some_and(Ordering::is_gt),
         Test::AtLeast => order.is_some_and(Ordering::is_ge),
+        Test::In => false,
     }
 }
 
@@ -306,10 +343,11 @@ impl Planner<'_> {
         schema::check(&query.params, args).map_err(bad)?;
         let arguments = Arguments { planner: self, query, args };
         // Earlier releases could publish a select of no tables, or one that makes no sense.
-        let selects = query.selects.iter().filter(|select| !select.sources.is_empty());
-        selects.clone().try_for_each(|select| select.check(self.schema)).map_err(bad)?;
-        let mut selections =
-            selects.map(|select| arguments.selection(select)).collect::<Result<Vec<_>, _>>()?;
+        let selects = query.selects.iter().enumerate().filter(|(_, select)| !select.sources.is_empty());
+        selects.clone().try_for_each(|(_, select)| select.check(self.schema)).map_err(bad)?;
+        let mut selections = selects
+            .map(|(index, select)| arguments.selection(index, select))
+            .collect::<Result<Vec<_>, _>>()?;
         selections.iter_mut().for_each(Selection::forget_types);
         let define =
             |selections: &[Selection]| Definition::new(selections, query, self.schema, self.seal_key);
@@ -321,7 +359,7 @@ impl Planner<'_> {
                 && selection.nearest().is_none()
                 && selection.limit.is_none()
         });
-        let has_references = selections.iter().any(|selection| selection.reference.is_some());
+        let has_references = selections.iter().any(Selection::reads_columns);
         let searches = selections.iter().filter(|it| !matches!(it.scope, Scope::Keys(_) | Scope::OwnedBy(_)));
         let searched_tables = searches.flat_map(|it| it.tables.iter().copied()).collect();
         let requirements = requirements::of(&selections, |table, read| self.schema.final_from(table, read));
@@ -354,7 +392,7 @@ fn bad(message: impl Into<String>) -> Error {
 }
 
 impl Arguments<'_> {
-    fn selection(&self, select: &query::Select) -> Result<Selection, Error> {
+    fn selection(&self, index: usize, select: &query::Select) -> Result<Selection, Error> {
         let only = select.only.as_ref().map(|names| self.value(names)).filter(|names| *names != Value::Null);
         let only = only.map(items);
         let sources = select
@@ -375,6 +413,8 @@ impl Arguments<'_> {
             .collect();
         let (mut tables, mut rules, mut table_bits) = (SmallVec::new(), SmallVec::new(), [0; 4]);
         let (order, mut ranges) = (select.scope.order(), Vec::new());
+        let declared = self.planner.schema.conditions(&self.query.name, index);
+        let given = declared.map(|it| self.conditions(it)).transpose()?;
         for (source, table) in sources {
             let wanted = only.as_ref().is_none_or(|names| names.iter().any(|name| named(name, table)));
             let bound = filters.iter().map(|(filter, value)| {
@@ -385,7 +425,8 @@ impl Arguments<'_> {
                 if let Some(bits) = table_bits.get_mut(usize::from(table.id.0 / 64)) {
                     *bits |= 1 << (table.id.0 % 64);
                 }
-                let mut rule = Rule { columns: source.columns, filters, min_revision: None };
+                let conditions = given.as_ref().and_then(|given| given.of(table, order));
+                let mut rule = Rule { columns: source.columns, filters, conditions, min_revision: None };
                 rule.min_revision = self.planner.schema.min_revision(table.id, rule.columns_read());
                 ranges.extend(order.map(|order| IndexRange::new(order, table, &rule)));
                 rules.push(rule);
@@ -393,13 +434,16 @@ impl Arguments<'_> {
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
         let (is_filtered, copied) = (!filters.is_empty(), Default::default());
-        let mut projection = Projection { tables, rules, is_filtered, copied, table_bits, hash: 0 };
+        let readings = Readings::Known(Vec::new());
+        let mut projection = Projection { tables, rules, readings, is_filtered, copied, table_bits, hash: 0 };
         projection.derive(count.is_some(), self.planner.seal_key);
         let mut selection = Selection {
             scope: Scope::Keys(Arc::default()),
             projection: projection.into(),
             limit: count.map(|count| Box::new(Limit { count, ranges })),
             reference: self.reference(select.scope.unordered())?.map(Box::new),
+            viewer: None,
+            viewer_columns: ColumnSet::NONE,
         };
         if selection.reference.is_none() {
             selection.scope = self.scope(&select.scope, &selection.tables)?;
@@ -409,16 +453,30 @@ impl Arguments<'_> {
         {
             selection.scope = Scope::Shared(Some(rows.to_vec()));
         }
+        let centre = match select.scope.unordered() {
+            query::Scope::Within { centre: query::Centre::Row { key, .. }, .. }
+                if selection.has_named_centre() =>
+            {
+                Some(self.read_from(key, None)?)
+            }
+            _ => None,
+        };
+        selection.set_viewer(centre, given.map(|given| given.references).unwrap_or_default());
         Ok(selection)
     }
 
     /// `None` unless the scope reads its keys from a column.
     fn reference(&self, scope: &query::Scope) -> Result<Option<Reference>, Error> {
-        let (mut operand, owner) = match scope {
+        let (operand, owner) = match scope {
             query::Scope::Keys(keys) if scope.reads_a_column() => (keys, None),
             query::Scope::OwnedBy { table, key } if scope.reads_a_column() => (key, Some(*table)),
             _ => return Ok(None),
         };
+        self.read_from(operand, owner).map(Some)
+    }
+
+    /// For an operand that is a column.
+    fn read_from(&self, mut operand: &Operand, owner: Option<TableId>) -> Result<Reference, Error> {
         let mut columns = Vec::new();
         while let Operand::Column { table, key, column } = operand {
             let field = self.planner.schema.table(*table).and_then(|table| table.column(*column));
@@ -430,7 +488,7 @@ impl Arguments<'_> {
             operand = key;
         }
         let first = RowId::new(columns[0].0, key(&self.value(operand))?);
-        Ok(Some(Reference { first, columns, owner }))
+        Ok(Reference { first, columns, owner })
     }
 
     fn scope(&self, scope: &query::Scope, tables: &[TableId]) -> Result<Scope, Error> {
@@ -438,6 +496,7 @@ impl Arguments<'_> {
             query::Scope::Within { centre, radius, nearest } => {
                 let centre = match centre {
                     query::Centre::Point(point) => Centre::Point(self.point(point)?),
+                    query::Centre::Row { table, key: Operand::Column { .. } } => Centre::Named(*table),
                     query::Centre::Row { table, key: operand } => {
                         Centre::Row(RowId::new(*table, key(&self.value(operand))?))
                     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use zonedb_model::conditions::Conditions;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Schema, Type};
 use zonedb_model::{
@@ -30,6 +31,7 @@ pub struct Watch {
     /// See [`Asked::game_version`].
     game_version: u64,
     query: Option<QueryDef>,
+    conditions: Vec<Conditions>,
     /// The structs and enums that the query showed. A change to one of them redefines it.
     compound_types: Vec<Type>,
 }
@@ -293,7 +295,9 @@ impl<'h> Stream<'h> {
     fn is_outdated(&self, watch: &Watch) -> bool {
         let query = self.schema().query_named(&watch.subscription.query);
         let types = query.into_iter().flat_map(|query| self.schema().compound_types_shown(query));
-        query != watch.query.as_ref() || types.ne(&watch.compound_types)
+        query != watch.query.as_ref()
+            || types.ne(&watch.compound_types)
+            || self.schema().conditions_of(&watch.subscription.query).ne(&watch.conditions)
     }
 
     /// What each subscription that it still wants is owed, from its frontier to `end`.
@@ -568,6 +572,7 @@ impl<'h> Stream<'h> {
                 let lenses_within_frames =
                     lenses.iter().flatten().map(|lens| lens.clone().hiding_unmigrated(game)).collect();
                 let watch = Watch {
+                    conditions: self.schema().conditions_of(&subscription.query).cloned().collect(),
                     subscription,
                     asked,
                     answered: answered.clone(),

@@ -35,6 +35,8 @@ pub enum Edition {
     Rooms,
     /// The extended game with `gems.ts`: rows that have owners of two tables.
     Gems,
+    /// The extended game with `stealth.ts`: views whose centres and filters read columns.
+    Stealth,
 }
 
 const HOOKS: &str = "
@@ -83,6 +85,11 @@ impl Edition {
             LazyLock::new(|| sources(&extended()).map(crate::rooms::compile));
         if self == Self::Rooms {
             return &ROOMS[usize::from(version.is_multiple_of(2))];
+        }
+        static STEALTH: LazyLock<[Arc<Game>; 2]> =
+            LazyLock::new(|| sources(&(extended() + include_str!("stealth.ts"))).map(compile));
+        if self == Self::Stealth {
+            return &STEALTH[usize::from(version.is_multiple_of(2))];
         }
         static GEMS: LazyLock<[Arc<Game>; 2]> =
             LazyLock::new(|| sources(&(extended() + include_str!("gems.ts"))).map(compile));

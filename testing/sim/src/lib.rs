@@ -57,6 +57,7 @@ mod sharing;
 mod sim;
 mod slow_hosts;
 mod sockets;
+mod stealth;
 mod stops;
 mod strikes;
 mod ticking;

@@ -93,6 +93,8 @@ pub enum Focus {
     Rooms,
     /// Rows pass between owners of two tables, and the world is backed up and restored. No seed draws this.
     SeveralOwners,
+    /// Hidden rows are seen only by their own team, and views follow the row that an account plays. No seed draws this.
+    Stealth,
 }
 
 #[derive(Clone, Debug)]
@@ -195,6 +197,7 @@ impl Scenario {
             Some(Focus::Migrations) => Edition::Migrating,
             Some(Focus::Rooms) => Edition::Rooms,
             Some(Focus::SeveralOwners) => Edition::Gems,
+            Some(Focus::Stealth) => Edition::Stealth,
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Clocks) if dice.chance(0.4) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
@@ -381,7 +384,7 @@ impl Scenario {
             }
             // The players' items and the rats' tails then follow their owners in steps.
             Focus::Rooms if dice.chance(0.25) => self.limits.shard.carried_bytes = 0,
-            Focus::Rooms | Focus::SeveralOwners => {}
+            Focus::Rooms | Focus::SeveralOwners | Focus::Stealth => {}
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Clocks => return self.into_clock_faults(dice),
             Focus::SlowHosts => return SlowHosts::scenario(self),

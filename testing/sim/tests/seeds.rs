@@ -238,6 +238,17 @@ fn a_view_that_shows_another_room_is_found() {
 }
 
 #[test]
+fn a_hidden_scout_is_never_sent_to_another_team_through_changes_of_teams_resumes_and_failovers() {
+    let summary = all_pass_with(Some(Focus::Stealth), &Vec::from_iter(1..=40));
+    for path in
+        ["gateway: a filter's column changes", "edge: a client is moved off a gateway that has failed"]
+    {
+        assert!(!summary.never_reached().contains(&path), "{summary}");
+    }
+    is_found_with(Some(Focus::Stealth), Bug::FiltersOutlastColumn, &["R7"]);
+}
+
+#[test]
 fn rows_that_pass_between_owners_of_two_tables_pass() {
     all_pass_with(Some(Focus::SeveralOwners), &Vec::from_iter(1..=20));
 }

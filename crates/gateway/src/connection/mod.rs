@@ -283,6 +283,11 @@ impl Connection {
 
     /// The zone that this client's own row is in, or else one that it watches. A late stream keeps it through its reset.
     pub fn zone(&self) -> Option<ShardId> {
+        // The row with the caller's key is then an account, whose home says nothing of where its client plays.
+        let named = self.stream.zone_of_named_centre();
+        if named.is_some() || self.stream.seeks_named_centre() {
+            return named;
+        }
         let own = self
             .stream
             .anchors()

@@ -28,4 +28,5 @@ mod rooms;
 mod seals;
 mod signing_record;
 mod steering;
+mod viewers;
 mod waiting;

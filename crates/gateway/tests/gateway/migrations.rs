@@ -431,3 +431,22 @@ fn a_token_for_other_queries_gets_no_unmigrated_row_from_a_gateway_that_has_miss
     world.migrate(1, &[("text", text("new"))]);
     world.expect(&[], &["new"]);
 }
+
+#[test]
+fn no_filter_or_centre_goes_by_a_viewers_column_that_is_yet_to_be_migrated() {
+    let queries = r#"
+        export const alike = query({}, (q) =>
+          q.from(letter.with("text")).where("next", "==", q.row(letter, q.caller).next).keys([2, 3]));
+        export const beside = query({}, (q) =>
+          q.from(letter.with("text")).within(0).of(letter, q.row(letter, q.caller).next));"#;
+    for query in ["alike", "beside"] {
+        let mut world = World::with_letters(&[(HERE, 100, "a"), (HERE, 200, "b"), (HERE, 300, "c")]);
+        world.aim(1, Value::Int(2));
+        world.publish_migration(&format!("{FIRST}{queries}"));
+        [2, 3].into_iter().for_each(|key| world.migrate(key, &[("next", Value::Int(key as i64))]));
+        world.subscribe(query, []);
+        world.expect(&[HERE], &[]);
+        world.migrate(1, &[("next", Value::Int(3))]);
+        world.expect(&[], &["c"]);
+    }
+}

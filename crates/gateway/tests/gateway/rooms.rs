@@ -100,3 +100,32 @@ fn a_view_follows_its_centre_into_a_room_of_a_zone_that_was_mirrored_in_part_and
     world.pass(1);
     assert_eq!(world.heard(), ["while away"]);
 }
+
+#[test]
+fn a_snapshot_waits_for_the_migration_of_the_rows_in_its_own_room_alone() {
+    let mut world = World::new(GAME, |_| {});
+    let [den, other] = [0, 1].map(|index| dens(&world).nth(index).unwrap());
+    for (key, den, words) in [(1, den, "me"), (2, den, "near"), (3, other, "walled")] {
+        let place = Value::InRoom(den, Point { x: 1000, y: 1000 });
+        world.insert(WEST, world.row("player", key, &[("at", place), ("text", text(words))]));
+    }
+    let compile =
+        |source: &str, previous| zonedb_script::compile(&zonedb_script::Sources::single(source), previous);
+    let first = compile(GAME, None).unwrap();
+    let second = format!(
+        "{GAME} import {{ migrate }} from 'zonedb'; export const all = migrate(player, () => ({{}}));"
+    );
+    world.schema = compile(&second, Some(&first)).unwrap().schema;
+    world.rig.publish(world.schema.clone());
+    world.subscribe("around", []);
+    for key in [1, 2] {
+        world.pass(3);
+        assert_eq!(world.heard(), [""; 0]);
+        let mut row = world.row("player", key, &[]);
+        let table = world.schema.table(row.id.table()).unwrap();
+        row.cells = world.schema.evolution(table.id).unwrap().marked(table, row.cells);
+        world.update(row);
+    }
+    world.pass(3);
+    assert_eq!(world.heard(), ["me", "near"]);
+}

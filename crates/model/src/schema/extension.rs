@@ -6,6 +6,7 @@
 use super::{CallDef, Evolution, Schema};
 use crate::TableId;
 use crate::access;
+use crate::conditions::Conditions;
 use crate::rooms::Rooms;
 use crate::ticks::TickDef;
 use serde::{Deserialize, Serialize};
@@ -35,12 +36,14 @@ pub enum Extension {
     Rooms(Rooms),
     /// All the tables whose rows can own this one's, in ascending order, if there are several.
     Owners(TableId, Vec<TableId>),
+    /// What a select asks of its rows beyond plain filters.
+    Conditions(Box<Conditions>),
 }
 
 impl Extension {
     /// Whether clients are sent this declaration. The others stay on the servers.
     pub fn is_for_clients(&self) -> bool {
-        matches!(self, Self::Requests | Self::Rooms(_) | Self::Owners(..))
+        matches!(self, Self::Requests | Self::Rooms(_) | Self::Owners(..) | Self::Conditions(_))
     }
 }
 

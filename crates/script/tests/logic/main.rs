@@ -3,6 +3,7 @@
 mod access;
 mod bad_logic;
 mod compound;
+mod conditions;
 mod context;
 mod dates;
 mod declarations;

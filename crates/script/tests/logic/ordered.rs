@@ -20,7 +20,10 @@ fn misuse_is_refused_with_its_line_and_a_remedy() {
         ("q.from(hero).within(1).of(hero, 1).nearest(2).orderBy('id').limit(1)".into(), "not both"),
         (format!("q.from(hero).keys({clan}.size)"), "declare it as t.key()"),
         (format!("q.from(gem).ownedBy(clan, {clan}.kin)"), "declare it as t.key()"),
-        (format!("q.from(hero).within(1).of(hero, {clan}.chief)"), "only .ownedBy(), .keys() and q.row()"),
+        (
+            format!("q.from(hero).within({clan}.chief).of(hero, 1)"),
+            "take a column of q.row(): give the others",
+        ),
         (format!("q.from(hero).keys({clan}.chief ?? q.caller)"), "depends on the value of `chief`"),
     ] {
         let select: String = select;

@@ -46,6 +46,7 @@ pub(super) fn normalized(selection: &Selection) -> Selection {
     selection.fields_read().for_each(|field| field.default = None);
     for rule in &mut Arc::make_mut(&mut selection.projection).rules {
         rule.filters.iter_mut().for_each(|(_, _, value)| narrow(value));
+        rule.conditions.iter_mut().flat_map(|it| it.values_mut()).for_each(narrow);
         rule.filters.sort_by_cached_key(codec::encode);
     }
     selection.limit.iter_mut().flat_map(|limit| &mut limit.ranges).for_each(|range| range.forget_filters());

@@ -34,10 +34,11 @@ impl IndexRange {
     pub(super) fn new(order: &Order, table: &Table, rule: &Rule) -> Self {
         let key = order.of(table);
         let equal = rule.filters.iter().filter(|(_, test, _)| *test == Test::Equal);
-        let (mut first, mut last) = (Rank::default(), None::<Rank>);
+        let cursor = rule.conditions.as_ref().and_then(|it| it.after.as_ref()).map(|(_, rank)| rank.clone());
+        let (mut first, mut last) = (cursor.unwrap_or_default(), None::<Rank>);
         for (_, test, value) in rule.filters.iter().filter(|(field, ..)| Some(field) == key.column.as_ref()) {
             match (test, key.descending) {
-                (Test::Equal | Test::NotEqual, _) => {}
+                (Test::Equal | Test::NotEqual | Test::In, _) => {}
                 (Test::Greater | Test::AtLeast, false) | (Test::Less | Test::AtMost, true) => {
                     first = first.max(key.rank_of_value(value, RowId::default()));
                 }

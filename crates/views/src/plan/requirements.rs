@@ -4,7 +4,7 @@
 //! a subscription requires the migrations that were published before it was made. It requires no later one: if that
 //! publish has left its query unchanged, a row that is behind means to it what it always did.
 
-use super::{Plan, Selection};
+use super::{Plan, Selection, columns_of};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub(super) fn of(
     let of_selection = |(selection, it): (usize, &Selection)| {
         let chosen =
             it.tables.iter().zip(&it.rules).map(|(table, rule)| (*table, rule.columns_read(), false));
-        let aiming = it.reference.iter().flat_map(|reference| &reference.columns);
+        let aiming = it.references().flat_map(|reference| &reference.columns);
         let read = chosen.chain(aiming.map(|(table, column, _)| (*table, ColumnSet::of(column.id), true)));
         Vec::from_iter(read.filter_map(|(table, columns, aims)| {
             Some(Requirement { selection, table, revision: needed(table, columns)?, aims })
@@ -48,7 +48,7 @@ impl Plan {
                     .filter(|it| (it.selection, it.table, it.aims) == (index, table, aims));
                 all.map(|it| it.revision).max()
             };
-            for (table, _, min_revision) in selection.reference.iter_mut().flat_map(|it| &mut it.columns) {
+            for (table, _, min_revision) in columns_of(&mut selection.reference, &mut selection.viewer) {
                 *min_revision = revision(*table, true);
             }
             let projection = Arc::make_mut(&mut selection.projection);
@@ -56,6 +56,7 @@ impl Plan {
                 rule.min_revision = revision(*table, false);
             }
             projection.derive(selection.limit.is_some(), secret);
+            selection.derive_lenient(secret);
         }
         self.hash = SipHasher13::new_with_key(secret).hash(&codec::encode(&(self.exact, &requirements)));
         self.requirements = requirements;

@@ -6,7 +6,7 @@
 use super::area::Reach;
 use super::binding::{Binding, Target};
 use super::nearest::Rim;
-use super::rooms::seen_from;
+use super::rooms::seen_by;
 use super::section::Change;
 use crate::mirror::Kind;
 use crate::plan::Selection;
@@ -53,19 +53,19 @@ pub enum Band {
 impl Band {
     /// Takes one transaction's changes. After `None` the band is of no further use.
     #[inline]
-    pub fn apply(&mut self, selection: &Selection, target: &Target, changes: &[Change]) -> Option<()> {
+    pub fn apply(&mut self, selection: &Selection, binding: &Binding, changes: &[Change]) -> Option<()> {
         let ranks = match self {
-            Self::Nearest(rim) => {
-                let Some(room) = target.room() else { return rim.apply(changes) };
-                return rim.apply(&seen_from(room, changes));
+            Self::Nearest(rim) if binding.target.room().is_none() && binding.named.is_none() => {
+                return rim.apply(changes);
             }
+            Self::Nearest(rim) => return rim.apply(&seen_by(binding, changes)),
             Self::Ordered(ranks) => ranks,
         };
         for Change { old, new, .. } in changes.iter().filter(|change| change.event.kind != Kind::Emit) {
             let [old, new] = [old, new].map(|side| {
                 let value = &side.as_ref()?.value;
                 value.rank.as_deref().filter(|_| {
-                    target.covers(selection, value.id, value.spot) && target.is_open_to(value.cells)
+                    binding.target.covers(selection, value.id, value.spot) && binding.admits(value)
                 })
             });
             if old != new {

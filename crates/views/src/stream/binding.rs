@@ -71,6 +71,7 @@ impl Target {
                 let centre = match *centre {
                     Centre::Point(point) => Some((point, None)),
                     Centre::Row(row) => site_of(row),
+                    Centre::Named(_) => None,
                 };
                 Self::Area(centre.map_or(Region::default(), |(centre, room)| {
                     Region::around(centre, *radius, reach, grid).in_room(room)
@@ -130,13 +131,20 @@ impl Binding {
     #[inline(always)]
     pub fn matches(&self, selection: &Selection, value: &Candidate) -> bool {
         self.target.covers(selection, value.id, value.spot)
-            && self.target.is_open_to(value.cells)
+            && (self.target.room().is_none() & self.named.is_none() || self.admits(value))
             && (self.cutoff.is_none() || value.rank.as_deref() <= self.cutoff.as_ref())
+    }
+
+    /// Whether a value that its target covers is on its side of the walls, and passes its filters as it aims them.
+    #[inline(never)]
+    pub fn admits(&self, value: &Candidate) -> bool {
+        self.target.is_open_to(value.cells)
+            && self.aimed_form().is_none_or(|it| it.passes_filters(value.id, value.cells))
     }
 
     /// Like `matches`, for a value that has not been filtered yet.
     pub fn shows(&self, selection: &Selection, id: RowId, cells: &Cells) -> bool {
-        Candidate::new(selection, id, Spot::of(Some(cells)), cells)
+        Candidate::new(self.aimed(selection), id, Spot::of(Some(cells)), cells)
             .is_some_and(|it| self.matches(selection, &it))
     }
 
@@ -157,6 +165,7 @@ impl Binding {
             Some(named) => (&named.through[..], self.target.rows()),
             None => (selection.anchors(), &[][..]),
         };
-        read.iter().chain(named).copied()
+        let centre = self.aimed_form().and_then(|aimed| aimed.walks_with()).map(|(row, _)| row);
+        read.iter().chain(named).copied().chain(centre)
     }
 }

@@ -104,6 +104,8 @@ fn scopes_during(
         Some(_) => scopes.extend(named.map(Target::Owner)),
         None => scopes.push(Target::Keys(named.collect())),
     }
+    // Any row may have been the centre for a while.
+    scopes.extend(selection.has_named_centre().then_some(Target::Shared));
     if let Some((centre, radius)) = selection.walks_with() {
         let steps = end.iter().flat_map(|(mirror, upto)| {
             counted_marks(&mirror.history, start_in(mirror, draft, end), upto, Clue::Row(centre), end.work)
@@ -159,7 +161,7 @@ fn unmigrated_shard(
 
 /// The rows among which a selection's filters, its limit and its nearest K choose.
 fn whole_target(selection: &Selection, binding: &Binding, moved: &[Anchor], grid: &Grid) -> Target {
-    let centre = selection.walks_with().and_then(|(row, radius)| {
+    let centre = binding.aimed(selection).walks_with().and_then(|(row, radius)| {
         Some((moved[moved.binary_search_by_key(&row, |anchor| anchor.row).ok()?].site()?, radius))
     });
     match (centre, &selection.scope) {

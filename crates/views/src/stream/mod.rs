@@ -49,6 +49,7 @@ mod starting;
 mod steady;
 mod token;
 mod verify;
+mod viewer;
 mod walk;
 mod wants;
 mod workbench;
@@ -177,6 +178,12 @@ impl Query {
         }
     }
 
+    /// Its selections, each with its binding and as that aims it.
+    #[inline(always)]
+    fn aimed(&self) -> impl Iterator<Item = (&Selection, &Binding)> + Clone {
+        self.plan.selections.iter().zip(&self.bindings).map(|(selection, it)| (it.aimed(selection), it))
+    }
+
     fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.plan
             .selections
@@ -220,7 +227,7 @@ impl Stream {
 
     /// The selections of the live queries, each with its binding.
     fn bindings(&self) -> impl Iterator<Item = (&Selection, &Binding)> {
-        self.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.bindings))
+        self.live.iter().flat_map(Query::aimed)
     }
 
     #[inline]

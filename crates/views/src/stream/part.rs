@@ -84,7 +84,8 @@ impl Part {
         &'s self,
         stream: &'s Stream,
     ) -> impl Iterator<Item = (&'s Selection, &'s Binding)> + Clone {
-        stream.query(self.id).plan.selections.iter().zip(self.walks.iter().map(|walk| &walk.binding))
+        let selections = stream.query(self.id).plan.selections.iter().zip(&self.walks);
+        selections.map(|(selection, Walk { binding, .. })| (binding.aimed(selection), binding))
     }
 
     /// Takes a live query's selections to the frame's end, or binds a snapshot's there.
@@ -109,7 +110,7 @@ impl Part {
             self.stage = Stage::Walking { next: 0, out, logged };
         }
         let Stage::Walking { next, out, logged } = &mut self.stage else { return Ok(()) };
-        while let Some(selection) = plan.selections.get(*next) {
+        while let Some(selection) = plan.selections.get(*next).map(Selection::for_walks) {
             if self.walks.len() == *next {
                 let cursor = logged
                     .zip(reader.end.iter().next())
@@ -159,6 +160,7 @@ impl Part {
                 if !cuts.is_reshaped && !walk.has_stepped && walk.exceptions.len() == 0 {
                     continue;
                 }
+                let selection = walk.binding.aimed(selection);
                 let between =
                     Scan::between(selection, [&walk.base, &walk.binding], || walk.keys().collect(), cuts);
                 if walk.exceptions.len() > 0 {
@@ -190,6 +192,8 @@ impl Part {
             let index = *index;
             let (selection, Walk { base, binding, exceptions, band, .. }) =
                 (&query.plan.selections[index], &mut self.walks[index]);
+            let aimed = binding.aimed_form().cloned();
+            let selection = aimed.as_deref().unwrap_or(selection);
             let section = &mut Section { selection, out, room, exceptions, is_closing: true };
             let is_over = scan.step(
                 base,

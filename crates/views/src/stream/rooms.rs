@@ -72,13 +72,13 @@ pub fn clue_across<'c>(selection: &'c Selection, bindings: [&Binding; 2], grid: 
     Clue::Across(&selection.tables, bindings.map(|binding| binding.target.room()), area.bounds)
 }
 
-/// The changes with only those of their values that are in this room.
+/// The changes with only those of their values that a binding [admits](Binding::admits).
 #[inline(never)]
-pub fn seen_from<'a>(room: Room, changes: &[Change<'a>]) -> SmallVec<[Change<'a>; 2]> {
+pub fn seen_by<'a>(binding: &Binding, changes: &[Change<'a>]) -> SmallVec<[Change<'a>; 2]> {
     let side = |side: &Option<Side<'a>>| {
         let &Side { value: Candidate { id, spot, cells, ref rank }, is_in_start } = side.as_ref()?;
         let value = Candidate { id, spot, cells, rank: rank.clone() };
-        (Room::at(spot, Some(cells)) == Some(room)).then_some(Side { value, is_in_start })
+        binding.admits(&value).then_some(Side { value, is_in_start })
     };
     changes
         .iter()

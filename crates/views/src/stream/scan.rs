@@ -14,6 +14,7 @@ use super::ordered::Cursor;
 use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
+use super::viewer::refilter_strip;
 use crate::mirror::{Found, Spot};
 use crate::plan::{Limit, Selection};
 use crate::ring::Ring;
@@ -73,7 +74,8 @@ impl Scan {
         anchors: impl FnOnce() -> Vec<Anchor>,
         Cuts { is_reshaped, grid, .. }: Cuts,
     ) -> SmallVec<[Self; 2]> {
-        let is_new = base.target != next.target;
+        let is_refiltered = base.filters_otherwise_than(next);
+        let is_new = base.target != next.target || is_refiltered;
         let may_gain = is_new || is_reshaped && !matches!(next.target, Target::Keys(_) | Target::Shared);
         match (&next.target, selection.limit.as_deref()) {
             (Target::Nothing, _) => SmallVec::new(),
@@ -94,7 +96,12 @@ impl Scan {
             (Target::Area(region), _) if selection.nearest().is_some() && is_reshaped => {
                 smallvec![Self::Nearest(Nearest::new(selection, *region, grid).into())]
             }
-            (Target::Area(region), _) => Self::of_areas(base.target.region(), *region, is_reshaped),
+            (Target::Area(region), _) => {
+                Self::of_areas(base.target.region(), *region, is_reshaped || is_refiltered)
+            }
+            (Target::Owner(_), _) if is_refiltered && base.target == next.target => {
+                smallvec![Self::listed(Pass::Both), Self::listed(Pass::Entering)]
+            }
             (Target::Owner(_) | Target::Shared, _) => smallvec![Self::listed(Pass::Entering)],
         }
     }
@@ -175,7 +182,10 @@ impl Scan {
                     && regions[0].edge().joined(regions[1].edge()).is_thin(THIN_RING_TIMES);
                 let rows = if is_thin { rows * THIN_RING_TIMES } else { rows };
                 let strip = top_strip(selection, *rest, rows, cut, grid);
-                read_strip(regions, *pass, strip, cuts, section);
+                match base.filters_otherwise_than(next) {
+                    true => refilter_strip([base, next], *pass, strip, cuts, section),
+                    false => read_strip(regions, *pass, strip, cuts, section),
+                }
                 rest.min.y = strip.max.y;
                 rest.min.y >= rest.max.y
             }
@@ -186,7 +196,7 @@ impl Scan {
                 *table == selection.tables.len()
             }
             Self::Ordered { pass: Pass::Leaving, cursor, .. } => {
-                cursor.read(selection, &base.target, before, grid, rows, |rank, cells, _| {
+                cursor.read(base.aimed(selection), &base.target, before, grid, rows, |rank, cells, _| {
                     if !next.shows(selection, rank.id, cells) {
                         section.leave(rank.id);
                     }
@@ -231,11 +241,14 @@ fn read_listed(
     section: &mut Section,
 ) -> Option<RowId> {
     let (selection, nothing) = (section.selection, Frontier::default());
-    let (binding, cut) = if pass == Pass::Leaving { (base, before) } else { (next, after) };
-    let visit = |id, cells: &_| match selection.passes_filters(id, cells) {
-        true if pass == Pass::Leaving => section.leave(id),
-        true => section.enter(id, cells),
-        false => {}
+    let (binding, cut) = if pass == Pass::Entering { (next, after) } else { (base, before) };
+    let visit = |id, cells: &_| {
+        let passes = |binding: &Binding| binding.aimed(selection).passes_filters(id, cells);
+        match (pass != Pass::Entering && passes(base), pass != Pass::Leaving && passes(next)) {
+            (true, false) => section.leave(id),
+            (false, true) => section.enter(id, cells),
+            _ => {}
+        }
     };
     let known =
         if pass == Pass::Entering && base.target == next.target { &before.frontier } else { &nothing };
@@ -250,18 +263,19 @@ fn read_keys(anchors: &[Anchor], base: &Binding, next: &mut Binding, cuts: Cuts,
     cuts.after.work.add(Step::Lookup, anchors.len());
     let existing = || anchors.iter().filter(|it| !matches!(it.whereabouts, Whereabouts::Gone(_)));
     let found = find_all(existing().map(|it| (it.row, it.whereabouts)), cuts.after);
-    let values: Vec<_> = existing()
-        .map(|it| (it.row, *found.get(&it.row).expect("a row is where its changes have led")))
-        .filter_map(|(id, cells)| Candidate::new(selection, id, Spot::of(Some(cells)), cells))
-        .collect();
+    let rows =
+        existing().map(|it| (it.row, *found.get(&it.row).expect("a row is where its changes have led")));
     if let Some(count) = selection.count() {
-        let ranks = values.iter().filter_map(|value| value.rank.as_deref().cloned()).collect();
+        let values = rows
+            .clone()
+            .filter_map(|(id, cells)| Candidate::new(selection, id, Spot::of(Some(cells)), cells));
+        let ranks = values.filter_map(|value| Some(*value.rank?)).collect();
         next.cutoff = Ranks::new(count, ranks, None).last().flatten().cloned();
     }
-    for value in &values {
-        match (base.matches(selection, value), next.matches(selection, value)) {
-            (true, false) => section.leave(value.id),
-            (false, true) => section.enter(value.id, value.cells),
+    for (id, cells) in rows {
+        match (base.shows(selection, id, cells), next.shows(selection, id, cells)) {
+            (true, false) => section.leave(id),
+            (false, true) => section.enter(id, cells),
             _ => {}
         }
     }

@@ -84,6 +84,9 @@ impl<'c, 'a> Steady<'c, 'a> {
 
     /// Whether the anchors' updates surely leave a selection with the rows that it follows, and with the zones that it reads.
     fn keeps_shards(&self, selection: &Selection, binding: &Binding) -> bool {
+        if self.updates.iter().any(|(_, mark, _)| selection.may_be_aimed_anew_by(mark.changed)) {
+            return false;
+        }
         let Some((_, radius)) = selection.walks_with() else {
             return selection.reference.is_none()
                 && (selection.limit.is_none() || selection.anchors().is_empty());
@@ -107,7 +110,7 @@ impl<'c, 'a> Steady<'c, 'a> {
     /// Whether any centre of a query steps.
     #[inline]
     pub fn has_steps(&self, query: &Query) -> bool {
-        !self.anchors_rest() && query.plan.selections.iter().any(|it| self.steps(it).next().is_some())
+        !self.anchors_rest() && query.aimed().any(|(it, _)| self.steps(it).next().is_some())
     }
 
     /// The stream's anchors at the frame's end, if any has changed.
@@ -143,7 +146,7 @@ impl<'c, 'a> Steady<'c, 'a> {
         // The one area that moves, with its first region and its last.
         let (mut moved, mut exceptions) = (None, Exceptions::default());
         let is_alone = query.bindings.len() == 1;
-        for (selection, base) in query.plan.selections.iter().zip(&query.bindings) {
+        for (selection, base) in query.aimed() {
             match &base.target {
                 Target::Nothing | Target::Owner(_) => {}
                 Target::Keys(rows) => {
@@ -251,7 +254,8 @@ impl Stream {
     pub(super) fn move_areas(&mut self, grid: &Grid) {
         for query in &mut self.live {
             for (selection, binding) in query.plan.selections.iter().zip(&mut query.bindings) {
-                if let Some((row, radius)) = selection.walks_with().filter(|_| selection.count().is_none())
+                if let Some((row, radius)) =
+                    binding.aimed(selection).walks_with().filter(|_| selection.count().is_none())
                     && let Some((centre, room)) =
                         self.anchors.iter().find(|it| it.row == row).and_then(Anchor::site)
                 {

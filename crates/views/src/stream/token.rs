@@ -244,11 +244,13 @@ fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid
         if selection.limit.is_some() {
             cutoff = codec::take(bytes).ok()?;
         }
-        if selection.reference.is_some() {
-            named = Some(codec::take(bytes).ok()?);
+        if selection.reads_columns() {
+            let sealed: Resolved = codec::take(bytes).ok()?;
+            named = Some(Resolved { aimed: selection.aimed(&sealed.keys, Vec::new()), ..sealed });
         }
+        let aimed = named.as_ref().and_then(|named| named.aimed.as_deref()).unwrap_or(selection);
         let keys = named.as_ref().map_or(&[][..], |named| &named.keys);
-        let target = Target::new(selection, |row| anchor(row)?.site(), None, keys, grid);
+        let target = Target::new(aimed, |row| anchor(row)?.site(), None, keys, grid);
         let binding = Binding { target, cutoff, named: named.map(Into::into) };
         let is_whole = binding.anchors(selection).all(|row| anchor(row).is_some());
         is_whole.then_some(binding)

@@ -114,7 +114,7 @@ impl Stream {
                 return Err(Wait::FalseToken.into());
             }
             let searches = self.live.iter().flat_map(|query| {
-                let selections = query.plan.selections.iter().zip(&query.bindings).enumerate();
+                let selections = query.aimed().enumerate();
                 selections.filter(|(_, (it, _))| it.nearest().is_some()).map(|(selection, (it, binding))| {
                     let search = Nearest::new(it, binding.target.region(), grid);
                     ReachSearch { subscription: query.subscription.id, selection, search }
@@ -128,7 +128,8 @@ impl Stream {
         while let Some(ReachSearch { subscription, selection: index, search }) = searches.last_mut() {
             if let Some(query) = self.live.iter_mut().find(|it| it.subscription.id == *subscription) {
                 let selection = &query.plan.selections[*index];
-                while !search.step(selection, &cut, grid, Step::Lookup.within(request.longest_budget)) {
+                let aimed = query.bindings[*index].aimed(selection);
+                while !search.step(aimed, &cut, grid, Step::Lookup.within(request.longest_budget)) {
                     request.check_budget()?;
                 }
                 query.bindings[*index].set_reach(selection, search.rim().last().flatten(), grid);
@@ -156,7 +157,8 @@ impl Stream {
         Ok(Cut::exactly(mirrors, start).expect("every mirror can be read there"))
     }
 
-    /// Reads the anchors' points. Returns whether each is where the seal says, and the columns name what it says.
+    /// Reads the anchors' points, and the values of filters' columns.
+    /// Returns whether each is where the seal says, and the columns name what it says.
     fn find_anchors(&mut self, start: &Cut) -> bool {
         let place = |anchor: &Anchor| match anchor.whereabouts {
             Whereabouts::Gone(shard) => (anchor.row, Whereabouts::Held(shard)),
@@ -168,13 +170,18 @@ impl Stream {
             .for_each(|it| *it = Anchor::new(it.row, it.whereabouts, values.get(&it.row).copied()));
         let is_as_sealed =
             |it: &Anchor| matches!(it.whereabouts, Whereabouts::Gone(_)) != values.contains_key(&it.row);
-        let read = |row| -> Result<Option<&Cells>, ()> {
-            self.anchor(row).map(|_| values.get(&row).copied()).ok_or(())
+        let read = |row, _| -> Result<Option<&Cells>, ()> {
+            let index = self.anchors.binary_search_by_key(&row, |anchor| anchor.row);
+            index.map(|_| values.get(&row).copied()).map_err(drop)
         };
-        let mut references =
-            self.bindings().filter_map(|(it, binding)| it.reference.as_deref().zip(binding.named.as_deref()));
+        let mut bindings =
+            self.live.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
         self.anchors.iter().all(is_as_sealed)
-            && references.all(|(reference, named)| reference.resolve(read).is_ok_and(|found| found == *named))
+            && bindings.all(|(selection, binding)| {
+                let found =
+                    selection.resolve(None, read).ok().filter(|it| it.as_ref() == binding.named.as_deref());
+                found.map(|found| binding.named = found.map(Into::into)).is_some()
+            })
     }
 
     /// Moves each view that goes with a row to where that row is at the frontier. Returns whether all could be read.
@@ -194,6 +201,7 @@ impl Stream {
         let mut bindings =
             self.live.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
         bindings.all(|(selection, binding)| {
+            let selection = binding.aimed(selection);
             let Some((row, _)) = selection.walks_with() else { return true };
             let target = site_of_row(row).map(|site| Target::new(selection, |_| site, None, &[], grid));
             target.map(|target| binding.target = target).is_some()

@@ -40,7 +40,7 @@ impl Stream {
 
     /// Whether it has, or has asked for, a view that goes where some row goes.
     pub fn walks(&self) -> bool {
-        self.subscriptions().flat_map(|query| &query.plan.selections).any(|it| it.walks_with().is_some())
+        self.subscriptions().flat_map(|query| &query.plan.selections).any(Selection::has_moving_centre)
     }
 
     /// The mirrors that it has left and will read again, since a row that it follows has gone back there.

@@ -1,7 +1,7 @@
 //! The definition of a frame, as plainly as it can be written: the whole result before each transaction, and after it.
 
 use crate::play::Received;
-use crate::queries::{Centre, Scope, Select};
+use crate::queries::{Centre, Keys, PAL, Scope, Select};
 use crate::truth::{Rows, Step, Time, Truth};
 use crate::world::GRID;
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,10 +106,16 @@ impl View<'_> {
         ids.into_iter().filter_map(|id| Some((*id, self.last_step(*id)?.cells.clone()?))).collect()
     }
 
-    /// The rows that the select is centred on, reads a column of, or names. An owner comes last.
+    /// The rows that the select is centred on, reads a column of, or names.
     fn anchors(&self, state: &Rows) -> Vec<RowId> {
+        let read = self.select.conditions.iter().flat_map(|it| it.rows_read(self.truth, state).0);
+        read.chain(self.anchors_of_scope(state)).collect()
+    }
+
+    fn anchors_of_scope(&self, state: &Rows) -> Vec<RowId> {
         let (tables, keys) = match &self.select.scope {
             Scope::Around(Centre::Row(table, key), _) => return vec![self.truth.row(table, *key)],
+            Scope::Around(Centre::PalOf(key), _) => (&["player"][..], &Keys(vec![*key], &[PAL])),
             Scope::Keys(keys) if self.select.tables != ["ware"] => (&self.select.tables[..], keys),
             Scope::OwnedBy(table, keys) => (std::slice::from_ref(table), keys),
             _ => return Vec::new(),

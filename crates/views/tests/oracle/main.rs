@@ -17,6 +17,7 @@ mod rig;
 mod rooms;
 mod scenes;
 mod truth;
+mod viewers;
 mod world;
 
 use judge::Counts;

@@ -27,7 +27,10 @@ impl Play {
     fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let anchors = (1..=KEYS).flat_map(|key| [("player", key), ("thing", key)]);
-        let repertoires = Vec::from_iter(anchors.map(|(table, key)| queries_around(table, key, &mut random)));
+        let mut repertoires =
+            Vec::from_iter(anchors.map(|(table, key)| queries_around(table, key, &mut random)));
+        let selects = repertoires.iter_mut().flatten().flatten().filter(|_| kind.has_viewers);
+        selects.for_each(|select| select.add_viewer(true, &mut random));
         let (anchors, each) = (repertoires.len(), repertoires[0].len());
         let mut play = Self::populated(random, repertoires.concat(), kind);
         (play.rig, play.feeds) = (
@@ -121,7 +124,8 @@ impl Play {
                 (Duration::from_millis(20), Duration::from_millis(20));
             (config.parks, config.holds_batches) = (parks, false);
         });
-        for millisecond in 0..3000 {
+        // Filters leave clients fewer frames.
+        for millisecond in 0..if kind.has_viewers { 4500 } else { 3000 } {
             play.stir(usize::from(millisecond > 100));
             let latest = play.world.logs.iter().filter_map(|log| Some(log.last()?.stamp)).max().unwrap();
             GRID.shards().for_each(|zone| _ = play.world.ask(zone, None, Ask::Close(zone, latest)));

@@ -30,11 +30,13 @@ const SETTLES_WITHIN: u64 = 250;
 pub struct Kind {
     pub is_crowded: bool,
     pub has_rooms: bool,
+    /// Whether its queries have the conditions of `viewers.rs`.
+    pub has_viewers: bool,
 }
 
 impl Kind {
-    pub const SPARSE: Self = Self { is_crowded: false, has_rooms: false };
-    pub const CROWDED: Self = Self { is_crowded: true, has_rooms: false };
+    pub const SPARSE: Self = Self { is_crowded: false, has_rooms: false, has_viewers: false };
+    pub const CROWDED: Self = Self { is_crowded: true, ..Self::SPARSE };
 }
 
 /// What a client has between frames.
@@ -174,7 +176,7 @@ fn gateway(world: &World, random: &mut SmallRng) -> Rig {
 
 impl Play {
     pub fn run(seed: u64, lies: bool, is_crowded: bool) -> Self {
-        Self::run_of(Kind { is_crowded, has_rooms: false }, seed, lies)
+        Self::run_of(Kind { is_crowded, ..Kind::SPARSE }, seed, lies)
     }
 
     pub fn run_of(kind: Kind, seed: u64, lies: bool) -> Self {
@@ -205,7 +207,12 @@ impl Play {
     fn new(seed: u64, kind: Kind) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let query = if kind.is_crowded { query_of_crowd } else { query };
-        let queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
+        let mut queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
+        queries
+            .iter_mut()
+            .flatten()
+            .filter(|_| kind.has_viewers)
+            .for_each(|it| it.add_viewer(false, &mut random));
         let mut play = Self::populated(random, queries, kind);
         play.stir(100);
         play.connect();

@@ -1,5 +1,6 @@
 //! Random queries of every kind, as data for the evaluator and as source for the game.
 
+use crate::viewers::Condition;
 use crate::world::KEYS;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -15,6 +16,7 @@ pub struct Select {
     pub order: Option<Order>,
     /// How many of the first rows it keeps.
     pub count: usize,
+    pub conditions: Vec<Condition>,
 }
 
 #[derive(Clone, Debug)]
@@ -30,6 +32,8 @@ pub enum Scope {
 pub enum Centre {
     Point(Point),
     Row(&'static str, u64),
+    /// The player that this player's `pal` names.
+    PalOf(u64),
 }
 
 /// Some keys, or what a chain of tables and columns makes of the first of them.
@@ -43,7 +47,7 @@ pub enum Order {
 }
 
 const GUILD: (&str, &str) = ("player", "guild");
-const PAL: (&str, &str) = ("player", "pal");
+pub const PAL: (&str, &str) = ("player", "pal");
 const FRIENDS: (&str, &str) = ("player", "friends");
 
 /// One select, or two that have no table in common.
@@ -67,14 +71,21 @@ pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
     };
     let order = (matches!(scope, Scope::Around(..)) && random.random_bool(0.7)).then_some(Order::Nearest);
     let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..40));
-    vec![Select { tables: vec!["player", "thing"], scope, secret_below, order, count }]
+    vec![Select {
+        tables: vec!["player", "thing"],
+        scope,
+        secret_below,
+        order,
+        count,
+        conditions: Vec::new(),
+    }]
 }
 
 /// What a client of that crowd may ask for around one row. Groups can serve any mix of these that has an area around it.
 pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
     let select = |tables: &[&'static str], scope, order, random: &mut SmallRng| {
         let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..30));
-        Select { tables: tables.to_vec(), scope, secret_below, order, count }
+        Select { tables: tables.to_vec(), scope, secret_below, order, count, conditions: Vec::new() }
     };
     let area = |tables, order, random: &mut SmallRng| {
         let radius_mm = *[3_000, 8_000, 15_000, 30_000, 100_000, 560_000].choose(random).unwrap();
@@ -138,7 +149,7 @@ impl Select {
             tables.iter().copied().filter(fits).filter(|_| random.random_bool(0.7)).collect();
         chosen.extend(chosen.is_empty().then_some(tables[0]));
         let (secret_below, count) = (random.random_bool(0.3).then_some(3), random.random_range(1..4));
-        Self { tables: chosen, scope, secret_below, order, count }
+        Self { tables: chosen, scope, secret_below, order, count, conditions: Vec::new() }
     }
 
     pub fn source(&self) -> String {
@@ -149,6 +160,9 @@ impl Select {
                 format!("within({}).of({})", mm / 1000, point(centre))
             }
             Scope::Around(Centre::Row(table, key), mm) => format!("within({}).of({table}, {key})", mm / 1000),
+            Scope::Around(Centre::PalOf(key), mm) => {
+                format!("within({}).of(player, q.row(player, {key}).pal)", mm / 1000)
+            }
             Scope::Rect(min, max) => format!("inside({}, {})", point(min), point(max)),
             Scope::Keys(keys) => format!("keys({})", keys.source()),
             Scope::OwnedBy(table, keys) => format!("ownedBy({table}, {})", keys.source()),
@@ -167,12 +181,13 @@ impl Select {
                 )
             }
         };
-        format!("q.from({}){filter}.{scope}{order}", tables.join(", "))
+        let conditions = String::from_iter(self.conditions.iter().map(|it| it.source(self)));
+        format!("q.from({}){filter}.{scope}{order}{conditions}", tables.join(", "))
     }
 }
 
 impl Keys {
-    fn source(&self) -> String {
+    pub fn source(&self) -> String {
         let first = if let [key] = self.0[..] { key.to_string() } else { format!("{:?}", self.0) };
         self.1.iter().fold(first, |key, (table, column)| format!("q.row({table}, {key}).{column}"))
     }

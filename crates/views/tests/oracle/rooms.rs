@@ -10,8 +10,8 @@ use zonedb_model::planted::{self, Bug};
 use zonedb_model::{Key, RowId, TableId};
 use zonedb_views::mirror::Spot;
 
-const SPARSE: Kind = Kind { is_crowded: false, has_rooms: true };
-const CROWDED: Kind = Kind { is_crowded: true, has_rooms: true };
+const SPARSE: Kind = Kind { has_rooms: true, ..Kind::SPARSE };
+const CROWDED: Kind = Kind { has_rooms: true, ..Kind::CROWDED };
 
 const DEN: TableId = TableId(0);
 

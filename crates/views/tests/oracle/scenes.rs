@@ -62,7 +62,14 @@ impl Play {
     /// The guild is in the zone `FIRST`. The client watches the lines and decrees of `guild`, and the players as far as `east_mm`.
     fn scene(guild: Keys, east_mm: i32) -> Self {
         assert_eq!(GRID.home(GUILD), HOME);
-        let select = |tables, scope| Select { tables, scope, secret_below: None, order: None, count: 0 };
+        let select = |tables, scope| Select {
+            tables,
+            scope,
+            secret_below: None,
+            order: None,
+            count: 0,
+            conditions: Vec::new(),
+        };
         let query = vec![
             select(vec!["player"], Scope::Rect(Point { x: 0, y: 0 }, Point { x: east_mm, y: 1000 })),
             select(vec!["line", "decree"], Scope::OwnedBy("guild", guild)),
@@ -257,7 +264,14 @@ fn the_zone_for_which_a_former_owners_rows_depart_gives_just_the_changes_of_the_
     for pals_zone in [FIRST, SECOND] {
         let [walker, pal] = [ELSEWHERE, pals_zone].map(key_at_home_in);
         let scope = Scope::OwnedBy("player", Keys(vec![walker.0], &[("player", "pal")]));
-        let select = Select { tables: vec!["thing"], scope, secret_below: None, order: None, count: 0 };
+        let select = Select {
+            tables: vec!["thing"],
+            scope,
+            secret_below: None,
+            order: None,
+            count: 0,
+            conditions: Vec::new(),
+        };
         let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![vec![select]], CALLS_OF_A_GUILD);
         let befriend = |pal: Key, zone: ShardId| [Value::Int(pal.0 as i64), Value::Int(zone.0.into())];
         play.use_a_plain_gateway();
@@ -290,7 +304,14 @@ export const dedicate = call(player, {}, (ctx) => {
 fn a_row_passes_from_one_result_to_the_other_between_owners_of_two_tables_that_have_one_key() {
     let owned_by = |table| {
         let scope = Scope::OwnedBy(table, the_guild());
-        vec![Select { tables: vec!["relic"], scope, secret_below: None, order: None, count: 0 }]
+        vec![Select {
+            tables: vec!["relic"],
+            scope,
+            secret_below: None,
+            order: None,
+            count: 0,
+            conditions: Vec::new(),
+        }]
     };
     let (queries, calls) =
         (vec![owned_by("player"), owned_by("guild")], [CALLS_OF_A_GUILD, CALLS_OF_A_RELIC].concat());

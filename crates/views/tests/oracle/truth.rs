@@ -1,6 +1,6 @@
 //! The logs, as each shard's rows at each position, and a query's result over any set of rows. Nothing here is indexed.
 
-use crate::queries::{Centre, Keys, Order, Scope, Select};
+use crate::queries::{Centre, Keys, Order, PAL, Scope, Select};
 use crate::world::{GRID, World};
 use std::collections::BTreeMap;
 use zonedb_format::log;
@@ -112,7 +112,7 @@ impl<'w> Truth<'w> {
         RowId::new(self.schema.table_named(table).unwrap().id, Key(key))
     }
 
-    fn read(&self, id: RowId, cells: &Cells, column: &str) -> Value {
+    pub fn read(&self, id: RowId, cells: &Cells, column: &str) -> Value {
         let field = self.schema.table(id.table()).unwrap().column_named(column);
         field.map_or(Value::Int(id.key().0 as i64), |field| field.read(cells))
     }
@@ -136,6 +136,10 @@ impl<'w> Truth<'w> {
         match centre {
             Centre::Point(point) => Some(point.into()),
             Centre::Row(table, key) => state.get(&self.row(table, key))?.place().location(),
+            Centre::PalOf(key) => {
+                let pal = *self.named(&Keys(vec![key], &[PAL]), state).0.first()?;
+                self.centre(Centre::Row("player", pal), state)
+            }
         }
     }
 
@@ -161,7 +165,10 @@ impl<'w> Truth<'w> {
             Scope::All => true,
         };
         let passes = |bound| self.read(id, cells, "secret").as_int().unwrap() < bound;
-        self.reads(select, id) && select.secret_below.is_none_or(passes) && is_in_scope()
+        self.reads(select, id)
+            && select.secret_below.is_none_or(passes)
+            && is_in_scope()
+            && select.conditions.iter().all(|it| it.holds(self, (select, state), id, cells))
     }
 
     /// A select's result among some rows, as `state` aims it, with only the columns that it shows.

@@ -52,6 +52,7 @@ mod spreadsheets;
 mod sql;
 mod starting;
 mod status_check;
+mod stealth;
 mod syncs;
 mod threads;
 mod ticks;

@@ -56,7 +56,8 @@ pub fn joining_shards(step: &Step) -> BTreeMap<ShardId, Stamp> {
                 {
                     let stamp = it.stamp().max(since);
                     places(it).for_each(|shard| join(shard, if is_traced { since } else { stamp }));
-                    let zones = lens.centred_on(it.version.location()).area.zones(grid);
+                    let is_centre = lens.centre(&query_binding) == Some(id);
+                    let zones = lens.centred_on(it.version.location().filter(|_| is_centre)).zones(grid);
                     zones.into_iter().for_each(|zone| join(zone, stamp));
                     let end = it.version.ended_by().map(|edit| it.timeline.edit(edit));
                     if let Some(deletion) =

@@ -3,7 +3,7 @@
 use super::answers::stayed;
 use crate::calls::CallStory;
 use crate::stream::{Step, Stream};
-use crate::truth::{Due, Held, History, Shape};
+use crate::truth::{Due, Held, History};
 use crate::{Outage, Promise, Setting, Verdict, Violation};
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -55,9 +55,8 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
                 stuck(Promise::L1.broken(format!("subscription {id} never followed its column")).row(row));
             }
         }
-        let around = aimed.filter(|(lens, _)| matches!(lens.shape, Shape::Around { .. }));
-        for centre in around
-            .flat_map(|(lens, query_binding)| lens.anchors(query_binding))
+        for centre in aimed
+            .filter_map(|(lens, query_binding)| lens.centre(query_binding))
             .filter_map(|id| stream.cut.as_ref()?.row(id))
         {
             let (timeline, version) = (centre.timeline, centre.version);

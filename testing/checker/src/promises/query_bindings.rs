@@ -1,4 +1,4 @@
-//! The queries that have a limit, and those that read their keys from a column.
+//! The queries that have a limit, and those that read a column.
 
 use super::flaws::{Fault, Flaw};
 use crate::stream::Step;

@@ -1,5 +1,6 @@
 //! What a query matches, as `testing/checker/frames.md` defines it.
 
+use super::conditions::{Clauses, Conditions};
 use super::timeline::Edit;
 use super::{Cut, Held, Timeline, Version};
 use std::cmp::Ordering;
@@ -17,31 +18,32 @@ pub struct Lens {
     /// Whether any of its tables is an event.
     pub has_events: bool,
     reference: Option<Reference>,
-    limit: Option<Limit>,
+    conditions: Conditions,
+    limit: Option<usize>,
+    descending: bool,
     /// It reads shared tables, whose rows are all in the shared shard.
     pub is_shared: bool,
 }
 
-/// The columns that give a select its keys: each holds the key of the next one's row.
+/// The columns that give a select its keys, its centre or a value: each holds the key of the next one's row.
 #[derive(Clone, Debug)]
-struct Reference {
+pub struct Reference {
     first_key: Key,
     columns: Vec<(TableId, Field)>,
+    /// The table of the owner or the centre that it names.
     owner: Option<TableId>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Limit {
-    count: usize,
-    descending: bool,
 }
 
 /// Where a select points at one frontier.
 #[derive(Clone, Debug)]
 pub struct QueryBinding {
     pub area: Area,
-    /// What a column names, and the rows that were read to find that out.
-    named: Option<(Shape, Vec<RowId>)>,
+    /// What a column names.
+    named: Option<Shape>,
+    /// What the references of its conditions lead to.
+    values: Vec<Value>,
+    /// For each reference, the rows that were read.
+    read: Vec<Vec<RowId>>,
     /// The value and id of the last row of a result that has reached its limit.
     cutoff: Option<(Value, RowId)>,
 }
@@ -59,6 +61,7 @@ struct Shown {
     table: TableId,
     columns: ColumnSet,
     tests: Vec<(Field, Test, Value)>,
+    clauses: Clauses,
     /// The column that it is ordered by, unless that is the key.
     ordered_by: Option<Field>,
     /// See [`Lens::hiding_unmigrated`].
@@ -83,6 +86,8 @@ pub enum Shape {
 pub enum Middle {
     Point(Point),
     Row(RowId),
+    /// The row that a column names. In a `QueryBinding`, it names none.
+    Named,
 }
 
 /// Where an area lies at one frontier.
@@ -153,13 +158,19 @@ impl Lens {
                 param.map_or(Value::Null, |param| param.read(&subscription.args))
             }
         };
-        query.selects.iter().map(|select| Self::of_select(schema, shared, select, &value)).collect()
+        let of_select = |(index, select)| {
+            let declared = schema.conditions(&query.name, index);
+            let conditions =
+                declared.map_or(Some(Conditions::default()), |it| Conditions::of(schema, it, &value))?;
+            Self::of_select(schema, shared, (select, conditions), &value)
+        };
+        query.selects.iter().enumerate().map(of_select).collect()
     }
 
     fn of_select(
         schema: &Schema,
         shared: &[TableId],
-        select: &Select,
+        (select, conditions): (&Select, Conditions),
         value: &impl Fn(&Operand) -> Value,
     ) -> Option<Self> {
         let only = select.only.as_ref().map_or(Value::Null, value);
@@ -180,6 +191,7 @@ impl Lens {
                 table: table.id,
                 columns: source.columns,
                 ordered_by,
+                clauses: conditions.clauses_of(table),
                 min_revision: None,
                 tests: tests.collect::<Option<_>>()?,
             })
@@ -187,37 +199,33 @@ impl Lens {
         let tables: Vec<_> = select.sources.iter().filter_map(shown).collect();
         let has_events =
             tables.iter().any(|shown| schema.table(shown.table).is_some_and(|table| table.is_event()));
-        let limit = select.scope.order().and_then(|order| {
-            let count = usize::try_from(value(order.limit.as_ref()?).as_int()?).ok()?;
-            Some(Limit { count, descending: order.descending })
-        });
+        let limit = select
+            .scope
+            .order()
+            .and_then(|order| usize::try_from(value(order.limit.as_ref()?).as_int()?).ok());
         let is_shared = select.sources.iter().any(|source| shared.contains(&source.table));
-        if select.scope.reads_a_column() {
-            let reference = Some(reference(schema, select.scope.unordered(), value)?);
-            return Some(Self {
-                has_events,
-                shape: Shape::Rows(Vec::new()),
-                tables,
-                reference,
-                limit,
-                is_shared,
-            });
-        }
-        Some(Self {
-            has_events,
-            shape: shape(&select.scope, &tables, value)?,
-            tables,
-            reference: None,
-            is_shared,
-            limit,
-        })
+        let reference = match operand_read(select.scope.unordered()) {
+            Some((operand, table)) => Some(Reference::of(schema, operand, table, value)?),
+            None => None,
+        };
+        let shape = match select.scope.reads_a_column() {
+            true => Shape::Rows(Vec::new()),
+            false => shape(&select.scope, &tables, value)?,
+        };
+        let descending = select.scope.order().is_some_and(|order| order.descending);
+        Some(Self { has_events, shape, tables, reference, conditions, is_shared, limit, descending })
     }
 
     /// The lens within a frame, where a row matches nothing while one of the migrations of `game` has yet to replace a
     /// value that the select reads (M2). No frame may end at such a row, so results are judged by the plain lens.
     pub fn hiding_unmigrated(mut self, game: &Schema) -> Self {
         for shown in &mut self.tables {
-            let fields = shown.tests.iter().map(|(field, ..)| field).chain(&shown.ordered_by);
+            let fields = shown
+                .tests
+                .iter()
+                .map(|(field, ..)| field)
+                .chain(&shown.ordered_by)
+                .chain(shown.clauses.fields());
             let read = shown.columns | ColumnSet::from_iter(fields.map(|field| field.id));
             shown.min_revision = game.final_from(shown.table, read);
         }
@@ -234,12 +242,16 @@ impl Lens {
     }
 
     pub fn reads_a_column(&self) -> bool {
-        self.reference.is_some()
+        self.references().next().is_some()
+    }
+
+    fn references(&self) -> impl Iterator<Item = &Reference> {
+        self.reference.iter().chain(&self.conditions.references)
     }
 
     /// Its shape at the frontier of `query_binding`.
     pub fn shape<'s>(&'s self, query_binding: &'s QueryBinding) -> &'s Shape {
-        query_binding.named.as_ref().map_or(&self.shape, |(shape, _)| shape)
+        query_binding.named.as_ref().unwrap_or(&self.shape)
     }
 
     /// The rows that were read to aim it, each with the column that was read.
@@ -247,8 +259,19 @@ impl Lens {
         &'s self,
         query_binding: &'s QueryBinding,
     ) -> impl Iterator<Item = (RowId, &'s Field)> {
-        let columns = self.reference.iter().flat_map(|reference| &reference.columns).map(|(_, field)| field);
-        query_binding.named.iter().flat_map(|(_, read)| read).copied().zip(columns)
+        let each = self.references().zip(&query_binding.read);
+        each.flat_map(|(reference, read)| {
+            read.iter().copied().zip(reference.columns.iter().map(|(_, field)| field))
+        })
+    }
+
+    /// The row that its area is centred on.
+    pub fn centre(&self, query_binding: &QueryBinding) -> Option<RowId> {
+        if let Shape::Around { centre: Middle::Row(id), .. } = self.shape(query_binding) {
+            Some(*id)
+        } else {
+            None
+        }
     }
 
     pub fn is_blind(&self) -> bool {
@@ -266,7 +289,7 @@ impl Lens {
     pub fn matches(&self, query_binding: &QueryBinding, version: &Version, point: Option<Point>) -> bool {
         let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
         self.has_in_scope(query_binding, version, point)
-            && self.admits(version)
+            && self.admits(query_binding, version)
             && query_binding.cutoff.as_ref().is_none_or(is_within)
     }
 
@@ -303,13 +326,12 @@ impl Lens {
         is_change && values.into_iter().flatten().any(|cells| !min.admits(cells))
     }
 
-    /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.
-    pub fn centred_on(&self, centre: Option<Location>) -> QueryBinding {
-        let area = match (&self.shape, centre) {
+    /// Its area with the whole radius, if its centre is at this point.
+    pub fn centred_on(&self, centre: Option<Location>) -> Area {
+        match (&self.shape, centre) {
             (Shape::Around { radius_mm, .. }, Some(centre)) => Area::disc(centre, *radius_mm),
             _ => Area::Nowhere,
-        };
-        QueryBinding { area, named: None, cutoff: None }
+        }
     }
 
     fn sort_key(&self, version: &Version) -> (Value, RowId) {
@@ -324,11 +346,11 @@ impl Lens {
             (Value::Text(one), Value::Text(other)) => one.bytes().take(64).cmp(other.bytes().take(64)),
             _ => one.as_number().partial_cmp(&other.as_number()).expect("floats are finite"),
         };
-        let order = if self.limit.is_some_and(|limit| limit.descending) { order.reverse() } else { order };
+        let order = if self.descending { order.reverse() } else { order };
         class(one).cmp(&class(other)).then(order).then(one_id.cmp(other_id))
     }
 
-    fn admits(&self, version: &Version) -> bool {
+    fn admits(&self, query_binding: &QueryBinding, version: &Version) -> bool {
         let shown = self.tables.iter().find(|shown| shown.table == version.id.table());
         shown.is_some_and(|shown| {
             shown.min_revision.is_none_or(|min| min.admits(version.cells.view()))
@@ -336,6 +358,11 @@ impl Lens {
                     .tests
                     .iter()
                     .all(|(field, test, value)| passes(&field.read(&version.cells), *test, value))
+                && shown.clauses.hold(&version.cells, &query_binding.values)
+                && self.conditions.after.as_ref().is_none_or(|(value, key)| {
+                    self.compare(&self.sort_key(version), &(value.clone(), RowId::new(shown.table, *key)))
+                        .is_gt()
+                })
         })
     }
 
@@ -355,24 +382,29 @@ impl Lens {
 
     /// Its aim by these rows, with the whole radius of a nearest K and without the cutoff of a limit.
     pub fn scope<'a>(&self, row: impl Fn(RowId) -> Option<Held<'a>>) -> QueryBinding {
-        let named = self.reference.as_ref().map(|reference| self.named_by(reference, &row));
-        let area = match self.shape {
+        let (mut values, read): (Vec<_>, _) =
+            self.references().map(|reference| reference.follow(&row)).unzip();
+        let named = self.reference.as_ref().map(|reference| self.named_by(reference, values.remove(0)));
+        let area = match *named.as_ref().unwrap_or(&self.shape) {
             Shape::Rect(rect) => Area::Rect(rect),
-            Shape::Around { centre: Middle::Point(point), .. } => self.centred_on(Some(point.into())).area,
+            Shape::Around { centre: Middle::Point(point), .. } => self.centred_on(Some(point.into())),
             Shape::Around { centre: Middle::Row(id), .. } => {
-                self.centred_on(row(id).and_then(|held| held.version.location())).area
+                self.centred_on(row(id).and_then(|held| held.version.location()))
             }
-            Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => Area::Nowhere,
+            Shape::Around { centre: Middle::Named, .. } | Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => {
+                Area::Nowhere
+            }
         };
-        QueryBinding { area, named, cutoff: None }
+        QueryBinding { area, named, values, read, cutoff: None }
     }
 
     /// Narrows a `scope` to the nearest K or the first rows of a true state.
     pub fn bounded(&self, mut scope: QueryBinding, cut: &Cut) -> QueryBinding {
         if let (Shape::Around { nearest: Some(count), .. }, Area::Disc { centre, radius_mm, last }) =
-            (&self.shape, &mut scope.area)
+            (&self.shape, scope.area)
         {
-            *last = self.kth(cut, *centre, *radius_mm, *count).unwrap_or(*last);
+            let last = self.kth((cut, &scope), centre, radius_mm, *count).unwrap_or(last);
+            scope.area = Area::Disc { centre, radius_mm, last };
         }
         let mut rows = Vec::new();
         if self.has_limit() {
@@ -387,38 +419,39 @@ impl Lens {
         scope: QueryBinding,
         rows: impl IntoIterator<Item = Held<'a>>,
     ) -> QueryBinding {
-        let admitted = rows.into_iter().filter(|held| self.admits(held.version));
+        let admitted = rows.into_iter().filter(|held| self.admits(&scope, held.version));
         let mut keys: Vec<_> = admitted.map(|held| self.sort_key(held.version)).collect();
         keys.sort_by(|one, other| self.compare(one, other));
-        let cutoff = self.limit.and_then(|limit| keys.into_iter().nth(limit.count.checked_sub(1)?));
+        let cutoff = self.limit.and_then(|limit| keys.into_iter().nth(limit.checked_sub(1)?));
         QueryBinding { cutoff, ..scope }
     }
 
-    fn named_by<'a>(
-        &self,
-        reference: &Reference,
-        row: impl Fn(RowId) -> Option<Held<'a>>,
-    ) -> (Shape, Vec<RowId>) {
-        let (mut value, mut read) = (Value::Int(reference.first_key.0 as i64), Vec::new());
-        for (table, column) in &reference.columns {
-            let Some(id) = key(&value).map(|key| RowId::new(*table, key)) else { break };
-            read.push(id);
-            value = row(id).map_or(Value::Null, |held| column.read(&held.version.cells));
-        }
-        let shape = match reference.owner {
-            Some(table) => key(&value).map(|key| Shape::OwnedBy(RowId::new(table, key))),
-            None => rows(value, &self.tables),
+    /// The shape that a column's value gives it.
+    fn named_by(&self, reference: &Reference, value: Value) -> Shape {
+        let row = reference.owner.zip(key(&value)).map(|(table, key)| RowId::new(table, key));
+        let shape = match (&self.shape, reference.owner) {
+            (&Shape::Around { radius_mm, nearest, .. }, _) => {
+                Some(Shape::Around { centre: row.map_or(Middle::Named, Middle::Row), radius_mm, nearest })
+            }
+            (_, Some(_)) => row.map(Shape::OwnedBy),
+            (_, None) => rows(value, &self.tables),
         };
-        (shape.unwrap_or(Shape::Rows(Vec::new())), read)
+        shape.unwrap_or(Shape::Rows(Vec::new()))
     }
 
     /// Any disc that holds K rows holds the nearest K, so small ones are tried first.
-    fn kth(&self, cut: &Cut, centre: Location, radius_mm: i32, count: usize) -> Option<(u64, RowId)> {
+    fn kth(
+        &self,
+        (cut, scope): (&Cut, &QueryBinding),
+        centre: Location,
+        radius_mm: i32,
+        count: usize,
+    ) -> Option<(u64, RowId)> {
         let mut found = Vec::new();
         [radius_mm / 16, radius_mm / 8, radius_mm / 4, radius_mm / 2, radius_mm].into_iter().find_map(
             |reach| {
                 found.clear();
-                self.in_area(cut, &Area::disc(centre, reach), |held, point| {
+                self.in_area((cut, scope), &Area::disc(centre, reach), |held, point| {
                     found.push((centre.point.distance_squared(point), held.version.id));
                 });
                 let index = count.checked_sub(1).filter(|index| *index < found.len())?;
@@ -435,29 +468,41 @@ impl Lens {
                 .as_ref()
                 .is_none_or(|cutoff| self.compare(&self.sort_key(held.version), cutoff).is_le())
         };
-        let admitted = |held: &Held| self.admits(held.version) && is_within(held);
+        let admitted = |held: &Held| self.admits(query_binding, held.version) && is_within(held);
         match self.shape(query_binding) {
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Rows(ids) => out.extend(ids.iter().filter_map(|id| cut.row(*id)).filter(admitted)),
             Shape::All => out.extend(cut.shared_rows().filter(admitted)),
             Shape::OwnedBy(owner) => out.extend(cut.owned_by(*owner).filter(admitted)),
-            _ => self.in_area(cut, &query_binding.area, |held, _| out.extend(Some(held).filter(is_within))),
+            _ => self.in_area((cut, query_binding), &query_binding.area, |held, _| {
+                out.extend(Some(held).filter(is_within))
+            }),
         }
     }
 
-    fn in_area<'a>(&self, cut: &Cut<'a>, query_binding: &Area, mut each: impl FnMut(Held<'a>, Point)) {
-        let bounds = match *query_binding {
+    fn in_area<'a>(
+        &self,
+        (cut, query_binding): (&Cut<'a>, &QueryBinding),
+        area: &Area,
+        mut each: impl FnMut(Held<'a>, Point),
+    ) {
+        let bounds = match *area {
             Area::Nowhere => return,
             Area::Rect(rect) => rect,
             Area::Disc { centre, last: (squared, _), .. } => {
                 Rect::around(centre.point, squared.isqrt() as i32)
             }
         };
-        let bounds = zonedb_model::Area { room: query_binding.room(), bounds };
+        let bounds = zonedb_model::Area { room: area.room(), bounds };
         for shown in &self.tables {
-            let admits_all = shown.tests.is_empty() && shown.min_revision.is_none();
+            let admits_all = shown.tests.is_empty()
+                && shown.min_revision.is_none()
+                && shown.clauses.is_empty()
+                && self.conditions.after.is_none();
             cut.within(shown.table, bounds, |held, point| {
-                if query_binding.covers(held.version.id, point) && (admits_all || self.admits(held.version)) {
+                if area.covers(held.version.id, point)
+                    && (admits_all || self.admits(query_binding, held.version))
+                {
                     each(held, point);
                 }
             });
@@ -471,6 +516,7 @@ fn shape(scope: &Scope, tables: &[Shown], value: &impl Fn(&Operand) -> Value) ->
         Scope::Within { centre, radius, nearest } => Shape::Around {
             centre: match centre {
                 Centre::Point(point) => Middle::Point(value(point).as_point()?),
+                Centre::Row { key: Operand::Column { .. }, .. } => Middle::Named,
                 Centre::Row { table, key } => Middle::Row(row(table, key)?),
             },
             radius_mm: Point::millimetres(value(radius).as_number()?).filter(|radius| *radius >= 0)?,
@@ -486,7 +532,7 @@ fn shape(scope: &Scope, tables: &[Shown], value: &impl Fn(&Operand) -> Value) ->
     })
 }
 
-fn key(value: &Value) -> Option<Key> {
+pub fn key(value: &Value) -> Option<Key> {
     Some(Key(u64::try_from(value.as_int()?).ok()?))
 }
 
@@ -503,21 +549,46 @@ fn rows(keys: Value, tables: &[Shown]) -> Option<Shape> {
     Some(Shape::Rows(ids))
 }
 
-fn reference(schema: &Schema, scope: &Scope, value: &impl Fn(&Operand) -> Value) -> Option<Reference> {
-    let (mut operand, owner) = match scope {
+/// Where a scope reads its keys or its centre's, if that is a column.
+fn operand_read(scope: &Scope) -> Option<(&Operand, Option<TableId>)> {
+    let (operand, table) = match scope {
         Scope::Keys(keys) => (keys, None),
-        Scope::OwnedBy { table, key } => (key, Some(*table)),
+        Scope::OwnedBy { table, key } | Scope::Within { centre: Centre::Row { table, key }, .. } => {
+            (key, Some(*table))
+        }
         _ => return None,
     };
-    let mut columns = Vec::new();
-    while let Operand::Column { table, key, column } = operand {
-        columns.insert(0, (*table, schema.table(*table)?.column(*column)?.clone()));
-        operand = key;
-    }
-    Some(Reference { first_key: key(&value(operand))?, columns, owner })
+    matches!(operand, Operand::Column { .. }).then_some((operand, table))
 }
 
-fn passes(cell: &Value, test: Test, value: &Value) -> bool {
+impl Reference {
+    pub fn of(
+        schema: &Schema,
+        mut operand: &Operand,
+        owner: Option<TableId>,
+        value: &impl Fn(&Operand) -> Value,
+    ) -> Option<Self> {
+        let mut columns = Vec::new();
+        while let Operand::Column { table, key, column } = operand {
+            columns.insert(0, (*table, schema.table(*table)?.column(*column)?.clone()));
+            operand = key;
+        }
+        Some(Self { first_key: key(&value(operand))?, columns, owner })
+    }
+
+    /// The value that it leads to, and the rows on the way.
+    fn follow<'a>(&self, row: impl Fn(RowId) -> Option<Held<'a>>) -> (Value, Vec<RowId>) {
+        let (mut value, mut read) = (Value::Int(self.first_key.0 as i64), Vec::new());
+        for (table, column) in &self.columns {
+            let Some(id) = key(&value).map(|key| RowId::new(*table, key)) else { break };
+            read.push(id);
+            value = row(id).map_or(Value::Null, |held| column.read(&held.version.cells));
+        }
+        (value, read)
+    }
+}
+
+pub fn passes(cell: &Value, test: Test, value: &Value) -> bool {
     let order = match (cell, value) {
         (Value::Int(one), Value::Int(other)) => Some(one.cmp(other)),
         (Value::Text(one), Value::Text(other)) => Some(one.as_bytes().cmp(other.as_bytes())),
@@ -531,5 +602,8 @@ fn passes(cell: &Value, test: Test, value: &Value) -> bool {
         Test::AtMost => order.is_some_and(Ordering::is_le),
         Test::Greater => order.is_some_and(Ordering::is_gt),
         Test::AtLeast => order.is_some_and(Ordering::is_ge),
+        Test::In => {
+            matches!(value, Value::List(items) if items.iter().any(|item| passes(cell, Test::Equal, item)))
+        }
     }
 }

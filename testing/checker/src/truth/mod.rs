@@ -3,6 +3,7 @@
 //! Nothing here looks at a transcript, and nothing here judges: a log that makes no sense is replayed
 //! as well as it can be, and left to the audit.
 
+mod conditions;
 mod cut;
 mod dependencies;
 mod lens;

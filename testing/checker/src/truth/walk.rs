@@ -106,6 +106,9 @@ impl<'a, 'b> Walk<'a, 'b> {
         let edits = || timeline.edits_between(after, last);
         let indexes: Vec<_> = if self.lens.is_shared {
             edits().filter(|_| shard == self.span.history().setting.grid.shared_shard()).collect()
+        } else if let Shape::Around { centre: Middle::Named, .. } = self.lens.shape {
+            // Any row may come to be its centre.
+            edits().collect()
         } else if !self.sweep.is_empty() {
             let is_near = |(point, version): (Option<Point>, Option<u32>)| {
                 let Some((point, version)) = point.zip(version) else { return false };

@@ -12,6 +12,7 @@ use crate::rooms;
 use crate::scenario::Scenario;
 use crate::sharing;
 use crate::sim::{Phase, Sim};
+use crate::stealth;
 use zonedb_checker::{Event as Recorded, Transcript};
 use zonedb_client::Core;
 use zonedb_model::{Cells, ColumnId, Grid, Key, Moment, Place, Point, RowId, ShardId, Value};
@@ -37,7 +38,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating | Edition::Rooms | Edition::Gems);
+                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating | Edition::Rooms | Edition::Gems | Edition::Stealth);
                 let edition = if is_extended { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*
@@ -195,7 +196,10 @@ impl Bot {
             let named = evolving::call(deed, core, scenario, dice);
             let (name, args, expected) = named.unwrap_or_else(|| {
                 let call = sharing::call(scenario, dice).or_else(|| rooms::call(scenario, dice));
-                let call = call.or_else(|| gems::call(scenario, dice)).filter(|_| deed != Deed::Respawn);
+                let call = call
+                    .or_else(|| gems::call(scenario, dice))
+                    .or_else(|| stealth::call(scenario, dice))
+                    .filter(|_| deed != Deed::Respawn);
                 let call = call.or_else(|| self.call(deed, core, around, dice));
                 let call = call.or_else(|| self.call(Deed::Move, core, around, dice));
                 let (name, args) = call.expect("it can always move");
@@ -232,6 +236,7 @@ impl Bot {
             _ if scenario.edition == Edition::Driftmere => query(scenario, dice),
             _ if scenario.edition == Edition::Sharing && dice.chance(0.4) => sharing::query(dice),
             _ if scenario.edition == Edition::Gems && dice.chance(0.7) => gems::query(dice),
+            _ if scenario.edition == Edition::Stealth && dice.chance(0.8) => stealth::query(dice),
             0 if scenario.bulk.is_some() => ("treasury", Cells::numbered([Value::Int(dice.roll(1..=2))])),
             3 | 4 if scenario.edition == Guarded => ("oversee", Cells::numbered([player(scenario, dice)])),
             1 => ("treasury", Cells::numbered([vault(core, around, dice)])),

@@ -237,7 +237,7 @@ impl Stream {
         let mut ranks = ranks.into_iter();
         for Query { plan, bindings, bands, .. } in &mut self.live {
             for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
-                let Some((_, radius)) = selection.walks_with() else { continue };
+                let Some((_, radius)) = binding.aimed(selection).walks_with() else { continue };
                 let rank = selection.nearest().and_then(|_| ranks.next());
                 let reach = rank.as_ref().and_then(|rank| rank.reach);
                 binding.target =

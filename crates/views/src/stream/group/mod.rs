@@ -315,7 +315,7 @@ impl Group<'_> {
         let (window, sheet) = (&mut self.window, &mut *self.sheet);
         let mut pass =
             Pass { cut, grid, window, sheet, at, first, anchor: *anchor, centre: *centre, room, budget };
-        pass.follow_anchor(member.home, shape.radius)?;
+        pass.follow_anchor(member.home, shape)?;
         let mut reaches = SmallVec::<[_; 2]>::new();
         for (id, forms) in &shape.queries {
             let section = pass.sheet.items.len();

@@ -8,7 +8,7 @@ use super::super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::census::Census;
 use super::member::{Positions, Rank};
 use super::seen::Memo;
-use super::shape::{Form, Kind};
+use super::shape::{Form, Kind, Shape};
 use super::window::{Entry, Hits, Window};
 use crate::mirror::{self, Packed, Spot};
 use crate::plan::Selection;
@@ -17,6 +17,7 @@ use crate::work::Step as Price;
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Point, RowId};
 
 /// Stands for the entry of the rows that enter and leave at a frame's end.
@@ -145,9 +146,9 @@ pub struct Pass<'p, 'a> {
 
 impl<'a> Pass<'_, 'a> {
     /// Finds the changes of the anchor and of its rows. Fails unless they all stay in the zone `home`, and a circle of
-    /// this radius around the anchor stays in its zones.
+    /// the shape's radius around the anchor stays in its zones. Also fails if the anchor gives its filters other values.
     #[inline(always)]
-    pub fn follow_anchor(&mut self, home: u8, radius: i32) -> Option<()> {
+    pub fn follow_anchor(&mut self, home: u8, shape: &Shape) -> Option<()> {
         let (Sheet { steps, own, .. }, spot) = (&mut *self.sheet, Spot::with(self.anchor));
         for index in self.window.around_row(self.anchor).filter(|index| *index >= self.first) {
             let entry @ Entry { mark, event, zone, .. } = self.window.entries[index];
@@ -159,12 +160,18 @@ impl<'a> Pass<'_, 'a> {
             if !(is_local && zone == home) && event.kind != mirror::Kind::Emit {
                 return None;
             }
+            if !(mark.changed & shape.viewer_columns).is_empty()
+                && mark.id == self.anchor
+                && !Bug::GroupIgnoresViewersColumn.is_planted()
+            {
+                return None;
+            }
             if mark.id == self.anchor && mark.from != mark.to {
                 let to = Some(mark.to.point()).filter(|to| (mark.from.point().y | to.y) >= 0)?;
                 steps.push(Step { entry: index, time: entry.time(), to });
             }
         }
-        if steps.is_empty() { Some(()) } else { self.check_steps(radius) }
+        if steps.is_empty() { Some(()) } else { self.check_steps(shape.radius) }
     }
 
     #[inline(never)]

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::schema::MinRevision;
-use zonedb_model::{FastMap, Grid, Point, RowId, TableId, codec};
+use zonedb_model::{ColumnSet, FastMap, Grid, Point, RowId, TableId, codec};
 use zonedb_protocol::SubscriptionId;
 
 /// Each selection may cost its group a pass over the window, so a stream with more is not parked.
@@ -24,6 +24,8 @@ pub struct Shape {
     pub circle_radius: Option<i32>,
     /// The radius of each nearest K.
     pub nearest_radii: SmallVec<[i32; 2]>,
+    /// The columns of its anchor that its filters read. A change of one gives a stream another shape.
+    pub viewer_columns: ColumnSet,
     /// Whether it has no fixed areas, shared tables or requirements.
     pub is_plain: bool,
     pub shared_tables: Vec<TableId>,
@@ -89,10 +91,10 @@ impl Shapes {
     pub fn of(&mut self, queries: &[Query], anchor: RowId, grid: &Grid) -> Option<Arc<Shape>> {
         let (key, mut count, mut has_area) = (&mut self.key, 0, false);
         key.clear();
-        for Query { subscription, plan, .. } in queries {
+        for query @ Query { subscription, plan, .. } in queries {
             let lengths = (plan.selections.len() as u64) << 48 | (plan.requirements.len() as u64) << 32;
             key.push(lengths | u64::from(subscription.id.0));
-            for selection in &plan.selections {
+            for (selection, _) in query.aimed() {
                 let kind = match Kind::of(selection, anchor, grid) {
                     _ if plan.is_shared() => 0,
                     Some(Kind::Anchor) => 1,
@@ -107,7 +109,12 @@ impl Shapes {
                     }
                     None => return None,
                 };
-                key.extend([selection.hash, kind, selection.nearest().unwrap_or(0) as u64]);
+                key.extend([
+                    selection.hash,
+                    kind,
+                    selection.nearest().unwrap_or(0) as u64,
+                    selection.viewer_columns.0,
+                ]);
                 (count, has_area) = (count + 1, has_area || selection.walks_with().is_some());
             }
             for requirement in &plan.requirements {
@@ -132,15 +139,16 @@ impl Shapes {
 impl Shape {
     fn new(all: &[Query], anchor: RowId, grid: &Grid) -> Option<Self> {
         let (mut queries, mut shared_tables, mut requirements) = (Vec::new(), Vec::new(), Vec::new());
-        for Query { subscription, plan, .. } in all {
+        for query @ Query { subscription, plan, .. } in all {
             requirements.extend(plan.requirements.iter().map(|it| (it.table, it.revision)));
             if plan.is_shared() {
                 shared_tables.extend(plan.selections.iter().flat_map(|it| it.tables.iter().copied()));
                 continue;
             }
-            let form =
-                |it: &Selection| Some(Form { kind: Kind::of(it, anchor, grid)?, selection: it.clone() });
-            queries.push((subscription.id, plan.selections.iter().map(form).collect::<Option<Vec<_>>>()?));
+            let form = |(it, _): (&Selection, _)| {
+                Some(Form { kind: Kind::of(it, anchor, grid)?, selection: it.clone() })
+            };
+            queries.push((subscription.id, query.aimed().map(form).collect::<Option<Vec<_>>>()?));
         }
         let radii = |is_nearest: bool| {
             let selections = queries.iter().flat_map(|(_, forms)| forms).map(|form| &form.selection);
@@ -158,6 +166,10 @@ impl Shape {
             }
         }
         Some(Self {
+            viewer_columns: queries
+                .iter()
+                .flat_map(|(_, forms)| forms)
+                .fold(ColumnSet::NONE, |all, it| all | it.selection.viewer_columns),
             fixed,
             far_filter,
             radius: radii(false).chain(radii(true)).max()?,

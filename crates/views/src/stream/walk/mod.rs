@@ -300,7 +300,7 @@ impl Walk {
         if let Some(band) = &mut self.band {
             cx.reader.end.work.add(Price::Change, 2 * changes.len());
             match band
-                .apply(selection, &self.binding.target, &changes)
+                .apply(selection, &self.binding, &changes)
                 .and_then(|()| band.agrees_with(&self.binding))
             {
                 Some(true) => {}

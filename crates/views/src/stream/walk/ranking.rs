@@ -36,7 +36,7 @@ impl Walk {
         let (centre, _) = before.target.region().circle.and(self.binding.target.region().circle)?;
         cx.reader.end.work.add(Step::Lookup, 1);
         rim.move_centre(centre)?;
-        band.apply(cx.selection, &self.binding.target, changes)?;
+        band.apply(cx.selection, &self.binding, changes)?;
         band.agrees_with(&self.binding).filter(|_| self.joined.is_empty())?;
         rare!("gateway: a centre steps without a search");
         Some(band)
@@ -113,7 +113,7 @@ impl Walk {
         cx: &Context,
     ) -> Option<Band> {
         let (selection, target, grid) =
-            (cx.selection, &self.binding.target, cx.reader.request.mirrors.grid());
+            (self.binding.aimed(cx.selection), &self.binding.target, cx.reader.request.mirrors.grid());
         let rank = |id: RowId, cells: &Cells| {
             let value = Candidate::new(selection, id, Spot::of(Some(cells)), cells)?;
             value.rank.filter(|_| target.covers(selection, id, value.spot)).map(|rank| *rank)

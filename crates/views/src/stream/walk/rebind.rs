@@ -20,7 +20,7 @@ use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
-use zonedb_model::{Cells, Position, Rect, RowId, rare};
+use zonedb_model::{Cells, Position, Rect, RowId, Value, rare};
 
 /// The base gets a ring of its own once it would make the walk's this many times wider.
 const LONG_STEP_TIMES: f64 = 1.25;
@@ -46,9 +46,8 @@ impl BindingRow {
         if !is_readable || self.anchor.is_ignored() {
             return false;
         }
-        let columns = || {
-            selection.reference.iter().flat_map(|it| &it.columns).filter(|(table, ..)| *table == row.table())
-        };
+        let columns =
+            || selection.references().flat_map(|it| &it.columns).filter(|(table, ..)| *table == row.table());
         let (Mirror { history, .. }, upto) = reader.end.at(shard);
         let mut hits = history.hits(reader.position(shard, time), upto);
         while let Some(mark) = hits.next(&Clue::Row(row), reader.end.work) {
@@ -57,7 +56,7 @@ impl BindingRow {
             }
             let event = hits.event();
             let next = Anchor::after(mark, event);
-            let rebinds = next.site() != self.anchor.site() && selection.walks_with().is_some()
+            let rebinds = next.site() != self.anchor.site() && selection.has_moving_centre()
                 || next.whereabouts == self.anchor.whereabouts
                     && columns().any(|(_, column, min_revision)| alters(event, column, *min_revision));
             if next.whereabouts != self.anchor.whereabouts || rebinds && !Bug::FramesPassPivots.is_planted() {
@@ -99,7 +98,9 @@ impl Walk {
         }
         reader.end.work.add(Step::Change, 2);
         let read = binding.named.as_ref().map_or(&[][..], |named| &named.through);
-        for &row in read.iter().chain(&selection.walks_with().map(|(row, _)| row).or(binding.target.owner()))
+        for &row in read
+            .iter()
+            .chain(&binding.aimed(selection).walks_with().map(|(row, _)| row).or(binding.target.owner()))
         {
             if rows.iter().all(|other| other.anchor.row != row) {
                 rows.push(BindingRow { anchor: anchor(row), next: None });
@@ -124,13 +125,14 @@ impl Walk {
         let mut in_use = SmallVec::<[RowId; 4]>::new();
         let named = self.resolve_columns(time, &cut, cx)?;
         in_use.extend(named.iter().flat_map(|it| it.through.iter().copied()));
+        let aimed = named.as_ref().and_then(|it| it.aimed.as_deref()).unwrap_or(selection);
         let mut centre = None;
-        if let Some((row, _)) = selection.walks_with() {
+        if let Some((row, _)) = aimed.walks_with() {
             centre = self.bind_by(row, time, &cut, cx)?.and_then(|anchor| anchor.site());
             in_use.push(row);
         }
         let keys = named.as_ref().map_or(&[][..], |it| &it.keys);
-        let target = Target::new(selection, |_| centre, self.binding.target.region().reach(), keys, grid);
+        let target = Target::new(aimed, |_| centre, self.binding.target.region().reach(), keys, grid);
         let mut next = Binding { target, cutoff: self.binding.cutoff.clone(), named: named.map(Arc::new) };
         let count = |binding: &Binding| binding.anchors(selection).count();
         let others = cx.reader.findings.anchor_count.saturating_sub(count(&self.binding));
@@ -151,6 +153,10 @@ impl Walk {
             // Points tell no two rooms apart, so this says what a long step would: the client may lack any row.
             (self.band, self.ring.inner) = (None, -1.0);
         }
+        if next.filters_otherwise_than(&self.binding) {
+            rare!("gateway: a filter's column changes");
+            self.band = None;
+        }
         self.binding = next;
         if let Target::Keys(_) = self.binding.target {
             for index in 0..self.keys.len() {
@@ -168,7 +174,8 @@ impl Walk {
     /// The region after a step of its centre, if that changes nothing of what the selection needs mirrored.
     #[inline]
     fn step_within_zones(&self, cx: &Context) -> Option<Region> {
-        let ((_, radius), grid) = (cx.selection.walks_with()?, cx.reader.request.mirrors.grid());
+        let centre = cx.selection.walks_with().filter(|_| cx.selection.viewer.is_none());
+        let ((_, radius), grid) = (centre?, cx.reader.request.mirrors.grid());
         let region = self.binding.target.region();
         let (to, room) = self.binding_row.first()?.anchor.site().filter(|(_, room)| *room == region.room)?;
         let [old, new] = [region.circle?.0, to].map(|centre| Region::around(centre, radius, None, grid));
@@ -212,13 +219,11 @@ impl Walk {
         cut: &OnceCell<Cut<'a>>,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<Option<Resolved>, Stop> {
-        let Some(reference) = &cx.selection.reference else { return Ok(None) };
-        let mut columns = reference.columns.iter();
-        let named = reference.resolve(|row| -> Result<_, Stop> {
-            let (.., min_revision) = columns.next().expect("each row is read for one column");
+        let (selection, last) = (cx.selection, self.binding.named.clone());
+        let named = selection.resolve(last.as_deref(), |row, min_revision| -> Result<_, Stop> {
             let Some(anchor) = self.bind_by(row, time, cut, cx)? else { return Ok(None) };
             let cells = anchor.whereabouts.find(row, whole_cut(cut, time, cx.reader));
-            match cells.zip(*min_revision) {
+            match cells.zip(min_revision) {
                 Some((cells, min)) if time != Time::END && !min.admits(cells.view()) => {
                     let migrated = once_migrated(anchor, min, time, cx);
                     let findings = &mut *cx.reader.findings;
@@ -227,8 +232,12 @@ impl Walk {
                 _ => Ok(cells),
             }
         })?;
-        cx.reader.end.work.add(Step::Change, named.keys.len() + self.keys.len());
-        if named.keys.len() > cx.reader.request.limits.keys_a_query {
+        let Some(named) = named else { return Ok(None) };
+        let values = named.aimed.iter().flat_map(|aimed| aimed.values_read());
+        let lists = values.map(|value| if let Value::List(items) = value { items.len() } else { 1 });
+        let longest = lists.fold(named.keys.len(), usize::max);
+        cx.reader.end.work.add(Step::Change, longest + self.keys.len());
+        if longest > cx.reader.request.limits.keys_a_query {
             return Err(Wait::TooManyRows(cx.subscription).into());
         }
         Ok(Some(named))
