@@ -1,6 +1,7 @@
 // A run with rooms begins with this. Rooms have the open world's coordinates, so a view that passes a wall finds rows there.
 // Most rows in rooms are in den 1, hut 1 or den `TWIN`, which are in one zone. Indexes cannot tell the two dens apart.
 
+/* eslint-disable @typescript-eslint/no-unused-vars -- The rest of the game follows this file. */
 import { onEvict, room } from "zonedb";
 
 export const den = room({ id: t.key() }).size(2048, 512);
