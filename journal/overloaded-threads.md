@@ -24,7 +24,8 @@ Two more faults were found by reading. A round took in its newcomers, so it neve
 
 - **A class weighs as before, times the sixth power of its wait,** between one tick and one second. So all rounds grow together, as in one sweep. This replaces the rule for starved crowds.
 - **A greedy class gains nothing by its wait.** It is greedy above four calls or 200 µs of counted work for each client-second. So a crowd that is too dense still slows itself.
-- A stream is parked after any turn that leaves it at rest, a snapshot included. In a group, its budget grows with its lateness whatever the thread's calls.
+- **A class that half of its fixed share would keep prompt yields none of that half,** by the clock.
+- A stream is parked after any turn that leaves it at rest, a snapshot included, unless its last frame was too long for a group. In a group, its budget grows with its lateness whatever the thread's calls.
 - Tending unparks a client only for the visit that is due every two seconds anyway.
 - Streams keep their mirrors when they are tended, so a mirror's linger no longer grows with the round.
 - A long round leaves its newcomers to the next, and a crowd counts as at least a sixteenth of the clients.
@@ -48,6 +49,43 @@ These figures are from before the nearest K was rewritten and priced anew. The t
 In a town that no round could carry, the longest wait for a frame was 16 s before, 18 s with the new weights, and 10 s once streams were also parked after their snapshots and kept their zones.
 A festival of 600 among 5,000 strangers had 7.9 s and 451 resets before, and 4.3 s and none after. That load is just at the limit.
 If all 600 resume at a lower one, groups make 99% of the frames 15 s later, against 89%. The resumes still cost 218 resets, against 369.
+
+**On real processes,** these are single runs on a host with a load average of about 110, whose disk stalled at times. The servers had priority.
+
+| Workload | Build | View p99, s | Calls that failed | Resets |
+|---|---|--:|--:|--:|
+| The slice on one thread | Before | 8.9 | 53% | 0 |
+| | New weights, in two runs. The second had commits of a second | 1.5 and 3.8 | 3.9% and 10.5% | 0 |
+| One army of `three_armies.toml`, on two gateways | Before | 8.6 | 29% | 5,505 |
+| | New weights | 5.9 | 30% | 3,550 |
+| | With the kept half | 4.7 for the army | 27% | 1,039 |
+| | The same, but a hand-over still gives 30 s | 5.2 for the army | 30% | 1,270 |
+| | That, and long frames stay out of groups | 4.9 for the army | 26% | 1,208 |
+| The bystanders of `too_dense_a_crowd.toml`, in the surge | Before | 0.12 | 0 | 0 |
+| | New weights | 0.60 | 0.03% | 0 |
+| | With the kept half, beside a second cluster | 0.16 | 0 | 0 |
+| | Long frames also stay out of groups | 0.15 | 0 | 0 |
+
+The builds also differ in other work on frames, except for the first two rows of the army and of the dense crowd, and the rows with the kept half among themselves.
+In the last row the crowd happened to be split evenly and was hardly late, so it does not show that rule's gain. In the row before, the frames that groups gave up took 320 of the crowd's 710 ms in each second.
+
+**The first landing broke the dense crowd's isolation.** That crowd calls three times a second, and once it was late it counted only 80 µs a client while it took 400. So it was not greedy, and its bystanders waited for 700 ms to save it a tenth of the thread.
+The rig cannot show that, since its clock follows the count. Hence the kept half goes by the clock. Keeping it for every class brought crowd-1 back, with 957 refusals.
+
+The whole `three_armies.toml` ran once with the new weights alone, with its bots on 24 shared cores. All ten gateways were full, 38% of calls failed, 13,589 streams were reset, and L1 and S5 were broken. All streams caught up within 5 s of the check.
+
+## The stream that had nothing for 70 s
+
+No stream was found stuck. In the rig, every stream of an overload is prompt two seconds after it. The next run of 400,000 players, which had none of the weights, watched its 389 late streams without load, and all caught up within 6.3 s.
+The likely cause is that a reset stream needs several turns in its crowd's queue, each behind all who have waited longer, while that crowd's rounds took 30 to 50 s. The earlier run's records cannot prove it.
+
+## What is left
+
+- An ordinary player's calls are refused only once its frames are a second late. So where the changes alone exceed a thread, its rounds settle at one to two seconds, and not at a few hundred milliseconds.
+- A late frame takes up to five times its counted work, which misleads the shares and the directory.
+- A group gives up on frames of over about 1,150 changes, and its searches of the past grow dearer with the round.
+- A client with a costly backlog still catches up, or gets its snapshot, before it is handed over.
+- Clients that have waited for a full edge are served outside the shares.
 
 ## Weights that lost
 

@@ -45,6 +45,9 @@ const SCOUTING_EVERY: Duration = Duration::from_millis(100);
 const SCOUTINGS_MAX: usize = 8;
 /// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
 pub const LONG_FRAME_BYTES: usize = 128 << 10;
+/// A group gives up on a frame of about this many bytes of short updates, and only after all its work. So a stream that
+/// has just had one is not parked.
+const GROUP_OP_BYTES_MAX: usize = 8 << 10;
 /// A turn makes no further frame after this much, since the socket may not take it.
 const BYTES_A_TURN: u64 = 16 << 10;
 
@@ -104,6 +107,8 @@ pub struct Pace {
     obstructed_since: Option<Moment>,
     /// Its last frame was cut short.
     is_catching_up: bool,
+    /// Its last frame had more than [`GROUP_OP_BYTES_MAX`] of changes.
+    has_many_changes: bool,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -124,13 +129,14 @@ impl Pace {
             scouting: None,
             obstructed_since: None,
             is_catching_up: false,
+            has_many_changes: false,
             stalled: Vec::new(),
         }
     }
 
-    /// Whether the stream is neither waiting for anything nor catching up.
+    /// Whether the stream is neither waiting for anything nor catching up, and its frames are short.
     pub fn is_plain(&self, now: Moment) -> bool {
-        !self.is_catching_up
+        !(self.is_catching_up || self.has_many_changes)
             && self.waiting.is_none()
             && self.obstructed_since.is_none()
             && self.asked.is_empty()
@@ -478,6 +484,7 @@ impl Connection {
             self.note_whether_astray(cx);
         }
         let op_bytes = frame.sections.iter().map(|section| section.ops.0.len()).sum();
+        self.pace.has_many_changes = op_bytes > GROUP_OP_BYTES_MAX && !has_snapshot;
         count_frame(cx, &services.feeds.work, op_bytes, frame.seal.len() + 4 * frame.frontier.len(), age);
         cx.metrics.resets += u64::from(frame.reset.is_some());
         self.tell_answers(cx);

@@ -23,6 +23,7 @@ impl Gateway {
     /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
     pub(super) fn make_frames(&mut self, feeds_version: u64) -> Option<Moment> {
         let (now, mut spent) = (self.cx.now, Duration::ZERO);
+        self.cx.scheduler.begin_tasks(now);
         // Answers may be waiting for their clients' turns.
         let news = feeds_version + self.cx.metrics.answers + self.cx.metrics.refusals;
         // The room that an edge has made goes to those who have waited for it.
@@ -66,7 +67,8 @@ impl Gateway {
                 Ok(())
             });
         }
-        if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
+        let due = self.cx.scheduler.end_tasks(now, news);
+        if self.cx.edges.has_overdue() { Some(now) } else { due }
     }
 
     /// If turns are far apart, it does for some clients what their turns would: it cuts late streams, tells answers,

@@ -4,7 +4,7 @@
 //! make all frames late, and have all calls refused. So each zone that has much of the thread's work or clients gets
 //! lines of its own. See `journal/dense-crowds.md`.
 
-use super::{CALLS_AHEAD_MAX, Class, Line, USUAL_SHARE, VERY_LATE_AFTER};
+use super::{CALLS_AHEAD_MAX, Class, LATE_AFTER, Line, USUAL_SHARE, VERY_LATE_AFTER};
 use crate::Config;
 use std::time::Duration;
 use zonedb_format::map::Crowd;
@@ -20,6 +20,8 @@ const LANES_MIN: usize = 2;
 const CROWD_SIZE_MIN: f64 = CROWD_SHARE / 2.0;
 /// A class's weight grows with this power of its wait. A lower one left a crowd's waits twice as long as its bystanders'.
 const URGENCY: i32 = 6;
+/// A class that this part of its weight's share of the time would keep prompt yields none of that part.
+const KEPT_PART: f64 = 0.5;
 /// A class is greedy if each of its clients takes more than this share of a core, which is twice what is usual.
 const ORDINARY_SHARE_MAX: f64 = 2.0 * USUAL_SHARE;
 /// An appetite is an average over about this long. It must show a surge before the surge has made a round long.
@@ -31,8 +33,13 @@ pub(super) struct Appetite {
     /// Since the last `update`.
     new_calls: u32,
     new_work: Duration,
+    new_time: Duration,
+    /// The work since the clock was last read.
+    untimed: Duration,
     calls_a_second: f64,
+    /// The parts of a core that it takes by the count of its work, and by the clock while the thread has no rest.
     share: f64,
+    timed_share: f64,
 }
 
 impl Appetite {
@@ -44,6 +51,7 @@ impl Appetite {
 
     pub fn note_work(&mut self, work: Duration) {
         self.new_work += work;
+        self.untimed += work;
     }
 
     fn update(&mut self, span: Duration) {
@@ -51,6 +59,8 @@ impl Appetite {
         let renewed = span.div_duration_f64(APPETITE_MEMORY).min(1.0);
         self.calls_a_second += (f64::from(calls) / span.as_secs_f64() - self.calls_a_second) * renewed;
         self.share += (work.div_duration_f64(span) - self.share) * renewed;
+        let time = std::mem::take(&mut self.new_time);
+        self.timed_share += (time.div_duration_f64(span) - self.timed_share) * renewed;
     }
 
     /// Whether that is more than so many ordinary players would ask.
@@ -95,18 +105,33 @@ impl Classes {
     /// since no round is long enough for a class whose share does not cover its changes. So a weight grows steeply with
     /// the class's wait, until that is very late, and all rounds grow together as they would in one sweep.
     ///
-    /// A greedy class gains nothing by its own wait, so a crowd that is too dense slows itself.
+    /// Two limits make a crowd that is too dense slow itself. A greedy class gains nothing by its own wait. And a class
+    /// that half of its weight's part would keep prompt yields none of that half. This goes by the clock, since late frames
+    /// can take five times their counted work.
     pub fn weigh(&mut self, now: Moment, span: Duration, config: &Config) {
+        self.0.iter_mut().for_each(|class| class.appetite.update(span));
         let all = self.0.iter().map(Class::len).sum::<usize>().max(1) as f64;
-        let waits = self.0.iter().filter(|class| class.len() > 0).map(|class| class.wait(now));
-        let shortest = waits.min().unwrap_or_default();
+        let clients_of = |class: &Class| (class.len() as f64).max(CROWD_SIZE_MIN * all);
+        let weight_of = |index, class: &Class| if index == 0 { 1.0 } else { clients_of(class) / all };
+        let served = || self.0.iter().enumerate().filter(|(_, class)| class.len() > 0);
+        let weights = served().map(|(index, class)| weight_of(index, class)).sum::<f64>();
+        let time = served().map(|(_, class)| class.appetite.timed_share).sum::<f64>();
+        let waits = || served().map(|(_, class)| class.wait(now));
+        let [shortest, longest] = [waits().min(), waits().max()].map(Option::unwrap_or_default);
         for (index, class) in self.0.iter_mut().enumerate() {
-            class.appetite.update(span);
-            let clients = (class.len() as f64).max(CROWD_SIZE_MIN * all);
-            let wait = if class.appetite.is_greedy(clients) { shortest } else { class.wait(now) };
+            let weight = weight_of(index, class);
+            let of_kept_part = class.appetite.timed_share * weights / (KEPT_PART * weight * time);
+            let could_be_prompt =
+                || class.wait(now).mul_f64(of_kept_part) <= config.longest_tick + LATE_AFTER;
+            let wait = if class.appetite.is_greedy(clients_of(class)) {
+                shortest
+            } else if of_kept_part < 1.0 && could_be_prompt() {
+                longest
+            } else {
+                class.wait(now)
+            };
             let wait = wait.min(VERY_LATE_AFTER).max(config.longest_tick);
-            let price = wait.div_duration_f64(VERY_LATE_AFTER).powi(-URGENCY)
-                * if index == 0 { 1.0 } else { all / clients };
+            let price = wait.div_duration_f64(VERY_LATE_AFTER).powi(-URGENCY) / weight;
             // What it owes is owed at the new price, or a class that has become late would wait on.
             class.ahead = class.ahead.mul_f64(price / class.price.max(1.0));
             class.price = price;
@@ -118,6 +143,14 @@ impl Classes {
         let start = self.0[line.class].ahead;
         self.0.iter_mut().for_each(|class| class.ahead = class.ahead.saturating_sub(start));
         self.0[line.class].ahead = work.mul_f64(self.0[line.class].price.max(1.0));
+    }
+}
+
+/// Divides the time that the last tasks have taken among their classes.
+pub(super) fn note_time(sides: &mut [Classes; 2], time: Duration) {
+    let work = sides.iter().flat_map(|it| &it.0).map(|class| class.appetite.untimed).sum::<Duration>();
+    for Class { appetite, .. } in sides.iter_mut().flat_map(|it| &mut it.0).filter(|_| !work.is_zero()) {
+        appetite.new_time += time.mul_f64(std::mem::take(&mut appetite.untimed).div_duration_f64(work));
     }
 }
 

@@ -261,6 +261,8 @@ pub struct Scheduler {
     calls: CallRate,
     has_refused: bool,
     last_upkeep: Moment,
+    /// When the last series of tasks began, if it has left work that was due.
+    unrested_since: Option<Moment>,
     /// The frames since then that were not empty.
     pub frames_with_changes: u32,
     /// The recent peak of such frames in one round.
@@ -285,6 +287,7 @@ impl Scheduler {
             calls,
             has_refused,
             last_upkeep: Moment(0),
+            unrested_since: None,
             frames_with_changes: 0,
             active_connections: 0.0,
             busy,
@@ -353,8 +356,21 @@ impl Scheduler {
     }
 
     /// When some line next has work. `news` changes whenever a sweep may find something to send.
-    pub fn due(&self, news: u64) -> Option<Moment> {
+    fn due(&self, news: u64) -> Option<Moment> {
         self.all_classes().flat_map(|class| class.due(news)).flatten().min()
+    }
+
+    /// Call it before each series of tasks. If the last one has left work that was due, it has lasted until now.
+    pub fn begin_tasks(&mut self, now: Moment) {
+        let time = self.unrested_since.take().map_or(Duration::ZERO, |since| now - since);
+        crowds::note_time(&mut self.classes, time.min(LATE_AFTER));
+    }
+
+    /// Ends a series of tasks, and returns when there is more to do.
+    pub fn end_tasks(&mut self, now: Moment, news: u64) -> Option<Moment> {
+        let due = self.due(news);
+        self.unrested_since = due.filter(|due| *due <= now).map(|_| now);
+        due
     }
 
     /// Takes the next task that is due. Call `finish` once it is done.

@@ -264,6 +264,32 @@ fn a_crowd_that_is_too_dense_slows_itself_and_not_its_bystanders() {
     }
 }
 
+/// Such a crowd calls at an ordinary rate, and its slow machine lets it do little counted work.
+#[test]
+fn a_crowd_that_is_not_greedy_leaves_cheap_bystanders_prompt() {
+    let mut world = World::of(Layout { bystanders: 100, strangers: 600, ..SQUARE }, 1, |_| {});
+    let step = Duration::from_millis(300);
+    world.slowness = 60;
+    world.play(6, step);
+    let [bystanders, crowd] = world.play(8, step);
+    assert!(crowd.delay > Duration::from_secs(1), "{crowd:?}");
+    assert!(bystanders.refusals == 0 && bystanders.delay < Duration::from_millis(300), "{bystanders:?}");
+}
+
+/// Each such frame was made twice, which took half of a late crowd's time.
+#[test]
+fn a_stream_whose_frames_are_too_long_for_a_group_stays_out_of_groups() {
+    let layout = Layout { crowd: 64, bystanders: 0, strangers: 2500, ..SQUARE };
+    let mut world = World::of(layout, 0, |config| {
+        (config.shortest_tick, config.longest_tick, config.slice) =
+            (CALM_STEP, CALM_STEP, Duration::from_millis(5));
+    });
+    rare::take();
+    let [_, crowd] = world.play(4, CALM_STEP);
+    assert!(crowd.commits > 0 && crowd.gap < 2 * CALM_STEP, "{crowd:?}");
+    assert_eq!(rare::take().get("gateway: a group leaves a frame to its stream"), None);
+}
+
 /// A machine that slows down so far that one sweep for all would take over half a second, and a surge on top of that.
 fn slow_world_after_a_surge(crowds_step: Duration) -> World {
     let mut world = World::new();
