@@ -46,6 +46,23 @@ The last four runs were shorter, and their syncs are totals over about 13 s.
 
 `quiet.toml` had a median view of 3.7 ms before and 3.4 after the first three rows, and `hot_zone.toml` committed 86,300 and 86,800 calls a second.
 
+## Longer rounds must not delay frames
+
+A frame ends at a timestamp that all its zones have reached. So a change waited for each neighbour's *next* batch, which is half a round or more. Among 400,000 players that took 23 ms.
+
+A call may have the timestamp of its arrival, since whatever was answered before it was sent is earlier still. Its writer then closes its time as it proposes. All calls of a round thus lie before the ends of all zones' batches of that round.
+The wait is measured on the monotonic clock and taken from the logical clock *after* the echo, so a pause of the machine can only make a timestamp later. No timestamp is earlier than its writer's start, which tokens of a lost history rely on.
+
+These runs had views of 144 m, and rounds of mostly 16 ms.
+
+| | Wait for other zones, mean ms | View p50, p99 | Ack p50 | Transactions of one node | Nodes' and gateways' cores |
+|---|--:|--:|--:|--:|--:|
+| Timestamps of the run | 5.4 | 31.5, 55.0 | 23.5 | 89,686 | 4.85, 3.77 |
+| Of the arrival, and a closing | 1.7 | 28.6, 51.5 | 24.3 | 97,997 | 4.91, 3.67 |
+
+It is done only in rounds of 8 ms or more. The simulator seldom has those, so 160 seeds were run with it forced on in all rounds, and none failed.
+A closing at a future time was rejected by reasoning, since timestamps could then run ahead of the clock. Backdating without the closing would only shift all zones alike.
+
 ## On separate machines
 
 The first three rows ran with 400,000 players at `11148619`, with rounds of at most 12 ms. A node's machine sent 21,000 packets a second in place of 28,000, and a commit took 78 µs. The median acknowledgement fell only from 164 to 151 ms.

@@ -121,6 +121,8 @@ pub struct NodeContext {
     pub budgets: Budgets,
     pub backfills: Backfills,
     pub rounds: Rounds,
+    /// The request that is being run came at least this long ago, and may have the logical timestamp of that time.
+    pub backdating: Duration,
     /// Writers keep their batches open until a poll in which this is set.
     pub is_round_due: bool,
     /// The node says that it is busy until then.
@@ -173,6 +175,7 @@ impl NodeContext {
             budgets: Budgets::default(),
             backfills: Backfills::default(),
             rounds: Rounds::default(),
+            backdating: Duration::ZERO,
             is_round_due: false,
             busy_until: now,
             checkpointing: FastSet::default(),

@@ -12,6 +12,9 @@ use zonedb_model::Moment;
 /// then gets its partners' entries together, and syncs them at once.
 pub const ALIGNED_FROM: Duration = Duration::from_millis(4);
 
+/// A node whose rounds are this long is short of time or packets, or far from its peers.
+pub const LONG_FROM: Duration = Duration::from_millis(8);
+
 /// When a node's rounds end.
 #[derive(Clone, Copy, Default)]
 pub struct Beat {
@@ -47,6 +50,13 @@ impl Default for Rounds {
 impl Rounds {
     pub fn length(&self) -> Duration {
         self.length
+    }
+
+    /// How far to set back the logical timestamp of a call that has waited for so long. A writer that does so closes its
+    /// time as it proposes, so the calls of a round lie before the ends of its neighbours' batches, and frames need not wait
+    /// for their next ones.
+    pub fn backdating(&self, waited: Duration) -> Duration {
+        if self.length >= LONG_FROM { waited.min(self.length * 2) } else { Duration::ZERO }
     }
 
     pub fn set_length(&mut self, length: Duration) {

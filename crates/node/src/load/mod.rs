@@ -48,8 +48,10 @@ pub trait Driver {
 /// A node's queue of requests, its batching interval, and its queue of messages for gateways and operators.
 pub struct LoadControl {
     /// The requests that wait for a round trip before they join the backlog, and their size.
-    undated: Undated<(Peer, Request)>,
+    undated: Undated<(Moment, Peer, Request)>,
     undated_bytes: usize,
+    /// When the last of those came that has joined it.
+    came_by: Moment,
     backlog: Backlog,
     pace: Pace,
     meter: Meter,
@@ -66,6 +68,7 @@ impl LoadControl {
         Self {
             undated: Undated::default(),
             undated_bytes: 0,
+            came_by: Moment::default(),
             backlog,
             pace: Pace::new(shortest_round),
             meter: Meter::default(),
@@ -86,7 +89,7 @@ impl LoadControl {
             self.enqueue(node, now, from, request);
         } else if self.undated_bytes < backlog::BYTES_MAX {
             self.undated_bytes += backlog::size(&request);
-            self.undated.push(node.time(), (from, request));
+            self.undated.push(node.time(), (now, from, request));
         } else {
             node.turn_away(from, &request);
         }
@@ -94,7 +97,8 @@ impl LoadControl {
 
     /// Moves the requests whose round trip has ended to the backlog.
     fn enqueue_dated(&mut self, node: &mut Node, now: Moment) {
-        while let Some((from, request)) = self.undated.pop(node.time()) {
+        while let Some((came, from, request)) = self.undated.pop(node.time()) {
+            self.came_by = came;
             self.undated_bytes -= backlog::size(&request);
             self.enqueue(node, now, from, request);
         }
@@ -213,7 +217,7 @@ fn run_requests(driver: &mut impl Driver) {
         load.backlog.serve(|from, request, verdict| match verdict {
             Verdict::Run => {
                 load.requests_run += 1;
-                node.run_request(now, from, request).total()
+                node.run_request(now, load.came_by, from, request).total()
             }
             Verdict::Refuse => {
                 rare!("node: a request was declined after its wait in the backlog");

@@ -3,6 +3,7 @@
 //! A node with a few readers writes to them as soon as it has anything. One with hundreds, whose shards commit at
 //! different moments, would spend its core on packets. So each write earns a pause before the next, of a round at most.
 
+use crate::rounds::LONG_FROM;
 use std::time::Duration;
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
@@ -10,8 +11,6 @@ use zonedb_model::Moment;
 /// So many writes at once earn no pause, and this many more earn a whole round.
 const WRITES_FREE: u32 = 12;
 const WRITES_PER_ROUND: u32 = 24;
-/// A node whose rounds are this long has no writes to spare. Each then earns its pause, up to half a round.
-const LONG_ROUND: Duration = Duration::from_millis(8);
 
 /// It is emptied once a round or more, so it holds no more than a round's effects.
 #[derive(Default)]
@@ -41,7 +40,8 @@ impl Outgoing {
     /// Delays the next messages, now that the last took this many socket writes.
     pub fn pause_after(&mut self, now: Moment, writes: u32, round: Duration) {
         let excess = writes.saturating_sub(WRITES_FREE).min(WRITES_PER_ROUND);
-        let least = if round >= LONG_ROUND { writes.min(WRITES_PER_ROUND / 2) } else { 0 };
+        // A node whose rounds are long has no writes to spare. Each then earns its pause, up to half a round.
+        let least = if round >= LONG_FROM { writes.min(WRITES_PER_ROUND / 2) } else { 0 };
         self.release_at = now + round * excess.max(least) / WRITES_PER_ROUND;
     }
 }

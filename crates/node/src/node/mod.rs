@@ -189,10 +189,16 @@ impl Node {
         &mut self.context.time
     }
 
-    /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
-    pub fn run_request(&mut self, now: Moment, from: Peer, request: &Request) -> Cost {
+    /// The same as [`Node::on_message`] for a request, but it returns what the request cost. A call has come by
+    /// `came_by`.
+    pub fn run_request(&mut self, now: Moment, came_by: Moment, from: Peer, request: &Request) -> Cost {
         self.context.set_time(now);
-        if self.identity.may_serve() { self.on_request(from, request) } else { Cost::default() }
+        if matches!(request.ask, Ask::Call(_)) {
+            self.context.backdating = self.context.rounds.backdating(now - came_by);
+        }
+        let cost = if self.identity.may_serve() { self.on_request(from, request) } else { Cost::default() };
+        self.context.backdating = Duration::ZERO;
+        cost
     }
 
     /// How much more time the request's caller can take, and still have used far less than one in `callers` parts of what

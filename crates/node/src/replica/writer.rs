@@ -38,6 +38,8 @@ pub struct Writer {
     pub chasers: Chasers,
     /// The last transaction that has been proposed.
     sealed: Position,
+    /// A call of the open batch has the logical timestamp of its arrival.
+    has_backdated: bool,
     /// The last transaction of earlier writers, and when this one began.
     pub began: (Position, Stamp, Moment),
     pub outbox_senders: OutboxSenders,
@@ -105,6 +107,7 @@ impl Replica {
             awaiting: Awaiting::default(),
             chasers: Chasers::default(),
             sealed: shard.position(),
+            has_backdated: false,
             began: (shard.position(), shard.stamp(), node.now),
             outbox_senders: OutboxSenders::default(),
             neighbours: Neighbours::default(),
@@ -147,7 +150,13 @@ impl Replica {
 
     /// Runs what is due, and proposes what has been run. Returns when there is more to do.
     pub(super) fn write(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let timers = self.writing()?.run_due(node);
+        let is_watched = self.feeds.has_watchers();
+        let mut writing = self.writing()?;
+        if node.is_round_due && std::mem::take(&mut writing.writer.has_backdated) && is_watched {
+            rare!("node: a writer closed its time after calls that it had backdated");
+            writing.ask_itself(node, Ask::Close(writing.shard.id(), node.peers.stamp()));
+        }
+        let timers = writing.run_due(node);
         if !self.has_open_batch() || !node.is_round_due && !self.is_handing_over() {
             return timers;
         }
@@ -229,11 +238,15 @@ impl Writing<'_> {
         let shard = &mut *self.shard;
         shard.set_quota_violations(&node.quota_violations.all);
         shard.set_clock_unchecked(node.time.may_be_behind());
-        shard.set_clock(node.peers.stamp());
+        // Only later timestamps than this writer's start tell a token that an earlier writer's transactions are lost.
+        let backdating = node.backdating.min(node.now - writer.began.2);
+        shard.set_clock(Stamp(node.peers.stamp().0.saturating_sub(backdating.as_micros() as u64)));
+        let position = shard.position();
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
             request,
         );
+        writer.has_backdated |= !backdating.is_zero() && shard.position() > position;
         let reply = Reply { ticket: request.ticket, result: held.result, sent: held.sent };
         if let (Ask::Await { site, .. }, Err(Decline::NotConcluded)) = (&request.ask, &reply.result) {
             writer.awaiting.add(site.position, from, request.ticket);
@@ -256,12 +269,18 @@ impl Writing<'_> {
     /// A writer whose log ends before what a reader has `seen` has been deposed, or else its shard has lost transactions.
     /// It makes an empty transaction. That commits only in the second case, and its stamp then shows the loss.
     pub(super) fn commit_if_behind(&mut self, node: &mut NodeContext, seen: Position) {
-        let is_behind = self.shard.position() < seen && self.shard.position() == self.shard.committed();
-        if !is_behind || self.admit(node, None).is_err() {
+        if self.shard.position() < seen && self.shard.position() == self.shard.committed() {
+            self.ask_itself(node, Ask::Head(self.shard.id()));
+        }
+    }
+
+    /// Makes an empty transaction that nobody waits for, if it may.
+    fn ask_itself(&mut self, node: &mut NodeContext, ask: Ask) {
+        if self.admit(node, None).is_err() {
             return;
         }
         let (shard, game) = (&mut *self.shard, node.game.as_mut().expect("it was admitted"));
-        let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask: Ask::Head(shard.id()) };
+        let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask };
         let work = Work::Request(Usage::default());
         shard.set_clock(node.peers.stamp());
         shard.request(&mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, work), &request);

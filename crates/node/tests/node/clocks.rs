@@ -2,10 +2,11 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
-use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Start};
 use zonedb_format::map::Group;
 use zonedb_format::operator::{Order, Response, Role, StallCause};
 use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Request};
+use zonedb_format::{FeedFilter, Message};
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{CallId, Cells, Key, NodeId, RowId, SessionId, TableId, Timestamp};
 use zonedb_node::load::LoadControl;
@@ -837,6 +838,34 @@ fn calls_gather_for_their_echo_and_are_then_proposed_without_a_second_wait() {
     let to_answer = (after.answer_time.sum() - before.answer_time.sum()) / answers as u32;
     assert!(answers > 950 && entries <= 105, "{answers} answers in {entries} entries");
     assert!(to_answer < to_commit + ms(2), "{to_answer:?} to an answer, and {to_commit:?} to a commit");
+}
+
+#[test]
+fn in_long_rounds_a_call_has_the_timestamp_of_its_arrival_and_a_watched_zone_then_closes_its_time() {
+    let (mut rig, writer) = queueing(Rig::new(Shape { columns: 1, ..Shape::default() }));
+    let transactions_of_a_call = |rig: &mut Rig, round| {
+        rig.hosts[writer].load = Some(LoadControl::new(ms(round)));
+        rig.run(ms(100));
+        let before = rig.metrics(writer).transactions;
+        rig.received.clear();
+        let took = time_to_run_call(rig, writer).unwrap();
+        rig.run(ms(100));
+        (rig.metrics(writer).transactions - before, took)
+    };
+    assert_eq!(transactions_of_a_call(&mut rig, 10).0, 1, "nobody watches");
+
+    let (feed, start) = (FeedId { shard: ZONE, track: 0, opening: 1 }, Start::FeedSnapshot(None));
+    let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::ALL };
+    rig.hosts[writer].inbox.push((GATEWAY, Message::FeedRequest(open)));
+    let (count, took) = transactions_of_a_call(&mut rig, 10);
+    let batches = rig.received.iter().filter_map(|message| match message {
+        Message::FeedEvent(FeedEvent::Batch { batch, .. }) => Some(batch),
+        _ => None,
+    });
+    let txns = Vec::from_iter(batches.flat_map(|batch| batch.txns()).map(Result::unwrap));
+    assert!(count == 2 && txns[1].is_empty(), "{txns:?}");
+    let backdating = Duration::from_micros(txns[1].stamp.0 - txns[0].stamp.0);
+    assert!((ms(2)..took).contains(&backdating), "{backdating:?} for a wait of {took:?}");
 }
 
 /// Bug leads-7. The gateway was paused too, so no ping tells of the pause.
