@@ -98,6 +98,8 @@ pub struct Router {
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
     next_search: Moment,
+    /// By shard: when its writer last answered a request for a row.
+    shards_answered: Vec<Moment>,
     /// When each client that has rows to search for last had its turn.
     search_turns: FastMap<ClientId, Moment>,
     finished: VecDeque<Finished>,
@@ -288,6 +290,7 @@ impl Router {
             pauses,
             next_forgetting: Moment(0),
             next_search: Moment(0),
+            shards_answered: vec![Moment(0); usize::from(grid.shared_shard().0) + 1],
             search_turns: FastMap::default(),
             finished: VecDeque::new(),
             bytes: 0,
@@ -773,12 +776,13 @@ impl Router {
             (None, None) => {}
         }
         self.bytes -= weight(&ask);
-        if let (Some(route), Ok(Answer::Done { .. })) = (route.find(&mut self.routes, row), &result)
+        if let (Some(route), Ok(Answer::Done { shard, .. })) = (route.find(&mut self.routes, row), &result)
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Close(..) | Ask::Registry(_))
             // Any replica may repeat a first answer, which does not show that a writer is back.
             && sent != RowsSent::UnknownToFollower
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
+            self.shards_answered.get_mut(usize::from(shard.0)).into_iter().for_each(|it| *it = cx.now);
             (route.misses, route.lacks_writer, route.led_before_answer) = (0, false, route.led_on.0);
         }
         if let (None, Some(next)) = (previous, next) {

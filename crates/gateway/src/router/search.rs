@@ -30,12 +30,13 @@ impl Router {
         let is_old = |moment: Moment| now - moment >= SEARCH_AFTER;
         let lost = |dispatch: &Dispatch| {
             let route = self.routes.get(&dispatch.row)?;
-            (is_old(route.answered) && route.searched.is_none_or(is_old)).then_some((
-                route.searched,
-                route.answered,
-                dispatch.row,
-                dispatch.client,
-            ))
+            // A shard that answers for other rows is only slow, and a search would add to the load of every node.
+            let is_stopped =
+                self.shards_answered.get(usize::from(route.shard.0)).is_none_or(|it| is_old(*it));
+            ((is_stopped || route.awaiting.is_some())
+                && is_old(route.answered)
+                && route.searched.is_none_or(is_old))
+            .then_some((route.searched, route.answered, dispatch.row, dispatch.client))
         };
         let waiting =
             self.dispatches.iter().map(|(_, it)| it).filter(|it| it.previous.is_none() && is_old(it.began));

@@ -121,6 +121,30 @@ fn a_search_asks_for_a_bounded_number_of_rows_and_leaves_none_out() {
     assert_eq!(BTreeSet::from_iter(asked), rows);
 }
 
+#[test]
+fn a_row_is_searched_for_only_once_its_shard_has_stopped_answering_for_others() {
+    let (mut cx, mut router) = one_request();
+    let mut map = cx.map().clone();
+    map.nodes.insert(NodeId(1), Member::new("", "", Holds::Both));
+    assert!(cx.cluster.on_map(MapUpdate::Whole(Map { version: 2, ..map }.into())));
+    let (other, mut first_search) = (RowId::new(TableId(0), Key(2)), None);
+    for millis in (100..=2000).step_by(100) {
+        cx.now = Moment(millis * 1000);
+        cx.effects.0.clear();
+        if millis <= 1200 {
+            router.start(&mut cx, ClientId { slot: 1, serial: 1 }, other, Ask::Locate(other));
+            let outcome = Outcome::Committed(zonedb_model::Value::Bool(true));
+            let answer = Answer::Done { shard: ShardId(0), position: Position(1), outcome };
+            router.on_reply(&mut cx, Reply::new(router.latest() << ATTEMPT_BITS | 1, Ok(answer)));
+        }
+        router.search(&mut cx);
+        if cx.effects.0.iter().any(|effect| matches!(effect, Effect::Send(_, Message::FindRows(_)))) {
+            first_search.get_or_insert(millis);
+        }
+    }
+    assert_eq!(first_search, Some(1700));
+}
+
 /// Such a call once ended unknown, because one of its attempts was always under way when its time ran out.
 #[test]
 fn a_request_whose_every_attempt_is_declined_is_refused_however_slow_the_node() {
