@@ -48,6 +48,8 @@ pub struct Driver {
     core: Gateway,
     edges: EdgeLinks,
     own_edge: Clients,
+    /// When that next has work, unless it has been told something since.
+    own_edge_due: Option<Moment>,
     hub: Port<Links>,
     /// When the hub next writes to edges.
     next_write: NextWrite,
@@ -81,6 +83,7 @@ impl Driver {
             core,
             edges,
             own_edge,
+            own_edge_due: None,
             hub,
             next_write,
             packets_due: None,
@@ -154,6 +157,12 @@ impl Driver {
 
     /// Returns when that edge next has work.
     fn run_own_edge(&mut self, now: Moment) -> Moment {
+        // Behind other edges it has no clients, and each poll would still visit its channel to every gateway.
+        let is_idle = !self.own_edge.core.has_clients() && !self.own_edge.has_input();
+        if let Some(due) = self.own_edge_due.filter(|due| is_idle && now < *due) {
+            self.own_edge.write();
+            return due;
+        }
         let due = self.own_edge.poll(now, |request| match request {
             Request::Send(_, EdgeMessage::Up(packet)) if packet.channel.gateway == self.id => {
                 let message = EdgeMessage::Up(packet);
@@ -164,6 +173,7 @@ impl Driver {
         });
         self.hub.flush();
         self.own_edge.write();
+        self.own_edge_due = Some(due);
         due
     }
 
@@ -187,6 +197,7 @@ impl Driver {
         for (edge, message) in self.edges.outgoing() {
             if edge.0 == self.id.0 {
                 self.own_edge.core.on_message(now, message);
+                self.own_edge_due = None;
                 has_own_packet = true;
             } else {
                 self.hub.send(Up::Edge(Request::Send(Peer::Edge(edge.process()), message)));
@@ -213,7 +224,10 @@ impl Driver {
                 self.edges.on_message(message)
             }
             Down::Edge(network::News::LinkDown(Peer::Edge(process))) => self.edges.on_link_down(process),
-            Down::Edge(news) => self.own_edge.on_news(now, news),
+            Down::Edge(news) => {
+                self.own_edge.on_news(now, news);
+                self.own_edge_due = None;
+            }
             Down::Evict(id) => {
                 self.dismiss(id, Error::new(ErrorCode::Limit, "this identity has too many connections"))
             }
@@ -222,6 +236,7 @@ impl Driver {
                 self.exit.request(now);
                 self.core.begin_shutdown(now);
                 self.own_edge.core.begin_shutdown(now);
+                self.own_edge_due = None;
             }
             Down::ClockAhead(ahead) => self.clock.ahead = ahead,
             Down::Full(is_full) => self.core.pretend_to_be_full(is_full),
