@@ -34,8 +34,15 @@ impl Mirror {
                 self.apply(came_after(self.head()), codec::take(&mut txns)?);
             }
             // Lookups that follow each other closely wait for memory together.
-            let rows = updates.iter().filter_map(|update| self.rows.get(&update.id));
-            rows.for_each(|row| prefetch(row.cells.view().bytes()));
+            for (update, row) in updates.iter().filter_map(|it| Some((it, self.rows.get(&it.id)?))) {
+                prefetch(row.cells.view().bytes());
+                let buckets = self.placed.get(usize::from(update.id.table().0));
+                update
+                    .old
+                    .point()
+                    .zip(buckets)
+                    .inspect(|(point, buckets)| buckets.prefetch_slot(*point, row.slot));
+            }
             for update in updates {
                 self.update(update.stamp, update.id, update.new);
                 self.history.end_txn(update.stamp, came_after(self.head()));

@@ -128,6 +128,16 @@ impl Buckets {
         }
     }
 
+    /// Announces an `update`.
+    #[inline]
+    pub fn prefetch_slot(&self, from: Point, slot: usize) {
+        let (x, y) = self.stripes.of(from);
+        if let Some(block) = self.buckets[y * self.stripes.count() + x].blocks.get(slot / Points::COUNT) {
+            prefetch(&block.points);
+            prefetch(&block.rows[slot % Points::COUNT]);
+        }
+    }
+
     /// Replaces the row that was at `from`.
     #[inline]
     pub fn update(&mut self, from: Point, slot: usize, row: Placed, note_slot: NoteSlot) {

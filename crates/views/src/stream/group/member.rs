@@ -231,6 +231,11 @@ impl Stream {
         &mut self,
         Member { shards, shape, centre, room, at, seal, ranks, handles, .. }: Member,
     ) -> Handles {
+        // These have left the cache since its last visit, and are waited for together.
+        for query in &self.live {
+            prefetch(&query.plan.selections[..]);
+            prefetch(&query.bindings[..]);
+        }
         self.take_seal_back(seal, shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
         self.anchors[0].point = Some(centre);
