@@ -86,6 +86,36 @@ fn small_view() -> Want {
 }
 
 #[test]
+fn batches_wait_for_a_reader_and_keep_their_times_but_not_behind_a_gap_or_for_a_waiter() {
+    let (mut rig, feed) = Rig::new();
+    rig.0.scheduler.tick.update(Duration::from_secs(1), 1e6, &rig.0.config);
+    let arrive = |rig: &mut Rig, at: u64| {
+        rig.0.now = Moment(at * 1000);
+        rig.1.on_arrival(
+            &mut rig.0,
+            NODE,
+            FeedEvent::Batch { feed, batch: batch_of(at, None), game_version: 0 },
+        );
+        rig.span().1
+    };
+    assert_eq!([11, 12, 13, 14].map(|at| arrive(&mut rig, at)), [11; 4]);
+    assert_eq!(rig.1.arrivals.stamp(ZONE), Stamp(14));
+    rig.0.now = Moment(14_500);
+    rig.1.catch_up(&mut rig.0, ZONE);
+    let history = &rig.1.mirror(ZONE).unwrap().history;
+    let came = [11, 12, 13].map(|at| history.mirrored_after(Position(at)));
+    assert_eq!(came, [12_000, 13_000, 14_000].map(|it| Some(Moment(it))));
+
+    rig.1.wake_when(ZONE, Awaited::Stamp(Stamp(16)), ASKER);
+    assert_eq!([15, 16, 17].map(|at| arrive(&mut rig, at)), [15, 16, 16]);
+    assert_eq!(rig.1.woken, [ASKER]);
+
+    let reopened = rig.0.metrics.feeds_reopened;
+    assert_eq!(arrive(&mut rig, 19), 17);
+    assert_eq!(rig.0.metrics.feeds_reopened, reopened + 1);
+}
+
+#[test]
 fn a_window_serves_until_a_row_moves_in_and_then_the_whole_table_is_fetched() {
     let (mut rig, old) = Rig::wanting(small_view().feed_filter);
     rig.send_feed_snapshot(old, 10);
