@@ -5,7 +5,7 @@
 Three quarters of the whole world's players are in the country: 150 to a zone, among 8,900 props. The aim was 55 µs a player-second at 13 frames a second.
 Among 400,000 players a gateway took 217, and on one busy machine 170 to 210. A replay of the same inputs took about 45.
 
-**The aim was missed.** A live gateway now takes about 140 on that machine, at 13.7 frames a second.
+**The aim was missed.** A live gateway now takes about 140 on that machine, at 13.7 frames a second, and 151 among 400,000 players.
 
 ## How it was measured
 
@@ -47,7 +47,10 @@ No function has a tenth. The core's 148,000 instructions alone take 33 to 45 µs
 | No search for a row whose shard answers for others | 3% of a node's samples in that run were such searches | |
 | A gateway's own edge rests without clients. Buckets and plans are fetched ahead | Not measured by themselves. Each was 1 or 2% of that run's samples | |
 
-The last three rows give what the work took before. They were not measured at that size again.
+The last three rows give what the work took before. The last two have not run at that size.
+
+Among 400,000 players, a gateway took 232 µs at `11148619`, which has the first two steps, and 151 at `5ce9f490`, which has the first six. Frames before the faults rose from 9.4 to 13.0 a second.
+That includes the towns, and other work on crowds and on moves landed in between. `partition_point` and `Frontier::raise` had left the profile's first 30 functions.
 
 With two threads of 4,500 players, which had room and so kept the short beat, all steps together took a gateway from 169 to 141 µs. **All of that was the hub's.** The workers took 84 and 86.
 Rooms and tracing came in between those builds, so the workers' gains may only have paid for them. The median view went from 46 to 51 ms, and the p99 from 85 to 91.
@@ -76,11 +79,12 @@ Among 400,000 players the typical view waited 54 ms for its turn and 23 for othe
 
 - **A margin for searches.** A visit unparks a member every third step, so a list of rows near the edge would hardly be used twice. A group has 1.1 members that step, so there is nothing to share.
 - Followed keys, limits and crossings stay with the general engine, which makes under 1% of the country's frames. So `steady.rs` remains.
-- The simulator's ticks are too short for batches to be held. With that bound removed, 140 seeds passed, and 137 of them joined batches. The oracle holds batches as it is.
+- The simulator's ticks are too short for batches to be held. With that bound removed, 140 seeds passed, and 137 of them joined batches.
 
 ## What stands in the way
 
 1. **The hub's writes,** at about 25 µs each on this machine. Only longer pauses between them, or fewer edge processes for each gateway, make them fewer.
 2. **The hub decodes and encodes every message.** Workers could do that themselves and pass runs of bytes, for an estimated 10 µs.
 3. **New memory.** History grows by 30 to 100 MB a second until the retention is reached, and the first touches took 5% of the large run.
-4. **Copies of transactions.** A gateway of the country mirrored 8.5 for each player-second there, against 3.6 here.
+4. **The index of long-lived values** (`Lifetimes::add`, 2%) is kept for every change of a town, though only late streams read it.
+5. **Copies of transactions.** A gateway of the country mirrored 8.5 for each player-second there, against 3.6 here.
