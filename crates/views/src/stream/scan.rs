@@ -28,6 +28,8 @@ use zonedb_model::{Cells, Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 const ENTERING_AT_ONCE: usize = 16;
 /// After a short step few rows enter or leave, and testing the others is cheap, so a strip may have this many times more.
 const THIN_RING_TIMES: usize = 4;
+/// Looking a row up takes as long as testing the points of this many, if the index cannot tell them apart.
+const TESTED_TIMES: usize = 16;
 
 /// A frame's end. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
@@ -181,6 +183,10 @@ impl Scan {
                 let is_thin = *pass == Pass::Both
                     && regions[0].edge().joined(regions[1].edge()).is_thin(THIN_RING_TIMES);
                 let rows = if is_thin { rows * THIN_RING_TIMES } else { rows };
+                // A nearest K's region has only K rows that cost more than a test of their points.
+                let has_few =
+                    !selection.is_filtered && selection.nearest().is_some_and(|count| count <= rows / 2);
+                let rows = if has_few { rows * TESTED_TIMES } else { rows };
                 let strip = top_strip(selection, *rest, rows, cut, grid);
                 match base.filters_otherwise_than(next) {
                     true => refilter_strip([base, next], *pass, strip, cuts, section),

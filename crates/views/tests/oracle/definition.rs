@@ -46,12 +46,14 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received) -> (Changes,
         let (state_before, before) = view.look();
         view.cut.set(shard, position);
         view.take(shard, &truth.entry(shard, position).changes);
-        let (_, after) = view.look();
+        let (state_after, after) = view.look();
         for change in &truth.entry(shard, position).changes {
             let (id, is_keyed) = (change.row(), matches!(select.scope, Scope::Keys(_)));
             let [old, new] = [&before, &after].map(|result| result.get(&id).cloned());
             let owed = match change {
-                Change::Emit(event) if view.hears(shard, event) => Owed::Event(truth.shown(id, &event.cells)),
+                Change::Emit(event) if view.hears(shard, event, &state_after) => {
+                    Owed::Event(truth.shown(id, &event.cells))
+                }
                 Change::Arrive(_) if is_keyed || state_before.contains_key(&id) => continue,
                 Change::Insert(_)
                 | Change::Update { .. }
@@ -213,8 +215,16 @@ impl View<'_> {
         }
     }
 
-    fn hears(&self, shard: ShardId, event: &Row) -> bool {
+    /// A nearest K hears the events that would be in its result if they were rows.
+    fn hears(&self, shard: ShardId, event: &Row, state: &Rows) -> bool {
+        let binding_row = self.values(&self.known);
+        let is_near_enough = || {
+            let mut state = state.clone();
+            state.insert(event.id, event.cells.clone());
+            self.truth.result(self.select, &binding_row, &state).contains_key(&event.id)
+        };
         self.reached.contains(&shard)
-            && self.truth.matches(self.select, &self.values(&self.known), event.id, &event.cells)
+            && self.truth.matches(self.select, &binding_row, event.id, &event.cells)
+            && (self.select.order.is_none() || is_near_enough())
     }
 }

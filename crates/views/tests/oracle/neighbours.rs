@@ -3,7 +3,7 @@
 use crate::feeds::Feeds;
 use crate::judge::{Counts, judge};
 use crate::play::{Client, Kind, Play};
-use crate::queries::queries_around;
+use crate::queries::{queries_around, queries_in_throng};
 use crate::rig::{EDGE, Rig};
 use crate::world::{GRID, KEYS, SHARDS};
 use rand::rngs::SmallRng;
@@ -27,8 +27,8 @@ impl Play {
     fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let anchors = (1..=KEYS).flat_map(|key| [("player", key), ("thing", key)]);
-        let mut repertoires =
-            Vec::from_iter(anchors.map(|(table, key)| queries_around(table, key, &mut random)));
+        let queries = if kind.is_dense { queries_in_throng } else { queries_around };
+        let mut repertoires = Vec::from_iter(anchors.map(|(table, key)| queries(table, key, &mut random)));
         let selects = repertoires.iter_mut().flatten().flatten().filter(|_| kind.has_viewers);
         selects.for_each(|select| select.add_viewer(true, &mut random));
         let (anchors, each) = (repertoires.len(), repertoires[0].len());
@@ -117,11 +117,10 @@ impl Play {
     }
 
     /// Zones close their time and feeds arrive at once, so the gateway's choices change nothing of what it hears.
-    fn run_in_lockstep(kind: Kind, seed: u64, parks: bool) -> Self {
+    fn run_in_lockstep(kind: Kind, seed: u64, parks: bool, tick: Duration) -> Self {
         let mut play = Self::of_neighbours(kind, seed, |config| {
             (config.slice, config.entitlement) = (Duration::from_secs(1), Duration::from_secs(1));
-            (config.shortest_tick, config.longest_tick) =
-                (Duration::from_millis(20), Duration::from_millis(20));
+            (config.shortest_tick, config.longest_tick) = (tick, tick);
             (config.parks, config.holds_batches) = (parks, false);
         });
         // Filters leave clients fewer frames.
@@ -201,15 +200,39 @@ fn groups_make_the_frames_and_the_seals_that_single_streams_do() {
 
 pub fn compare_with_single_streams(kind: Kind) {
     seeds(0..4).into_par_iter().for_each(|seed| {
-        let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(kind, seed, parks));
-        let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
-        println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);
-        assert!(with.frames_in_groups > 500 && without.frames_in_groups == 0);
-        for (grouped, single) in grouped.clients.iter().zip(&single.clients) {
-            for (grouped, single) in grouped.frames.iter().zip(&single.frames) {
-                assert_eq!(in_one_order(&grouped.frame), in_one_order(&single.frame), "seed {seed}");
-            }
-            assert_eq!(grouped.frames.len(), single.frames.len(), "seed {seed}");
+        let grouped = compare_in_lockstep(kind, seed, Duration::from_millis(20));
+        assert!(grouped.rig.gateway.metrics().frames_in_groups > 500);
+    });
+}
+
+/// Returns the run that had groups.
+fn compare_in_lockstep(kind: Kind, seed: u64, tick: Duration) -> Play {
+    let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(kind, seed, parks, tick));
+    let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
+    println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);
+    assert_eq!(without.frames_in_groups, 0);
+    for (grouped, single) in grouped.clients.iter().zip(&single.clients) {
+        for (grouped, single) in grouped.frames.iter().zip(&single.frames) {
+            assert_eq!(in_one_order(&grouped.frame), in_one_order(&single.frame), "seed {seed}");
         }
+        assert_eq!(grouped.frames.len(), single.frames.len(), "seed {seed}");
+    }
+    grouped
+}
+
+/// In a long frame a centre takes many steps, and a search has many later changes to take back.
+#[test]
+fn groups_in_a_dense_crowd_make_the_frames_of_single_streams_at_any_tick() {
+    seeds(0..6).into_par_iter().for_each(|seed| {
+        let tick = Duration::from_millis([10, 60, 250][seed as usize % 3]);
+        let metrics = compare_in_lockstep(Kind::DENSE, seed, tick).rig.gateway.metrics();
+        assert!(3 * metrics.frames_in_groups > metrics.frames, "the run tried too little");
+    });
+}
+
+#[test]
+fn the_frames_of_groups_hold_it_in_a_dense_crowd() {
+    seeds(0..3).into_par_iter().for_each(|seed| {
+        assert_eq!(Play::run_neighbours(Kind::DENSE, seed).objections(false), [None, None], "seed {seed}");
     });
 }

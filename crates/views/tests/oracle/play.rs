@@ -29,14 +29,18 @@ const SETTLES_WITHIN: u64 = 250;
 #[derive(Clone, Copy)]
 pub struct Kind {
     pub is_crowded: bool,
+    /// Whether its crowd is that of `throng.ts`.
+    pub is_dense: bool,
     pub has_rooms: bool,
     /// Whether its queries have the conditions of `viewers.rs`.
     pub has_viewers: bool,
 }
 
 impl Kind {
-    pub const SPARSE: Self = Self { is_crowded: false, has_rooms: false, has_viewers: false };
+    pub const SPARSE: Self =
+        Self { is_crowded: false, is_dense: false, has_rooms: false, has_viewers: false };
     pub const CROWDED: Self = Self { is_crowded: true, ..Self::SPARSE };
+    pub const DENSE: Self = Self { is_dense: true, ..Self::CROWDED };
 }
 
 /// What a client has between frames.
@@ -223,11 +227,12 @@ impl Play {
     /// A world with its first rows, and a client that has yet to connect.
     pub fn populated(random: SmallRng, queries: Vec<Vec<Select>>, kind: Kind) -> Self {
         let calls = if kind.is_crowded { include_str!("crowd.ts") } else { "" };
+        let calls = if kind.is_dense { include_str!("throng.ts") } else { calls };
         let mut play = match kind.has_rooms {
             true => Self::with_rooms(random, queries, calls, kind),
             false => Self::empty(random, queries, calls),
         };
-        play.world.is_crowded = kind.is_crowded;
+        (play.world.is_crowded, play.world.is_dense) = (kind.is_crowded, kind.is_dense);
         for table in ["player", "guild", "thing"] {
             (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
         }

@@ -111,6 +111,24 @@ pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> V
     ]
 }
 
+/// The nearest rows of the crowd of `throng.ts`, around one anchor. Some have fewer in their radius than they keep.
+pub fn queries_in_throng(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
+    let query = |count| {
+        let scope =
+            Scope::Around(Centre::Row(table, key), *[12_000, 30_000, 100_000].choose(random).unwrap());
+        let (tables, secret_below) = (vec!["player", "thing", "shout"], random.random_bool(0.1).then_some(3));
+        vec![Select {
+            tables,
+            scope,
+            secret_below,
+            order: Some(Order::Nearest),
+            count,
+            conditions: Vec::new(),
+        }]
+    };
+    [1, 8, 30, 60, 100, 150].map(query).into()
+}
+
 impl Select {
     fn new(random: &mut SmallRng) -> Self {
         let mut key = || random.random_range(1..=KEYS);

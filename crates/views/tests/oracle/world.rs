@@ -25,6 +25,8 @@ pub struct World {
     pub now: Moment,
     /// Whether the game has the calls of `crowd.ts`.
     pub is_crowded: bool,
+    /// Whether those of `throng.ts` take their place. No row then strays from the crowd.
+    pub is_dense: bool,
     has_rooms: bool,
     /// The latest time that each shard has been asked to close.
     pub closings: Vec<Stamp>,
@@ -50,6 +52,7 @@ impl World {
             logs: vec![Vec::new(); SHARDS],
             now: Moment(0),
             is_crowded: false,
+            is_dense: false,
             has_rooms: game.schema.rooms().is_some(),
             closings: vec![Stamp(0); SHARDS],
             logic: zonedb_script::load(game).unwrap(),
@@ -86,7 +89,7 @@ impl World {
             (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
             _ => {
                 let absent = (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap();
-                if !self.is_crowded || random.random_bool(0.1) {
+                if !self.is_crowded || !self.is_dense && random.random_bool(0.1) {
                     return self.call(shard, "stir", "player", absent, []);
                 }
                 let name = if let 1 | 2 = shard.0 { "mill" } else { "gather" };
