@@ -14,7 +14,6 @@ const ROWS_A_BUCKET: usize = 16;
 const LONGEST_SIDE: usize = 256;
 const FOUND_AT_ONCE: usize = 32;
 const PREFETCHED_SIDE: usize = 3;
-const PREFETCHED_BLOCKS: usize = 48;
 /// The searches of a zone's players keep a smaller table in the cache.
 const PREFETCHED_COUNT_MIN: usize = 1024;
 
@@ -216,8 +215,11 @@ impl Buckets {
         tally: &mut Tally,
     ) -> Option<usize> {
         let (near, mut tested) = (self.near(area), 0);
-        let blocks = near.clone().flatten().flat_map(|bucket| &bucket.blocks);
-        blocks.take(PREFETCHED_BLOCKS).for_each(|block| prefetch(&block.points));
+        for buckets in near.clone().take(PREFETCHED_SIDE) {
+            for bucket in buckets.iter().take(PREFETCHED_SIDE) {
+                bucket.blocks.iter().take(64 / Points::COUNT).for_each(|block| prefetch(&block.points));
+            }
+        }
         dispatch!(Level::new(), simd => for buckets in near {
             for bucket in buckets {
                 tested += bucket.blocks.len();

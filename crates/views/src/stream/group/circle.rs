@@ -1,4 +1,4 @@
-//! Reads the rows within a radius of a member's anchor, and those in a fixed area.
+//! Reads the rows within a radius of a member's anchor.
 
 use super::super::area::{Region, search};
 use super::super::binding::Binding;
@@ -9,7 +9,6 @@ use super::pass::{CLOSING, Pass};
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
 use crate::ring::{Ring, bits};
-use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_model::{ColumnSet, Point, prefetch};
 use zonedb_protocol::Op;
@@ -103,35 +102,6 @@ impl Pass<'_, '_> {
             }
         }
         self.check_budget()
-    }
-
-    #[inline(never)]
-    pub(super) fn read_fixed(&mut self, selection: &Selection, region: &Region) -> Option<()> {
-        let (sight, true) = self.window.sight(selection) else { return Some(()) };
-        self.window.sift(
-            selection,
-            sight,
-            &region.edge().sieve(),
-            self.first..usize::MAX,
-            &mut self.sheet.hits,
-        );
-        let (base, exceptions) = (&Binding::from(*region), &mut Exceptions::default());
-        for block in self.first / 64..self.sheet.hits.len() {
-            let Hits { near, moves, .. } = self.sheet.hits[block];
-            for (index, is_move) in bits(near).map(|bit| (64 * block + bit, moves >> bit & 1 == 1)) {
-                match region.side_of_short_move(region, self.window.entries[index].mark).filter(|_| is_move) {
-                    Some(true) => self.sheet.copy(index),
-                    Some(false) => self.cut.work.add(Step::Point, 4),
-                    None => {
-                        let change = self.window.change(index, selection, self.cut);
-                        let bindings = Bindings { base, before: base, after: base };
-                        self.judge(index, selection, change.as_slice(), bindings, exceptions)?
-                    }
-                }
-            }
-        }
-        debug_assert!(exceptions.len() == 0, "only a change of binding makes exceptions");
-        Some(())
     }
 
     /// Lists the rows that enter and leave as a selection turns from one circle to another, by a search.

@@ -10,6 +10,7 @@
 
 mod census;
 mod circle;
+mod fixed;
 mod member;
 mod nearest;
 mod pass;
@@ -35,6 +36,7 @@ use pass::{Content, Pass, Sheet};
 use shape::{Shape, Shapes};
 use smallvec::SmallVec;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 use transits::Transits;
 use window::{Index, Window};
@@ -76,6 +78,8 @@ pub struct Roster {
     /// What they read of those zones, and of the shared shard.
     far_filter: FeedFilter,
     shared_filter: FeedFilter,
+    /// The address of the last shape that those have taken in.
+    last_shape: usize,
 }
 
 impl Roster {
@@ -93,6 +97,7 @@ impl Roster {
             far_zones: *far_zones,
             far_filter: shape.far_filter,
             shared_filter: shape.shared_filter,
+            last_shape: Arc::as_ptr(shape).addr(),
         }
     }
 
@@ -113,7 +118,8 @@ impl Roster {
         self.centres = self.centres.joined(Rect::around(member.centre, 0));
         self.widest_radius = self.widest_radius.max(member.shape.radius);
         self.far_zones &= member.far_zones;
-        if !member.shape.is_plain {
+        let shape = Arc::as_ptr(&member.shape).addr();
+        if !member.shape.is_plain && std::mem::replace(&mut self.last_shape, shape) != shape {
             self.watch.join_far(&member.shape.fixed);
             self.far_filter = self.far_filter | member.shape.far_filter;
             self.shared_filter = self.shared_filter | member.shape.shared_filter;
@@ -168,6 +174,8 @@ struct Start {
     /// The first entry of the window that is after those.
     first: usize,
     oldest_unsent: Option<Moment>,
+    /// The address of the last shape that has been found to be readable from there.
+    readable: usize,
 }
 
 /// The frame of a member that has been advanced. Unless it is news, it need not be written.
@@ -240,8 +248,10 @@ impl Group<'_> {
             Some(start) if start.at == member.at => start,
             _ => self.begin_at(member.at)?,
         };
-        if !member.shape.is_plain && !self.is_readable_by(&member.shape, &member.at) {
-            return None;
+        let shape = Arc::as_ptr(&member.shape).addr();
+        if !member.shape.is_plain && start.readable != shape {
+            self.is_readable_by(&member.shape, &member.at).then_some(())?;
+            self.start = Some(Start { readable: shape, ..start });
         }
         self.cut.work.add(Step::Lookup, 1);
         let (sections, mut has_stepped) = (self.sections.len() as u32, false);
@@ -280,7 +290,7 @@ impl Group<'_> {
         let moved = self.cut.iter().zip(at).filter(|((_, end), at)| at < end);
         let oldest_unsent = moved.filter_map(|((mirror, _), at)| mirror.history.mirrored_after(at)).min();
         self.cut.work.add(Step::Point, self.window.len());
-        Some(*self.start.insert(Start { at, first, oldest_unsent }))
+        Some(*self.start.insert(Start { at, first, oldest_unsent, readable: 0 }))
     }
 
     /// Whether the tables that it reads are mirrored, the shared ones are unchanged, and no row lacks a migration that it needs.
@@ -333,7 +343,7 @@ impl Group<'_> {
         pass.check_size(items, limits.changes_a_frame)?;
         let last_step = pass.sheet.steps.last().map(|step| step.to);
         *centre = last_step.unwrap_or(*centre);
-        if !reaches.is_empty() {
+        if ranks.iter().zip(&reaches).any(|(rank, reach)| rank.reach != *reach || last_step.is_some()) {
             ranks.iter_mut().zip(reaches).for_each(|(rank, reach)| rank.reach = reach);
             member.measure_span();
         }

@@ -6,6 +6,7 @@ use super::super::cut::Cut;
 use super::super::reader::Time;
 use super::super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::census::Census;
+use super::fixed::Reading;
 use super::member::{Positions, Rank};
 use super::seen::Memo;
 use super::shape::{Form, Kind, Shape};
@@ -61,6 +62,7 @@ pub struct Sheet {
     pub ops: Output,
     pub memo: Memo,
     pub census: Census,
+    pub fixed: Reading,
     /// For the present member: the steps of its centre, and the entries of its anchor and of the rows which that owns.
     pub steps: Vec<Step>,
     own: Vec<usize>,
@@ -74,6 +76,7 @@ impl Sheet {
         self.ops.clear();
         self.memo.clear();
         self.census.clear();
+        self.fixed.clear();
     }
 
     /// Returns how long the ops may get, if a frame may have so many bytes.

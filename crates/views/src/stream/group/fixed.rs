@@ -1,0 +1,73 @@
+//! Reads the rows in a fixed area. A crowd watches the same one, so a member takes the ops of the last that did.
+
+use super::super::area::Region;
+use super::super::binding::Binding;
+use super::super::section::{Bindings, Exceptions};
+use super::pass::{Item, Pass};
+use super::window::{Hits, Sight};
+use crate::plan::Selection;
+use crate::ring::bits;
+use crate::work::Step;
+
+/// The last reading of a fixed area.
+#[derive(Default)]
+pub struct Reading {
+    /// The hash of the projection, the area, and the first entry.
+    of: Option<(u64, Region, usize)>,
+    items: Vec<Item>,
+    /// How many of the sheet's bytes those have.
+    bytes: usize,
+}
+
+impl Reading {
+    pub fn clear(&mut self) {
+        self.of = None;
+    }
+}
+
+impl Pass<'_, '_> {
+    #[inline(never)]
+    pub(super) fn read_fixed(&mut self, selection: &Selection, region: &Region) -> Option<()> {
+        let (sight, true) = self.window.sight(selection) else { return Some(()) };
+        let (of, sheet) = (Some((selection.hash, *region, self.first)), &mut *self.sheet);
+        if sheet.fixed.of == of {
+            sheet.items.extend_from_slice(&sheet.fixed.items);
+            self.room = self.room.saturating_sub(sheet.fixed.bytes);
+            return Some(());
+        }
+        let (items, bytes) = (sheet.items.len(), sheet.ops.bytes.len());
+        self.judge_fixed(selection, sight, region)?;
+        let sheet = &mut *self.sheet;
+        (sheet.fixed.of, sheet.fixed.bytes) = (of, sheet.ops.bytes.len() - bytes);
+        sheet.items[items..].clone_into(&mut sheet.fixed.items);
+        Some(())
+    }
+
+    #[inline(never)]
+    fn judge_fixed(&mut self, selection: &Selection, sight: Sight, region: &Region) -> Option<()> {
+        self.window.sift(
+            selection,
+            sight,
+            &region.edge().sieve(),
+            self.first..usize::MAX,
+            &mut self.sheet.hits,
+        );
+        let (base, exceptions) = (&Binding::from(*region), &mut Exceptions::default());
+        for block in self.first / 64..self.sheet.hits.len() {
+            let Hits { near, moves, .. } = self.sheet.hits[block];
+            for (index, is_move) in bits(near).map(|bit| (64 * block + bit, moves >> bit & 1 == 1)) {
+                match region.side_of_short_move(region, self.window.entries[index].mark).filter(|_| is_move) {
+                    Some(true) => self.sheet.copy(index),
+                    Some(false) => self.cut.work.add(Step::Point, 4),
+                    None => {
+                        let change = self.window.change(index, selection, self.cut);
+                        let bindings = Bindings { base, before: base, after: base };
+                        self.judge(index, selection, change.as_slice(), bindings, exceptions)?
+                    }
+                }
+            }
+        }
+        debug_assert!(exceptions.len() == 0, "only a change of binding makes exceptions");
+        Some(())
+    }
+}
