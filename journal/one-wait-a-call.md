@@ -36,7 +36,8 @@ These are single runs with data on tmpfs, on 24 cores that also ran the gateways
 | That, with all nodes' rounds aligned | 16 | 2,960 | 235 | 67 | 12.3 |
 | In place of aligning, replicas in sets of three nodes | 16 | 2,160 | 190 | 69 | 12.2 |
 
-The last four runs were shorter, and their syncs are totals over about 13 s.
+The last four runs were shorter. Syncs are a node's total over the run's length, which includes its start. The pauses for gateways and the rarer races were not measured by themselves.
+With all the changes, these twelve nodes choose rounds of 4 or 8 ms, and take 95 µs a commit and 6 to 7 ms.
 
 - **One ask a round.** Calls gather only for their echo. Other packets carry echoes too, so about half of them run before the answer comes, and the rest take a short turn.
 - **A round is about as long as a commit,** since a call waits for two of those anyway. That is what lengthens rounds on hosts that stall, where no count of the node's own shows it.
@@ -60,13 +61,37 @@ These runs had views of 144 m, and rounds of mostly 16 ms.
 | Timestamps of the run | 5.4 | 31.5, 55.0 | 23.5 | 89,686 | 4.85, 3.77 |
 | Of the arrival, and a closing | 1.7 | 28.6, 51.5 | 24.3 | 97,997 | 4.91, 3.67 |
 
-It is done only in rounds of 8 ms or more. The simulator seldom has those, so 160 seeds were run with it forced on in all rounds, and none failed.
+It is done only in rounds of 8 ms or more. The simulator seldom has those, so 160 seeds, and eight of each of 32 kinds, were run with it forced on in all rounds. None failed.
 A closing at a future time was rejected by reasoning, since timestamps could then run ahead of the clock. Backdating without the closing would only shift all zones alike.
 
 ## On separate machines
 
-The first three rows ran with 400,000 players at `11148619`, with rounds of at most 12 ms. A node's machine sent 21,000 packets a second in place of 28,000, and a commit took 78 µs. The median acknowledgement fell only from 164 to 151 ms.
-The loops were still saturated: 48% of their time was their own, 34% a wait for their core, 11% stolen, and 7% idle. The machines' tunnels run on the core that sends, so a write costs about 45 µs there.
+These are three runs of 400,000 players on 90 nodes, one at each commit. **Gateways and the directory changed between them too, and the hosts differed,** so the gains are not the nodes' alone. None had the timestamps of arrival.
+
+| | `2365242c` | `11148619` | `5ce9f490` |
+|---|--:|--:|--:|
+| What the nodes had | | The first table's rows 2 and 3, with rounds of at most 12 ms | Also aligned rounds of up to 32 ms, the pauses, and [towns off slow hosts](weighing-nodes.md#towns-on-slow-hosts) |
+| Time stolen | 11.6% | 12.2% | 8.2% |
+| A node's writes a second | 6,798 | 5,832 | 4,797 |
+| Its machine's packets out, about | 28,000 | 21,000 | 19,000 |
+| µs a commit | 87 | 78 | 67 |
+| Read to run, and run to commit, mean ms | 38, 46 | 31, 41 | 15, 21 |
+| Round trip between nodes, mean ms | 34 | 30 | 11 |
+| Acknowledgement p50, p99 | 164, 848 | 151, 912 | 88, 343 |
+| The loop's idle time | | 7% | 16% |
+
+The aim was to halve both the cost and the median acknowledgement. **The cost fell by only 23%,** and the acknowledgement by 46%.
+
+## What stands in the way
+
+A commit takes 67 µs, which is about 2.5 times its own work on such a host. In the last run a loop computed for 34% of its time, was in the kernel for 9%, waited for its core for 34%, and had 7% stolen.
+Its log's thread takes 10% of that core. The rest of the wait is probably the machines' tunnels, which cost by the packet.
+
+- **Packets.** A node made about 60 rounds a second. By arithmetic, its partners and jurors take 1,700 writes, gateways up to 1,400, gifts to far zones 600, and heartbeats to the rest of its jury 400. No metric counts them by kind.
+  An ask could ride on the last round's appends, and its answer on their acknowledgements. That would save 16 of a round's 28 writes to nodes, for a sync's wait.
+- **Syncs.** There were 280 a second, or nearly five a round, at 275 µs of the kernel each. Echoes come at different times on noisy hosts, and so aligned rounds propose at different times.
+- **Rounds that change length.** A node's busyness is an average over 100 ms, so its rounds go between 8, 16 and 32 ms.
+- **A hot zone.** Its writer took 11.6 µs a call on the shared machine, of which the script had 26%, the rest of the transaction 30%, its queues 12% and copying 8%. `hot_zone.toml` needs under 7, and no part is large enough to give that.
 
 ## Not kept
 
@@ -75,7 +100,7 @@ The loops were still saturated: 48% of their time was their own, 34% a wait for 
 | Sets of three nodes ([the patch](one-wait-a-call-sets.patch)) | It saves 28% of the writes and half of the syncs, but no measurable time here, and aligning saves most of those syncs. A failed node's writers would all go to two nodes, and a slow host's zones could go nowhere else. A node already had six partners: its 231 links were crossed pairs, which gifts between any two zones keep open |
 | At most two spare jurors | It saves four writes a round. In the model of stalling machines the median wait was 12.4 ms and the p99 20.1, against bounds of 11.5 and 19 |
 | No asks at all, since appends and their answers carry echoes | By arithmetic a call then waits 1.1 rounds in place of 0.5, to save a third of a round's cost |
-| Preparing the next log file | A node begins a file every 4 s, which holds one replica of three for about 11 ms. That is 0.3% of the time, and the other two commit meanwhile |
+| Preparing the next log file | A node begins a file every 4 s, which holds one replica of three for about 11 ms. By estimate that is 0.3% of the time, and the other two commit meanwhile |
 | A thread for the sockets | A node has one core, so it would only add switches |
 
 ## Wrong guesses

@@ -93,3 +93,6 @@ One node wrote a town's zone for 45 s at a weight of 0.2. The logs show two caus
 
 Weights also flapped between 1 and 0.7, since a host is slow in spells and one good report raised its weight. A weight now rises no further than its host's lowest speed of the last 20 s.
 Counting any lag in those 20 s as well failed the test that a node writes again within 15 s of a slow link's end.
+
+In the planner's model, five hosts of 30 are slow for 6 s of every 16 to 20. The old rules then made 1,081 moves in 160 s, and nodes were overloaded for 22 s. The new ones make at most 20, with no overload.
+In the next run on separate machines, none of the 75 nodes whose records we have was that slow for five seconds. Its hosts were better, though: only two of those had a weight under 1, against 27 of 90.
