@@ -97,6 +97,22 @@ That rule does cost a game something: Wolfmarch's bites and blows carry a point 
 **A seed found a gap in the checker.** The longer schema changed the timing of seed 15 of `--focus rooms`. A bad token's subscription then waited for a stopped shard, so its reset listed it as ended, as the protocol allows.
 The checker knew that only of results that it had seen, and took the later snapshot for a leak.
 
+## Ten thousand players
+
+In `workloads/rooms.toml`, 10,000 players enter and leave 2,000 rooms of uneven popularity, 1,200 times a second in all, and a writer loses its power. `rooms_outside.toml` has the same calls, with a teleport for each entry.
+We ran each once, with a `tuning` build of `9ef80d1c` on 11 server cores of a busy machine. No promise was broken, no call failed and no stream was reset.
+
+| | Rooms | The open world |
+|---|---|---|
+| Call to view, p50 and p99, in ms | 48, 93 | 60, 136 |
+| The slowest view around the fault, in ms | 434 | 336 |
+| Call to answer, p99, in ms | 20 | 34 |
+| µs a player-second: edge, gateway, node | 143, 182, 391 | 187, 207, 402 |
+| Views that were timed | 286,000 | 558,000 |
+
+The target was a p99 within a fifth of the open world's. That is met, but it does not show that rooms are faster. We had guessed that a player would see as many others in both, and in the open world it sees twice as many.
+The other work on the machine also differed between the runs. The rooms exist throughout, so only the simulator and the cluster tests make and delete them under faults.
+
 ## What remains
 
 - `.inside()` and a centre that is a point mean the open world. A scope for a whole room by its key would serve spectators, and is not designed.

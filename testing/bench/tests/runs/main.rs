@@ -11,4 +11,5 @@ mod links;
 mod machines;
 mod parts;
 mod replay;
+mod rooms;
 mod support;
