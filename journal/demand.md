@@ -21,7 +21,7 @@ The slowest thread sets the p99, so the aim is equally busy threads, and then a 
 With a good placement the mean thread is 79% busy. *Late* below is the part of all players' time in rounds of over two ticks. *Busiest* is the highest mean demand of a thread, over the mean of all.
 Clients stand still, so no move is a crossing.
 
-## The result
+## The first result
 
 These are means of six seeds. Twelve more seeds gave the new planner about the same figures, after the fix of the deadlock below.
 
@@ -40,7 +40,7 @@ These are means of six seeds. Twelve more seeds gave the new planner about the s
 
 The price is more copies of each transaction, 4.5 against 3.3, since the towns are on more threads.
 
-## The rules
+## The first rules
 
 1. **A zone's load is its demand.** A thread reports each zone's work, the mirror's part of it, and the round of its clients. Demand is the work times the round in ticks to the power 0.35.
    The power is below 1 because a late frame has more changes. It also discounts the extra frames of a thread with a short tick.
@@ -89,7 +89,7 @@ Rules 1 to 4 ran with 400,000 players at `11148619`. No stream starved for good,
 - **A thread's time for its counted work swung by a third** from one reading to the next, while its rounds stayed at one tick.
 - **Most long rounds followed a move.** Threads whose clients stayed kept their tick at 90% busy. A town's client cost about twice the country's, not four times.
 
-The model now has all three, so the figures above are of its first version. The second still moves fewer clients than the machines did.
+The model now has all three, so the prices and figures above are of its first version. The second still moves fewer clients than the machines did.
 The planner now acts on *strain* alone: a thread keeps its capacity and its zones, and its lateness is ignored, until it has needed 1.4 times the others' time for most of 7 s.
 
 | Second model, 30 to 80 s | Moves a player | Late |
@@ -98,10 +98,43 @@ The planner now acts on *strain* alone: a thread keeps its capacity and its zone
 | Rules 1 to 7 | 0.66 | 6.8% |
 | With strain | 0.11 | 1.9% |
 
+At `5ce9f490`, with strain and with much cheaper frames, gateways refused 70 calls before the faults, and nearly every thread kept its tick. But there were 0.79 moves a player, nearly all needless.
+Threads were about 45% busy, so one at 55% counted as strained beside one at 37%. And 37% counted as no load, under which all regions were evened out at every chance.
+Strain now takes at least 28 points more than the others need. Threads are spared from a usual 32% on, and nothing is cut afresh from 15% on. **That has not been run on the machines.**
+
+| Second model with half the costs or less, 30 to 80 s, four seeds | Moves a player |
+|---|--:|
+| Strain by ratio alone, with more noise in the counts | 0.42 |
+| Strain by difference, with threads spared from 40% on, and cut afresh below that | 0.31, and 0.97 for a seed that dipped below it |
+| As it is now | 0.03, or 0.15 with a fifth less cost |
+
+## After a gateway's loss
+
+Standbys take the clients at once. Making the regions compact again then moved four times as many as had been lost, onto threads that were still catching up.
+Under load the standbys now keep those zones, while all regions need at most 1.3 times the mirrors of a fresh cut.
+
+| Second model, the 15 s after a loss | Moves a player | Late | Mirrors a thread, 30 s later |
+|---|--:|--:|--:|
+| Compact again | 0.22 | 21% | 39 |
+| Standbys keep the zones | 0.05 | 13% | 43 |
+
+These did not pay:
+
+- **Gifts that leap** from the middle of a slow process to the gateways around it ([the patch](direct-gifts.patch), which needs a field `copes` in the `Gateway` of the commit that added it).
+  One trial of four seeds halved the moves, and a second showed no gain. Both added two or three mirrors a thread for good, and relieved the process no sooner.
+- **Not counting strain while a thread has many newcomers.** It was no better in the model, and within the noise on real processes: 0.49 moves a player against 0.70.
+- **Letting a thread settle before it gains again.** The map then fell far behind the logins, and a quarter of the players were late at the start.
+
+## On one machine
+
+The reproduction of [who-moves-load.md](who-moves-load.md) ran three clusters side by side on a busy machine, and two runs of nearly the same code differed more than twofold.
+With all gateways slow there were 1.7 and 0.7 moves a player, against 1.15 in one run of the old planner. Rules 1 to 7 without strain had once missed the bound on mirrors there, with 1.62.
+A trial with four clusters side by side overloaded the nodes, and its killed gateway missed three bounds.
+Many of the moves came from emptying a gateway that had lagged for 1.4 s, so a thread of over 500 clients must now lag for 4 s.
+
 ## What stands in the way
 
-- **The start takes 20 s.** Idle clients all cost the same, so the towns go from 16 threads to about 40 only once play begins. The country must then close up on the rest, which moves most players once, at 5% a second.
-  Moving single threads from all over the country into the towns would move about half as many. It would give every process the towns' feeds, and was not built.
-- **A loss makes a tenth of the players late for 15 s** when the mean thread is 79% busy, and 2% when it is 59% busy. A standby for a piece of a town pays for nine dear mirrors.
-  Letting the towns' own threads take the first piece each gained only one point.
+- **A move makes its receiver late,** so relief is slow. When threads are three quarters busy, a process that falls to half its speed begins to lose clients after about 6 s, and is relieved after 15 to 25 s.
+- **The start takes 20 to 30 s** at that load. Idle clients all cost the same, so the towns get their threads only once play begins, and the country must close up on the rest.
+- **The planner runs on a node's thread.** With 2,000 zones and 132 threads a round takes about 8 ms, twice a second, and up to 100 ms while clients sign in. That is processor time in a test build without inlining between crates.
 - **A crowded zone is split by session, not by place.** So each of its threads mirrors nine zones, and has a thin sample of the crowd to share frames among.

@@ -24,32 +24,41 @@ const STALLING: f64 = 1.0 / 3.0;
 /// What a capacity is multiplied by while its thread is idle.
 const GROWTH: f64 = 1.5;
 /// A thread with this [`Vitals::strain`] is strained. Among busy threads, that takes late frames.
-const STRAINED: f64 = 1.4;
+const STRAINED: f64 = 0.4;
 /// Strain and a process's speed are medians of this long, which is over twice as long as one stall shows in a `Pace`.
 const SPELL: Duration = Duration::from_secs(7);
 /// The speed of one thread swings more, and is the median of this long.
 const LONG_SPELL: Duration = Duration::from_secs(15);
-/// A thread should have less to do if its strain has been this high for three quarters of so long.
-const WEARY: (f64, Duration) = (1.25, Duration::from_secs(25));
+/// A thread is weary if for three quarters of this long it has had so much strain, and needed so much of its time.
+const WEARY_OVER: Duration = Duration::from_secs(25);
+const WEARY_STRAIN: f64 = 0.25;
+const WEARY_NEED: f64 = 0.65;
 /// A capacity rises to the worst speed of its rest, but for the first part of that, in which its clients were moving.
 const SETTLING: Duration = Duration::from_secs(4);
 /// For the first rise of a thread that is not idle, that is at least this long. A rise is seldom needed, and a relapse moves clients twice.
 const LONG_PROOF: Duration = Duration::from_secs(40);
-/// A lag must show in two reports. That of a slow thread must outlast the relief that its speed brings it.
-const LAG_LASTS: Duration = Duration::from_millis(1400);
+/// A lag must last this long, since a wave of resumes or logins causes one too.
+const LAG_LASTS: Duration = Duration::from_secs(4);
+/// A whole process's lag need only show in two reports if a thread has so few clients, whose moves cost little.
+const FEW_CLIENTS: (u32, Duration) = (500, Duration::from_millis(1400));
+/// That of a slow process must outlast the relief that its speed brings it.
 const SLOW_LAG_LASTS: Duration = Duration::from_secs(15);
-/// A wave of resumes makes one thread lag while the others of its process do not, and must be over first.
-const LONE_LAG_LASTS: Duration = Duration::from_secs(4);
+/// Gateways have little to do while the nodes stall, so the load has ended only after so long.
+const LULL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Capacities(BTreeMap<GatewayId, Thread>);
+pub struct Capacities {
+    threads: BTreeMap<GatewayId, Thread>,
+    /// The latest is last.
+    usual_needs: VecDeque<(Moment, f64)>,
+}
 
 /// What an update has found.
 #[derive(Clone, Copy)]
 pub struct Verdict {
     pub has_changed: bool,
-    /// See [`Survey::is_busy`].
-    pub is_busy: bool,
+    /// The highest [`Survey::usual_need`] of the last seconds.
+    pub usual_need: f64,
 }
 
 struct Thread {
@@ -57,14 +66,13 @@ struct Thread {
     /// The latest is last.
     samples: VecDeque<Sample>,
     lags_since: Option<Moment>,
-    /// See [`Vitals::need`].
-    need: f64,
     copes: bool,
 }
 
-/// One report's strain, and the capacities that its thread's speed and its process's call for.
+/// One report's need and strain, and the capacities that its thread's speed and its process's call for.
 struct Sample {
     at: Moment,
+    need: f64,
     strain: f64,
     own: f64,
     of_process: f64,
@@ -73,41 +81,43 @@ struct Sample {
 impl Capacities {
     /// Takes on what an earlier writer of the directory had found.
     pub fn recall(now: Moment, lowered: &GatewayCapacities) -> Self {
-        Self(lowered.threads.iter().map(|(id, weight)| (*id, Thread::new(now, weight.part()))).collect())
+        let threads = lowered.threads.iter().map(|(id, weight)| (*id, Thread::new(now, weight.part())));
+        Self { threads: threads.collect(), usual_needs: VecDeque::new() }
     }
 
     pub fn lowered(&self) -> GatewayCapacities {
-        let lowered = self.0.keys().filter(|id| self.of(**id) < 1.0);
+        let lowered = self.threads.keys().filter(|id| self.of(**id) < 1.0);
         GatewayCapacities { threads: lowered.map(|id| (*id, Weight::of_part(self.of(*id)))).collect() }
     }
 
     /// From 0 to 1.
     pub fn of(&self, thread: GatewayId) -> f64 {
-        self.0.get(&thread).map_or(1.0, |it| it.capacity.value())
+        self.threads.get(&thread).map_or(1.0, |it| it.capacity.value())
     }
 
     /// Whether a thread carries what it has: it does not lag, and has not been strained or weary.
     pub fn copes(&self, thread: GatewayId) -> bool {
-        self.0.get(&thread).is_none_or(|it| it.copes)
+        self.threads.get(&thread).is_none_or(|it| it.copes)
     }
 
     /// The share of a quick thread's time that this one has lately had to spare.
     pub fn spare_time(&self, thread: GatewayId) -> f64 {
-        self.0.get(&thread).map_or(1.0, |it| (1.0 - it.need).max(0.0) * it.capacity.value())
+        let latest = self.threads.get(&thread).and_then(|it| it.samples.back());
+        latest.map_or(1.0, |sample| (1.0 - sample.need).max(0.0) * self.of(thread))
     }
 
     /// Some thread that serves always has a capacity above 0. `serving` is in order.
     pub fn update(&mut self, now: Moment, serving: &[&GatewayReport]) -> Verdict {
         // A thread that misses a few reports is no faster for it.
         let is_serving = |id| serving.binary_search_by_key(&id, |report| report.id).is_ok();
-        self.0.retain(|id, it| is_serving(*id) || now - it.capacity.changed_at() < LONGEST_REST);
-        let Survey { threads, is_busy, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
+        self.threads.retain(|id, it| is_serving(*id) || now - it.capacity.changed_at() < LONGEST_REST);
+        let Survey { threads, usual_need, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
         let processes = threads.chunk_by(|a, b| a.id.process() == b.id.process()).count();
         let emptied_max = (threads.len() * (processes / 3).max(1) / processes.max(2)).min(threads.len() - 1);
         let mut emptied = threads.iter().filter(|it| self.of(it.id) == 0.0).count();
         let mut has_changed = false;
         for vitals in &threads {
-            let thread = self.0.entry(vitals.id).or_insert_with(|| Thread::new(now, 1.0));
+            let thread = self.threads.entry(vitals.id).or_insert_with(|| Thread::new(now, 1.0));
             let before = thread.capacity.value();
             thread.note(now, vitals, has_room);
             if before == 0.0 && emptied > emptied_max {
@@ -123,14 +133,19 @@ impl Capacities {
                 has_changed = true;
             }
         }
-        Verdict { has_changed, is_busy }
+        self.usual_needs.push_back((now, usual_need));
+        self.usual_needs.retain(|(at, _)| now - *at < LULL);
+        Verdict {
+            has_changed,
+            usual_need: self.usual_needs.iter().map(|(_, need)| *need).fold(0.0, f64::max),
+        }
     }
 }
 
 impl Thread {
     fn new(now: Moment, capacity: f64) -> Self {
         let capacity = Capacity::new(now, capacity);
-        Self { capacity, samples: VecDeque::new(), lags_since: None, need: 0.0, copes: true }
+        Self { capacity, samples: VecDeque::new(), lags_since: None, copes: true }
     }
 
     fn last(&self, now: Moment, span: Duration, of: fn(&Sample) -> f64) -> impl Iterator<Item = f64> {
@@ -154,15 +169,16 @@ impl Thread {
 
     fn note(&mut self, now: Moment, vitals: &Vitals, others_have_room: bool) {
         let [own, of_process] = [vitals.speed, vitals.process_speed].map(|it| self.called_for(it, vitals));
-        self.samples.push_back(Sample { at: now, strain: vitals.strain, own, of_process });
+        self.samples.push_back(Sample { at: now, need: vitals.need, strain: vitals.strain, own, of_process });
         self.samples.pop_front_if(|sample| now - sample.at >= LONGEST_REST);
         // A thread that lags alone for its crowd is left alone, since the crowd would follow its zones.
         let lags =
             vitals.process_lags || vitals.lags && (vitals.is_idle() || self.capacity.value() < STALLING);
         self.lags_since = (lags && others_have_room).then(|| self.lags_since.unwrap_or(now));
-        let strain = |parts, span| lowest_part(parts, self.last(now, span, |it| it.strain)).unwrap_or(0.0);
-        self.copes = self.lags_since.is_none() && strain(2, SPELL) < STRAINED && strain(4, WEARY.1) < WEARY.0;
-        self.need = vitals.need;
+        let lowest = |parts, span, of| lowest_part(parts, self.last(now, span, of)).unwrap_or(0.0);
+        let is_weary = lowest(4, WEARY_OVER, |it| it.strain) >= WEARY_STRAIN
+            && lowest(4, WEARY_OVER, |it| it.need) >= WEARY_NEED;
+        self.copes = self.lags_since.is_none() && !is_weary && lowest(2, SPELL, |it| it.strain) < STRAINED;
     }
 
     fn follow(&mut self, now: Moment, vitals: &Vitals, may_be_emptied: bool) {
@@ -180,14 +196,15 @@ impl Thread {
         let worst = self.last(now, proof, |it| it.own).fold(1.0, f64::min);
         let is_hopeless = vitals.is_idle() || value <= LEAST;
         let lag_lasts = match vitals.process_lags {
-            false => LONE_LAG_LASTS,
             true if !is_hopeless && vitals.process_speed.is_some_and(|speed| speed < STEP) => SLOW_LAG_LASTS,
-            true => LAG_LASTS,
+            true if vitals.clients <= FEW_CLIENTS.0 => FEW_CLIENTS.1,
+            _ => LAG_LASTS,
         };
         let wanted = if self.lags_since.is_some_and(|since| now - since >= lag_lasts) {
             if is_hopeless && may_be_emptied { 0.0 } else { (value / 2.0).min(usual).max(LEAST).min(value) }
         } else if usual < STEP * value {
-            usual
+            // The quickest thread shows that the process is slow, but not how slow this one is.
+            median(self.last(now, SPELL, |it| it.own)).map_or(usual, |own| own.min(usual).midpoint(usual))
         } else if !vitals.lags && (STEP * worst >= value || worst == 1.0) {
             worst
         } else {

@@ -2,7 +2,7 @@
 //!
 //! A gateway mirrors its zones and those around them, so its region should be compact. Every change hands clients
 //! over, so changes should be few and local. Regions are first cut from a curve, and from then on mended: borders
-//! shift, and the world is cut afresh only while the gateways are far from busy.
+//! shift, and the world is cut afresh only while the gateways are nearly idle.
 //!
 //! Nothing else moves load between gateways. The plans are made on a *goal*, which the map follows in small `steps`. They
 //! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`.
@@ -19,6 +19,7 @@ use crate::news::{News, SILENT_AFTER};
 use capacities::{Capacities, Verdict};
 use loads::ZoneCosts;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 use territory::{Limits, Territory};
 use zonedb_format::map::{Edit, GatewayCapacities, GatewayReport, Map, Share};
@@ -27,12 +28,18 @@ use zonedb_model::{GatewayId, Moment, ShardId, rare};
 /// The owners of each zone.
 type Regions = BTreeMap<ShardId, Vec<Share>>;
 
+/// Shares of the usual thread's time. From the first on, players are at play, so no plan may move most of them.
+/// From the second on, hand-overs make threads late, so only those that are in trouble are relieved.
+const AT_PLAY: f64 = 0.15;
+const BUSY: f64 = 0.32;
 /// How closely the gateways are evened out, in parts of the mean load.
 const TOO_BUSY: f64 = 1.10;
 const TOO_IDLE: f64 = 0.6;
 const EVEN_ENOUGH: f64 = 0.06;
 /// Under load, hand-overs delay players, so it takes more to begin them.
 const TOO_BUSY_UNDER_LOAD: f64 = 1.15;
+/// A gateway that copes keeps this much more than its due.
+const SPARED: Range<f64> = 0.3..0.7;
 /// Regions are mended when a gateway is too busy, or too idle,
 /// by more than this many clients: a handful are not worth moving,
 const SLACK_CLIENTS: f64 = 32.0;
@@ -96,9 +103,23 @@ impl Surveyor {
         if self.goal.is_empty() {
             self.goal.clone_from(&owners);
         }
+        let serving_ids = Vec::from_iter(serving.iter().map(|it| it.id));
+        // Under load, a second move would make a failed gateway's clients and their new gateways late again.
+        if verdict.usual_need >= AT_PLAY
+            && let Some(goal) = left_with_standbys(map, &self.goal, &serving_ids)
+            && Territory::new(map.world.grid, &goal, &capacities, &loads).is_compact()
+        {
+            rare!("a gone gateway's zones stay with their standbys");
+            tracing::info!("left the zones of a lost gateway with their standbys");
+            self.goal = goal;
+        }
         let mut territory = Territory::new(map.world.grid, &self.goal, &capacities, &loads);
-        if verdict.is_busy && !territory.has_orphans() {
-            territory.note_coping(|id| self.capacities.copes(id));
+        if verdict.usual_need >= BUSY && !territory.has_orphans() {
+            // Loads are only estimates. The busier the gateways, the more those swing, and the more harm a move does.
+            territory.spare(
+                |id| self.capacities.copes(id),
+                1.0 + verdict.usual_need.clamp(SPARED.start, SPARED.end),
+            );
         }
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
         if let Some((kind, redrawn)) = self.redraw(now, &territory, verdict, has_late_report) {
@@ -108,13 +129,9 @@ impl Surveyor {
         if owners.is_empty() {
             owners.clone_from(&self.goal);
         } else if now >= self.next_step {
-            let step = steps::next(
-                map,
-                &self.goal,
-                &loads.clients,
-                &Vec::from_iter(serving.iter().map(|it| it.id)),
-                |id| self.capacities.spare_time(id),
-            );
+            let step = steps::next(map, &self.goal, &loads.clients, &serving_ids, |id| {
+                self.capacities.spare_time(id)
+            });
             self.next_step = if step.is_empty() { now } else { now + STEP_EVERY };
             owners.extend(step);
         }
@@ -129,7 +146,7 @@ impl Surveyor {
         &mut self,
         now: Moment,
         territory: &Territory<'a>,
-        Verdict { has_changed, is_busy }: Verdict,
+        Verdict { has_changed, usual_need }: Verdict,
         has_late_report: bool,
     ) -> Option<(&'static str, Territory<'a>)> {
         let least_total = self.least_total.get_or_insert(f64::MAX);
@@ -138,6 +155,7 @@ impl Surveyor {
         if self.goal.is_empty() || has_few_clients && (territory.has_idle_gateway() || has_changed) {
             return Some(("first cut", territory.cut()));
         }
+        let is_busy = usual_need >= BUSY;
         let limits = limits(territory, if is_busy { TOO_BUSY_UNDER_LOAD } else { TOO_BUSY });
         let mut shifted = territory.clone();
         if territory.has_orphans() {
@@ -154,7 +172,7 @@ impl Surveyor {
         // While hand-overs are cheap, all gateways are evened out at once.
         let strict = self::limits(territory, TOO_BUSY);
         shifted.shift_borders(if is_busy { strict } else { strict.narrowed() });
-        if let Some(cut) = (!is_busy).then(|| territory.cut())
+        if let Some(cut) = (usual_need < AT_PLAY && !territory.has_orphans()).then(|| territory.cut())
             && (territory.total() > OUTGROWN * *least_total || is_better(&cut, &shifted, territory))
         {
             rare!("regions cut afresh");
@@ -164,6 +182,21 @@ impl Surveyor {
         rare!("region borders shifted");
         Some(("borders shifted", shifted))
     }
+}
+
+/// The goal in which those who now serve the clients of gone gateways own their zones, if any gateway has gone.
+fn left_with_standbys(map: &Map, goal: &Regions, serving: &[GatewayId]) -> Option<Regions> {
+    let has_gone =
+        |shares: &[Share]| shares.iter().any(|share| serving.binary_search(&share.gateway).is_err());
+    let owners = |(zone, shares): (&ShardId, &Vec<Share>)| {
+        if !has_gone(shares) {
+            return (*zone, shares.clone());
+        }
+        let mut parts = BTreeMap::<_, f64>::new();
+        steps::served_by(map, *zone, serving).for_each(|(id, part)| *parts.entry(id).or_default() += part);
+        (*zone, parts.into_iter().map(|(id, part)| Share::of_part(id, part)).collect())
+    };
+    goal.values().any(|shares| has_gone(shares)).then(|| goal.iter().map(owners).collect())
 }
 
 /// The edits that give these zones these shares.

@@ -211,7 +211,7 @@ fn pending(map: &Map, goal: &Regions, loads: &[f64], serving: &[GatewayId]) -> (
 }
 
 /// The parts of a zone's clients that gateways now have. Those of an owner that has gone are with the standbys.
-fn served_by(map: &Map, zone: ShardId, serving: &[GatewayId]) -> impl Iterator<Item = (GatewayId, f64)> {
+pub fn served_by(map: &Map, zone: ShardId, serving: &[GatewayId]) -> impl Iterator<Item = (GatewayId, f64)> {
     let is_serving = |id: &GatewayId| serving.binary_search(id).is_ok();
     let owners: Vec<Share> = map.owners(zone).collect();
     let standbys: Vec<_> = map.standbys(zone).map(|it| it.gateway).filter(is_serving).collect();
@@ -220,4 +220,27 @@ fn served_by(map: &Map, zone: ShardId, serving: &[GatewayId]) -> impl Iterator<I
         false => standbys.iter().map(|standby| (*standby, part / standbys.len() as f64)).collect(),
     };
     Vec::from_iter(parts(&owners).flat_map(served)).into_iter()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use zonedb_format::map::{Holds, Member, World};
+    use zonedb_model::{Grid, HistoryId, NodeId};
+
+    #[test]
+    fn gateways_that_have_too_much_and_are_to_gain_from_each_other_do_not_wait_for_each_other() {
+        let grid = Grid { columns: 5, rows: 4, zone_mm: 512_000 };
+        let world = World { history: HistoryId(1), grid, replicas: 1, retention: Duration::from_secs(60) };
+        let node = (NodeId(1), Member::new("node:7400", "machine", Holds::Both));
+        let mut map = crate::found(world, [node].into()).unwrap();
+        let ([a, b, idle], mut goal, mut loads) = ([1, 2, 3].map(GatewayId), Regions::new(), [0.0; 20]);
+        for (zone, owner, other) in [(0, a, b), (1, b, a)] {
+            map.regions.insert(ShardId(zone), vec![Share::of_part(owner, 1.0)]);
+            goal.insert(ShardId(zone), vec![Share::of_part(other, 0.33), Share::of_part(idle, 0.67)]);
+            loads[usize::from(zone)] = 6000.0;
+        }
+        assert!(!next(&map, &goal, &loads, &[a, b, idle], |_| 1.0).is_empty());
+    }
 }

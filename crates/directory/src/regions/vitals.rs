@@ -7,17 +7,19 @@ use zonedb_format::map::{GatewayReport, Pace};
 use zonedb_health::Norm;
 use zonedb_model::GatewayId;
 
-/// Shares of a thread's time. Below `IDLE` its load explains no delay, and below `BUSY` its speed does no harm.
+/// Below this share of a thread's time, its load explains no delay.
 const IDLE: f64 = 0.25;
-const BUSY: f64 = 0.4;
+/// A thread that needs less than this has room, so strain is measured against at least this much.
+const ROOMY: f64 = 0.7;
 /// A lagging thread is relieved only if that would leave the others less busy than this.
 const FULL: f64 = 0.9;
 
 pub struct Vitals {
     pub id: GatewayId,
+    pub clients: u32,
     /// The share of its time that it would need for a frame every tick. It is above 1 if the thread is overloaded.
     pub need: f64,
-    /// That over the need of the idlest third, or 0 if it is far from busy.
+    /// How far that is above the need of the idlest third, as a part of theirs.
     pub strain: f64,
     /// The work that it counts in a second at work, over that of the quickest quarter.
     pub speed: Option<f64>,
@@ -37,8 +39,8 @@ impl Vitals {
 pub struct Survey {
     /// The threads of each process are together.
     pub threads: Vec<Vitals>,
-    /// Whether most threads are so busy that hand-overs hold their players up.
-    pub is_busy: bool,
+    /// The need of the idlest third.
+    pub usual_need: f64,
     /// Whether the threads that do not lag could take the load of all.
     pub has_room: bool,
 }
@@ -71,8 +73,9 @@ impl Survey {
             let process_lags = norms.iter().zip(best.delays).any(|(norm, delay)| norm.is_exceeded_by(delay));
             Vitals {
                 id: report.id,
+                clients: report.clients,
                 need,
-                strain: if need < BUSY { 0.0 } else { need / usual_need },
+                strain: (need - usual_need.max(IDLE)) / usual_need.max(ROOMY),
                 speed: speed(cost(&report.pace)),
                 process_speed: speed(best.cost),
                 lags: process_lags || norms[0].is_exceeded_by(report.pace.edges_wait),
@@ -83,7 +86,7 @@ impl Survey {
         threads.sort_by_key(|thread| thread.id.process());
         let prompt = Vec::from_iter(threads.iter().filter(|it| in_use(it.id) && !it.lags).map(|it| it.need));
         let need_of_all = prompt.iter().sum::<f64>() / prompt.len() as f64 * used().count() as f64;
-        Self { threads, is_busy: usual_need >= BUSY, has_room: need_of_all < FULL * prompt.len() as f64 }
+        Self { threads, usual_need, has_room: need_of_all < FULL * prompt.len() as f64 }
     }
 }
 

@@ -210,3 +210,12 @@ fn no_step_moves_much_over_a_twentieth_of_the_clients_or_piles_them_on_one_gatew
     assert!(moved.iter().all(|part| *part < 0.06) && moved.iter().sum::<f64>() > 0.2, "{moved:.3?}");
     assert_eq!(moved[19], 0.0);
 }
+
+#[test]
+fn a_lag_of_three_seconds_moves_no_thousands_of_clients() {
+    let mut stage = half_busy();
+    stage.waits.insert(GatewayId(4), Duration::from_millis(300));
+    let moved = handed_over(&mut stage, 3);
+    stage.waits.clear();
+    assert_eq!(moved + handed_over(&mut stage, 10), 0.0);
+}

@@ -14,8 +14,6 @@ use zonedb_model::{GatewayId, Rect, ShardId};
 pub const TICK: f64 = 0.072;
 /// The part of its time that a thread takes without any client.
 const OVERHEAD: f64 = 0.1;
-/// The part of its spare time that a thread with clients spends on more and shorter turns.
-const SPARE_TIME_USED: f64 = 0.35;
 const HAND_OVERS_A_SECOND: f64 = 1000.0;
 /// What a thread takes for a client that arrives, for a new mirror, and for each mirrored transaction.
 const ARRIVAL: Price = Price { time: 800e-6, counted: 400e-6 };
@@ -84,6 +82,10 @@ pub struct Model {
     pub is_playing: bool,
     /// All costs are multiplied by this.
     pub dearness: f64,
+    /// How widely the threads' counts of work swing.
+    pub miscounting: f64,
+    /// The part of its spare time that a thread with clients spends on more and shorter turns.
+    pub spare_time_used: f64,
     /// Each zone's transactions in the last second.
     transactions: Vec<f64>,
     moves: f64,
@@ -119,6 +121,8 @@ impl Model {
             signed_in: 0.0,
             is_playing: false,
             dearness: 1.1,
+            miscounting: 0.5,
+            spare_time_used: 0.35,
             transactions: vec![0.0; grid.zone_count()],
             moves: 0.0,
             random: seed,
@@ -273,7 +277,7 @@ impl Model {
             let mut thread = self.threads.remove(&id).unwrap();
             // The deviation is about 12%, and lasts about five seconds.
             thread.noise = 0.8 * thread.noise + 0.25 * push;
-            thread.miscount = 0.8 * thread.miscount + 0.5 * miscount;
+            thread.miscount = 0.8 * thread.miscount + self.miscounting * miscount;
             let slowness = self.dearness * thread.noise.exp() / (1.0 - steal);
             // Now and then a thread stands still for a moment, and more often on a worse host.
             let stall = 0.4 * (1.0 - stall / (0.02 + steal / 4.0)).max(0.0);
@@ -320,7 +324,7 @@ impl Model {
         thread.round = thread.round.max(tick);
         thread.demand = fixed + a_second + a_round / TICK;
         let needed = fixed + a_second + a_round / thread.round;
-        let used = SPARE_TIME_USED * (clients / 500.0).min(1.0);
+        let used = self.spare_time_used * (clients / 500.0).min(1.0);
         let (busy, done) = ((needed + used * (1.0 - needed)).min(1.0), needed.recip().min(1.0));
         let admitted = (2.0 / thread.round).clamp(0.3, 1.0);
 

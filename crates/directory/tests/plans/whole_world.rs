@@ -23,7 +23,7 @@ fn the_loss_of_a_gateway_in_the_towns_leaves_no_survivor_overloaded() {
     model.run(20);
     model.kill(model.process_in(12, 12));
     let [during, after] = [15, 15].map(|seconds| model.run(seconds));
-    assert!(during.very_late < 0.03 && during.moves_a_player < 0.3, "{during:?}");
+    assert!(during.very_late < 0.03 && during.moves_a_player < 0.1, "{during:?}");
     assert!(after.very_late < 0.005 && after.busiest < 1.6, "{after:?}");
 }
 
@@ -40,4 +40,28 @@ fn a_host_that_becomes_slow_loses_a_part_of_its_load_within_seconds_and_keeps_th
         model.clients_of(slow) / before
     });
     assert!(parts[2..].iter().all(|part| (0.1..0.65).contains(part)), "{parts:.2?}");
+}
+
+#[test]
+fn regions_stay_compact_when_gateways_are_replaced_one_by_one_under_load() {
+    let mut model = warmed_up(4);
+    let before = model.run(1).mirrors_a_thread;
+    for (number, old) in (1..=6).zip(Vec::from_iter(model.hosts.keys().copied())) {
+        model.kill(old);
+        model.run(5);
+        model.start(number, 0.05);
+        model.run(15);
+    }
+    let after = model.run(10);
+    assert!(after.mirrors_a_thread < 1.3 * before, "{before} mirrors, and then {after:?}");
+}
+
+#[test]
+fn gateways_that_are_half_busy_and_on_time_move_hardly_anybody() {
+    let mut model = Model::new(5);
+    // This is how the gateways were once frames had become cheaper, with the nodes on time too.
+    (model.dearness, model.spare_time_used, model.miscounting) = (0.5, 0.15, 0.1);
+    model.run(30);
+    let calm = model.run(50);
+    assert!(calm.moves_a_player < 0.25 && calm.late < 0.002, "{calm:?}");
 }

@@ -19,8 +19,8 @@ const SLIVER: f64 = 0.3;
 const CROWDED: f64 = 0.1;
 /// When a border shifts, so many zones that are too large may be passed over.
 const MISFITS_MAX: u32 = 3;
-/// A gateway that copes keeps up to this many times its due. Loads are only estimates, and a move does harm for certain.
-const COPING_FILL_MAX: f64 = 1.6;
+/// Regions are compact while they need up to this many times the mirrors of a fresh cut.
+const RAGGED: f64 = 1.3;
 /// An excess is measured against no smaller a share than this, since whole zones fit a small one badly.
 const LEAST_MEASURE: f64 = 0.5;
 
@@ -40,8 +40,8 @@ struct Gateway {
     id: GatewayId,
     /// Its capacity over the mean.
     share: f64,
-    /// It carries what it has with ease, whatever its load seems to be.
-    copes: bool,
+    /// It is left alone up to this part of its due, whatever the limits are.
+    spared_fill: f64,
     region: Region,
 }
 
@@ -85,7 +85,7 @@ impl<'a> Territory<'a> {
         let gateway = |(id, capacity): (&GatewayId, &f64)| Gateway {
             id: *id,
             share: capacity / mean_capacity,
-            copes: false,
+            spared_fill: 0.0,
             region: Region::of(land, []),
         };
         let (mut gateways, mut orphans) = (Vec::from_iter(capacities.iter().map(gateway)), BTreeMap::new());
@@ -105,8 +105,9 @@ impl<'a> Territory<'a> {
         territory
     }
 
-    pub fn note_coping(&mut self, copes: impl Fn(GatewayId) -> bool) {
-        self.gateways.iter_mut().for_each(|gateway| gateway.copes = copes(gateway.id));
+    /// Leaves these gateways alone up to this part of their due.
+    pub fn spare(&mut self, is_spared: impl Fn(GatewayId) -> bool, fill: f64) {
+        self.gateways.iter_mut().filter(|it| is_spared(it.id)).for_each(|it| it.spared_fill = fill);
     }
 
     /// The load of all clients.
@@ -117,6 +118,12 @@ impl<'a> Territory<'a> {
     pub fn mean(&self) -> f64 {
         let mirrors: f64 = self.gateways.iter().map(|it| it.region.load() - it.region.client_load()).sum();
         (self.total() + mirrors) / self.gateways.len() as f64
+    }
+
+    /// Whether regions may yet be scattered to save moves.
+    pub fn is_compact(&self) -> bool {
+        let mirrors = |of: &Self| of.gateways.iter().map(|it| it.region.mirror_count()).sum::<usize>() as f64;
+        mirrors(self) <= RAGGED * mirrors(&self.cut())
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -262,8 +269,7 @@ impl Gateway {
     }
 
     fn may_stay(&self, mean: f64, limits: Limits) -> bool {
-        let most = if self.copes { limits.most.max(COPING_FILL_MAX) } else { limits.most };
-        Limits { most, ..limits }.admit(self.fill(mean))
+        Limits { most: limits.most.max(self.spared_fill), ..limits }.admit(self.fill(mean))
     }
 
     fn unevenness(&self, mean: f64) -> f64 {

@@ -72,6 +72,10 @@ impl Region {
         self.client_load + self.mirror_load
     }
 
+    pub fn mirror_count(&self) -> usize {
+        self.needs.iter().filter(|needs| **needs > 0).count()
+    }
+
     /// The mirrors that it would gain with this zone.
     pub fn lacking(&self, land: Land, zone: ShardId) -> impl Iterator<Item = ShardId> {
         around(land.grid, zone).filter(|near| self.needs[usize::from(near.0)] == 0)

@@ -99,3 +99,15 @@ fn a_stream_that_has_been_reset_for_being_late_is_still_reported_in_its_zone() {
     let zones = &world.rig.reports.last().unwrap().crowds;
     assert_eq!(zones.iter().map(|zone| zone.clients).sum::<u32>(), 1);
 }
+
+#[test]
+fn the_directory_is_told_how_late_each_zone_is_and_what_its_mirror_costs() {
+    let mut world = overloaded(TOWN, TOWNS_STEP, 0.8);
+    let town =
+        |world: &World| *world.rig.reports.last().unwrap().crowds.iter().max_by_key(|it| it.work).unwrap();
+    let prompt = town(&world);
+    world.play(6, TOWNS_STEP);
+    let late = town(&world);
+    assert!(prompt.round_percent <= 100 && late.round_percent > 200, "{prompt:?}, and then {late:?}");
+    assert!(!late.mirror_work.is_zero() && late.mirror_work < late.work, "{late:?}");
+}
