@@ -232,7 +232,7 @@ fn groups_in_a_dense_crowd_make_the_frames_of_single_streams_at_any_tick() {
 
 #[test]
 fn the_frames_of_groups_hold_it_in_a_dense_crowd() {
-    seeds(0..3).into_par_iter().for_each(|seed| {
+    seeds(0..5).into_par_iter().for_each(|seed| {
         assert_eq!(Play::run_neighbours(Kind::DENSE, seed).objections(false), [None, None], "seed {seed}");
     });
 }

@@ -112,6 +112,7 @@ pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> V
 }
 
 /// The nearest rows of the crowd of `throng.ts`, around one anchor. Some have fewer in their radius than they keep.
+/// Many clients also watch one fixed area.
 pub fn queries_in_throng(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
     let query = |count| {
         let scope =
@@ -126,7 +127,11 @@ pub fn queries_in_throng(table: &'static str, key: u64, random: &mut SmallRng) -
             conditions: Vec::new(),
         }]
     };
-    [1, 8, 30, 60, 100, 150].map(query).into()
+    let mut queries = Vec::from([1, 8, 30, 60, 100, 150].map(query));
+    let scope = Scope::Rect(Point { x: 1_010_000, y: 5_000 }, Point { x: 1_030_000, y: 25_000 });
+    let stage = vec![Select { scope, secret_below: None, order: None, ..queries[0][0].clone() }];
+    queries.extend(vec![stage; 3]);
+    queries
 }
 
 impl Select {
