@@ -33,7 +33,7 @@ pub enum Occasion {
 /// What is left to do for the present group. The memory is used again for the next.
 #[derive(Default)]
 pub struct Agenda {
-    /// Its members, each with its place among the clients that are being served.
+    /// Its members, and any others between them, each with its place among the clients that are being served.
     members: Vec<(usize, ClientId)>,
     advanced: Vec<(ClientId, Advance)>,
     /// Those whose frames are on their way, after their answers.
@@ -165,7 +165,13 @@ impl Agenda {
         self.members.clear();
         for (place, &client) in run.iter().enumerate() {
             run.get(place + FETCHED_AHEAD).inspect(|client| clients.prefetch_turn(**client));
-            let Some(parked) = clients.parked(client) else { return (roster, place) };
+            let Some(parked) = clients.parked(client) else {
+                if roster.is_none() {
+                    return (roster, place);
+                }
+                self.members.push((place, client));
+                continue;
+            };
             if let Some(waiting) =
                 may_wait.then(|| cx.edges.waiting_list(parked.edge, false, false)).flatten()
             {
@@ -211,7 +217,14 @@ impl Agenda {
             }
             let next = self.members.get(index + 1).and_then(|(_, client)| clients.parked(*client));
             next.inspect(|next| next.member.prefetch_rims());
-            let parked = clients.parked(client).expect("it is enrolled");
+            let Some(parked) = clients.parked(client) else {
+                // It has closed, or has been unparked since the last sort. It must not split the group.
+                if let Some(connection) = clients.peek(client) {
+                    spent += connection.standing.promptness.budget(cx.now, &cx.config);
+                    self.refused.push(client);
+                }
+                continue;
+            };
             let budget = parked.standing.promptness.budget(cx.now, &cx.config).max(cx.config.slice);
             match group.advance(&mut parked.member, &limits[usize::from(parked.standing.is_guest)], budget) {
                 Some(mut advance) => {

@@ -566,6 +566,30 @@ fn a_huge_group_is_interrupted_and_all_its_members_are_served() {
 }
 
 #[test]
+fn those_who_leave_or_are_unparked_do_not_split_their_groups() {
+    let mut crowd = Crowd::new();
+    crowd.measure(600, 2, 0);
+    let groups_in_a_round = |crowd: &mut Crowd| {
+        (0..PLAYERS).step_by(4).for_each(|player| crowd.commit_step(player as usize));
+        let before = crowd.rig.gateway.metrics().groups;
+        crowd.rig.now = crowd.rig.now + Duration::from_millis(100);
+        for _ in 0..200 {
+            crowd.rig.now = crowd.rig.now + Duration::from_micros(50);
+            crowd.rig.gateway.poll(crowd.rig.now);
+            crowd.carry_out();
+        }
+        crowd.rig.gateway.metrics().groups - before
+    };
+    let usual = groups_in_a_round(&mut crowd);
+    for player in (1..PLAYERS).step_by(4) {
+        crowd.rig.gateway.on_disconnect(crowd.rig.now, ConnectionId(player));
+        crowd.rig.gateway.on_blocked(ConnectionId(player + 1));
+    }
+    let groups = groups_in_a_round(&mut crowd);
+    assert!(usual > 0 && groups <= 2 * usual, "{groups} groups, against {usual}");
+}
+
+#[test]
 fn streams_stay_in_their_groups_while_their_edge_is_full() {
     let mut crowd = Crowd::new();
     crowd.measure(600, 1, 0);
