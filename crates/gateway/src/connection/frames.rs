@@ -109,6 +109,8 @@ pub struct Pace {
     is_catching_up: bool,
     /// Its last frame had more than [`GROUP_OP_BYTES_MAX`] of changes.
     has_many_changes: bool,
+    /// Its next frame ends where it begins, and the rest is [left to a group](super::rejoining).
+    pub is_rejoining: bool,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -130,6 +132,7 @@ impl Pace {
             obstructed_since: None,
             is_catching_up: false,
             has_many_changes: false,
+            is_rejoining: false,
             stalled: Vec::new(),
         }
     }
@@ -351,10 +354,14 @@ impl Connection {
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {
             return Ok(false);
         }
+        self.plan_to_rejoin(cx, &services.feeds);
         let oldest = self.stream.oldest_unsent(&services.feeds);
         let request = self.request(cx, &services.feeds, slice, even_if_empty);
         let (waits, progress) = match self.stream.advance(&request, &mut services.workbench) {
-            Outcome::Frame(mut progress) => (std::mem::take(&mut progress.waits), Some(progress)),
+            Outcome::Frame(mut progress) => {
+                progress.is_cut_short &= !std::mem::take(&mut self.pace.is_rejoining);
+                (std::mem::take(&mut progress.waits), Some(progress))
+            }
             Outcome::Wait(waits) => (waits, None),
             Outcome::Unfinished => {
                 self.state.want_turn();

@@ -6,6 +6,7 @@ mod frames;
 mod greeting;
 mod lateness;
 mod parking;
+mod rejoining;
 mod starvation;
 mod steering;
 mod subscriptions;

@@ -343,7 +343,7 @@ impl Scheduler {
     ) -> Standing {
         let classes = &mut self.classes[usize::from(is_guest)];
         let class = resumes.and_then(|it| it.shards().map(|zone| classes.of(zone)).max()).unwrap_or(0);
-        classes.0[class].sweeps[0].push(now, client);
+        classes.0[class].sweeps[0].push_reader(now, client, resumes.into_iter().flat_map(Frontier::shards));
         let promptness = Promptness { served_at: now, earned: 1.0, calls_ahead: 0.0 };
         Standing {
             identity,

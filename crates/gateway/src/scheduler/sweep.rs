@@ -66,6 +66,16 @@ impl Sweep {
         self.order.push(Place { rank: NOWHERE, client, served_at: now });
     }
 
+    /// The same for one that is known to read these shards. In this round it joins the other newcomers that do.
+    pub fn push_reader(&mut self, now: Moment, client: ClientId, shards: impl Iterator<Item = ShardId>) {
+        self.push(now, client);
+        let (rank, first) = (place_in_sweep(shards, false, None), self.next.max(self.began_with));
+        let newcomers = &mut self.order[first..];
+        let place = newcomers[..newcomers.len() - 1].partition_point(|other| other.rank <= rank);
+        newcomers[place..].rotate_right(1);
+        (newcomers[place].rank, self.is_unsorted) = (rank, true);
+    }
+
     pub fn len(&self) -> usize {
         self.order.len()
     }

@@ -2,6 +2,7 @@
 //! gateway counts, so the tests do not depend on the machine.
 
 mod overload;
+mod storms;
 
 use crate::isolation::row;
 use crate::rig::Rig;
@@ -84,6 +85,8 @@ struct Crowd {
     rocks: Vec<Row>,
     /// For each player who has connected, the position of its last frame.
     seen: Vec<Position>,
+    /// For each player, the frontier and the seal of its token.
+    tokens: Vec<(Frontier, Vec<u8>)>,
     /// When each of the zone's transactions was made.
     made: Vec<Moment>,
     /// For each player, the positions of its steps that its frames have not passed.
@@ -150,6 +153,7 @@ impl Crowd {
             trees,
             rocks,
             seen: Vec::new(),
+            tokens: vec![Default::default(); PLAYERS as usize],
             made: Vec::new(),
             last_call: Moment(0),
             step_every: STEP_EVERY,
@@ -265,6 +269,9 @@ impl Crowd {
                     if frame.reset.is_some() {
                         *self.resets.as_mut().expect("no stream is reset") += 1;
                     }
+                    let (frontier, seal) = &mut self.tokens[client.0 as usize];
+                    frontier.clone_from(&frame.frontier);
+                    frame.update_seal(seal);
                     let seen = &mut self.seen[client.0 as usize];
                     *seen = frame.frontier.get(ZONE).unwrap_or(*seen);
                     for step in self.steps[client.0 as usize].extract_if(.., |step| step <= seen) {

@@ -64,6 +64,22 @@ impl Stream {
             && self.frontier.iter().all(at_head)
     }
 
+    /// Whether it has yet to begin its first frame after a token, and may then be parked, by all that is known so far.
+    #[inline]
+    pub fn has_just_resumed(&self) -> bool {
+        self.is_unverified
+            && self.underway.is_none()
+            && self.awaited.is_none()
+            && self.starting.queries.is_empty()
+            && self.anchors.len() == 1
+            && self.walks()
+    }
+
+    /// Cuts the next frame as short as a frame can be.
+    pub fn end_next_frame_at_once(&mut self) {
+        self.awaited = Some(Box::new(Terms { cap: Some(Stamp(0)), ..Terms::default() }));
+    }
+
     /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         self.starting.release_snapshots(|zone| !request.mirrors.is_late(zone));

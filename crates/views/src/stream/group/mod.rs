@@ -50,6 +50,9 @@ use zonedb_protocol::binary::{FrameHead, WrittenFrame};
 /// A group leaves longer frames to drafts, which can be interrupted and are counted against a gateway's memory.
 const FRAME_BYTES_MAX: usize = 64 << 10;
 
+/// In a window of so many entries a member's first is searched for, since those who catch up all begin elsewhere.
+const LONG_WINDOW: usize = 128;
+
 /// What all of a thread's groups share, and their room to work in.
 #[derive(Default)]
 pub struct Groups {
@@ -285,12 +288,26 @@ impl Group<'_> {
         for (index, (mirror, _)) in self.cut.iter().enumerate() {
             numbers[index] = mirror.history.changes_until(at[index]);
         }
-        let first =
-            if Bug::GroupStartsAllTogether.is_planted() { 0 } else { self.window.first_from(&numbers)? };
+        let first = match self.window.len() {
+            _ if Bug::GroupStartsAllTogether.is_planted() => 0,
+            LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers),
+            length => {
+                self.cut.work.add(Step::Point, length);
+                self.window.first_from(&numbers)?
+            }
+        };
         let moved = self.cut.iter().zip(at).filter(|((_, end), at)| at < end);
         let oldest_unsent = moved.filter_map(|((mirror, _), at)| mirror.history.mirrored_after(at)).min();
-        self.cut.work.add(Step::Point, self.window.len());
         Some(*self.start.insert(Start { at, first, oldest_unsent, readable: 0 }))
+    }
+
+    /// Whether all of the zones' transactions up to these positions are earlier than all that follow them in the cut.
+    fn is_one_time(&self, at: Positions) -> bool {
+        self.cut.work.add(Step::Lookup, 1);
+        let shared = self.mirrors.grid().shared_shard();
+        let zones = || self.cut.iter().zip(at).filter(|((mirror, _), _)| mirror.shard != shared);
+        let last = zones().map(|((mirror, _), at)| mirror.history.stamp_at(at)).max();
+        zones().all(|((mirror, end), at)| at >= end || Some(mirror.history.stamp_at(at.next())) > last)
     }
 
     /// Whether the tables that it reads are mirrored, the shared ones are unchanged, and no row lacks a migration that it needs.

@@ -154,11 +154,19 @@ impl<'a> Window<'a> {
 
     /// The first entry whose number is at least its zone's in `numbers`, if all that follow it are such too.
     pub fn first_from(&self, numbers: &[usize; SHARDS_MAX]) -> Option<usize> {
-        let is_later = |&Entry { zone, offset, .. }: &Entry| {
-            self.firsts[usize::from(zone)] + offset as usize >= numbers[usize::from(zone)]
-        };
+        let is_later = |entry: &Entry| self.is_from(entry, numbers);
         let first = self.entries.iter().position(is_later).unwrap_or(self.len());
         self.entries[first..].iter().all(is_later).then_some(first)
+    }
+
+    /// The same, where it is known that all the later entries come after all the others.
+    pub fn search_first(&self, numbers: &[usize; SHARDS_MAX]) -> usize {
+        self.entries.partition_point(|entry| !self.is_from(entry, numbers))
+    }
+
+    #[inline(always)]
+    fn is_from(&self, &Entry { zone, offset, .. }: &Entry, numbers: &[usize; SHARDS_MAX]) -> bool {
+        self.firsts[usize::from(zone)] + offset as usize >= numbers[usize::from(zone)]
     }
 
     /// Whether it has every change within this distance of a point.
