@@ -190,10 +190,8 @@ pub const POLLS_A_SCAN_ROUND_MAX: usize = 4;
 pub const IDLE_AFTER: Duration = zonedb_protocol::PING_EVERY.saturating_mul(6);
 pub const IDLE_CHECKS: u32 = 20;
 
-/// For this long after its `Welcome`, a client's frames yield to a storm, and it is not moved to another edge.
+/// For this long after its `Welcome`, a client is not moved to another edge.
 pub const NEWCOMER_FOR: Duration = Duration::from_secs(5);
-/// How long such a client waits after each frame. It is too short for a heartbeat to come due, which would cost as much.
-pub const STORM_PAUSE: Duration = Duration::from_millis(280);
 
 /// So few clients cannot be what makes a thread late, so it keeps no newcomer waiting for their sake.
 pub const LEAST_CLIENTS: usize = 100;

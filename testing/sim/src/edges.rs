@@ -27,11 +27,6 @@ pub struct EdgeSetup {
 }
 
 impl EdgeSetup {
-    /// Whether edges act as if handshakes were queueing up. The simulator has too few clients to cause that.
-    fn has_storms(&self) -> bool {
-        self.processes > 0 && self.limits.edge_units_a_read == 1 && self.redirects
-    }
-
     pub fn draw(dice: &mut Dice, latency: Duration) -> Self {
         Self {
             processes: dice.pick(&[0, 0, 0, 1, 2, 2]),
@@ -119,9 +114,7 @@ impl Sim {
             }
             take_from_client(&mut self.thread(host, thread).edge, now, ConnectionId(id as u64), upward);
         }
-        let is_storm = self.scenario.edges.has_storms();
         let edge = &mut self.thread(host, thread).edge;
-        edge.set_storm(is_storm);
         let (due, effects) = (edge.poll(now), Vec::from_iter(edge.effects()));
         self.spend(host, 1);
         effects.into_iter().for_each(|effect| self.carry_out_for_edge(host, thread, effect));

@@ -4,7 +4,6 @@ mod logins;
 mod move_reason;
 mod moves;
 mod rebalancing;
-mod storm;
 mod table;
 
 pub use move_reason::MoveReason;
@@ -16,14 +15,13 @@ use crate::limits::{
     IDLE_CHECKS, Limits, POLLS_A_SCAN_ROUND_MAX, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
     STRANDED_STAY, TRANSCODING_BYTES_MAX, UNITS_A_TURN,
 };
-use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
+use crate::link::{Down, Received, Route, Turns, units};
 use crate::memory::{Holding, choose_to_drop};
 use crate::session::{Output, Session};
 use bytes::Bytes;
 use logins::Logins;
 pub use logins::Ticket;
 use rebalancing::Rebalancer;
-use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,8 +132,6 @@ pub struct Edge {
     renewing: FastSet<Slot>,
     logins: Logins,
     is_storm: bool,
-    /// The sessions that a storm has paused, each with the end of its pause, in order. Some may have closed.
-    paused: VecDeque<(Moment, Slot)>,
     rebalancer: Rebalancer,
     unanswered_bytes: usize,
     last_check: Moment,
@@ -177,7 +173,6 @@ impl Edge {
             holding_refusals: Vec::new(),
             renewing: FastSet::default(),
             is_storm: false,
-            paused: VecDeque::new(),
             rebalancer: Rebalancer::default(),
             unanswered_bytes: 0,
             last_check: now,
@@ -306,6 +301,11 @@ impl Edge {
         self.worked += span;
     }
 
+    /// Says whether many clients are waiting for their handshakes. No client is moved to another edge meanwhile.
+    pub fn set_storm(&mut self, is_storm: bool) {
+        self.is_storm = is_storm;
+    }
+
     /// The driver has yet to write so many clients' frames.
     ///
     /// The edge reads its gateways' packets as they come, so that it finds the answers in them. While many frames wait it
@@ -326,7 +326,6 @@ impl Edge {
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.now = now;
-        self.end_pauses();
         for slot in std::mem::take(&mut self.to_credit) {
             self.with(slot, |session, out| {
                 session.renew_credit(out);
@@ -398,7 +397,6 @@ impl Edge {
                 if self.sessions.is_attached(from, route) || Bug::EdgePassesOnOldFrames.is_planted() {
                     self.with(route.slot, |session, out| session.on_encoded_frame(frame, out));
                     self.logins.note_frame(self.now, route.slot);
-                    self.pause_in_storm(route.slot);
                 }
             }
             Down::Game(route) => {
@@ -471,8 +469,6 @@ impl Edge {
             }
             return;
         }
-        let is_short_frame =
-            matches!(&message, ServerMessage::Frame(frame) if units(frame_bytes(frame)) == 1);
         if matches!(message, ServerMessage::Frame(_)) {
             self.logins.note_frame(self.now, route.slot);
         }
@@ -487,9 +483,6 @@ impl Edge {
             (ServerMessage::Welcome(welcome), Some(schema)) => session.on_welcome(*welcome, schema, out),
             (message, _) => session.on_gateway(message, out),
         });
-        if is_short_frame {
-            self.pause_in_storm(route.slot);
-        }
         if is_welcome && self.sessions.get(route.slot).is_some_and(|it| it.is_credential_stale) {
             self.renewing.insert(route.slot);
         }

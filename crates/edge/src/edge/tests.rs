@@ -9,6 +9,7 @@ mod worlds;
 
 use super::*;
 use crate::{EdgeLinks, Input};
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use zonedb_model::{
     Cells, Frontier, Grid, HistoryId, Key, Position, SessionId, ShardId, TableId, Timestamp, Value,

@@ -70,8 +70,6 @@ pub struct Session {
     pub declined_by: Vec<GatewayId>,
     /// Its socket is full.
     pub is_blocked: bool,
-    /// It gets no frames for a moment, because of a storm.
-    pub is_paused: bool,
     stream: Stream,
     calls: Calls,
     /// When the client last sent anything.
@@ -202,7 +200,6 @@ impl Session {
             attached_at: Moment(0),
             heard: Moment(0),
             is_blocked: false,
-            is_paused: false,
             refuses_calls_until: Moment(0),
             held_refusals: Vec::new(),
             asked_to_leave: None,
@@ -764,7 +761,7 @@ impl Session {
 
     /// Whether its gateway should be told a new credit.
     pub fn needs_credit(&self) -> bool {
-        self.attachment.as_ref().is_some_and(|it| match self.is_blocked || self.is_paused {
+        self.attachment.as_ref().is_some_and(|it| match self.is_blocked {
             true => it.credit > 0,
             false => it.credit < it.received_bytes + it.allowance / 2,
         })
@@ -775,11 +772,8 @@ impl Session {
         if let (true, Some(attachment), Some(sender)) =
             (self.needs_credit(), &mut self.attachment, &mut out.sender)
         {
-            attachment.credit = if self.is_blocked || self.is_paused {
-                0
-            } else {
-                attachment.received_bytes + attachment.allowance
-            };
+            attachment.credit =
+                if self.is_blocked { 0 } else { attachment.received_bytes + attachment.allowance };
             sender.send(attachment.route, &Up::Credit(attachment.route, attachment.credit));
         }
     }

@@ -1,29 +1,7 @@
 //! What an edge does when many clients come at once, and when another edge has room.
 
 use super::*;
-use crate::limits::{NEWCOMER_FOR, REBALANCE_CLIENTS, STORM_PAUSE};
-
-/// Sends the client a frame. Returns whether its gateway may go on within half a pause, and whether it ever had to stop.
-fn send_frame(rig: &mut Rig) -> (bool, bool) {
-    rig.drained.clear();
-    rig.links[0].tell(rig.hellos[0].1, ServerMessage::Frame(Frame::default()));
-    rig.run(STORM_PAUSE / 2);
-    let is_early = !rig.drained.is_empty();
-    rig.run(STORM_PAUSE);
-    (is_early, !rig.drained.is_empty())
-}
-
-#[test]
-fn only_a_newcomer_is_paused_and_only_in_a_storm() {
-    let mut rig = Rig::new(1);
-    rig.welcome();
-    assert_eq!(send_frame(&mut rig), (false, false));
-    rig.edge.set_storm(true);
-    assert_eq!(send_frame(&mut rig), (false, true));
-    rig.run(NEWCOMER_FOR);
-    assert_eq!(send_frame(&mut rig), (false, false));
-    assert_eq!(rig.closed, None);
-}
+use crate::limits::{NEWCOMER_FOR, REBALANCE_CLIENTS};
 
 #[test]
 fn a_busy_edge_sends_a_few_clients_to_the_listed_url_of_an_empty_one() {
