@@ -10,7 +10,7 @@ The independent testers and reviewers that these entries mention were language m
 | **Nodes** | [Every start is suspect](restart-rule.md), [two fixes that raft-rs lacks](raft-fixes.md), [two processes with one id](fencing.md), [grey failures and quick failover](grey-failures.md), [trust belongs to a disk](disk-identity.md), [witnessed stops](witnessed-stops.md), [no disk vouches for itself](no-disk-vouches.md), [healing without an operator](healing.md), [one crate for Raft](consensus-crate.md), [changing members](changing-members.md), [their model](membership-model.md), [a node goes by its own clock](time.md), [what no system can prevent](beyond-any-system.md), [echoes from a quorum](echoes-from-a-quorum.md), [the acknowledgement in a large cluster](acknowledgements.md), [starting the logical clock](roll-call.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [a hot zone's writer](hot-writer.md), [batching](node-batching.md), [one wait for a call](one-wait-a-call.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [what counts as a machine](machines.md), [starting 2,000 zones](starting-2000-zones.md), [one crate for the formats](formats.md), [cheaper calls](cheaper-calls.md) |
 | **The directory** | [Placement](placement.md), [rolling upgrades](rolling-upgrades.md), [one stop for release 0.5](one-stop.md), [regions](regions.md), [who moves load](who-moves-load.md), [weighing nodes](weighing-nodes.md), [needless moves](needless-moves.md), [placing clients by demand](demand.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [exact cuts](exact-cuts.md), [the definition of a frame](frame-definition.md), [making frames cheap](frame-cost.md), [steady frames](steady-frames.md), [groups](groups.md), [what the country costs](country-cost.md), [what a nearest K costs](nearest-cost.md), [replaying a gateway](replay.md), [waits that follow the room](quiet-worlds.md), [sparse worlds](sparse-worlds.md), [idle channels](idle-channels.md), [batches of calls](batches-of-calls.md), [late streams](late-streams.md), [rare seals](rare-seals.md), [partial resets](partial-resets.md), [catching up](catching-up.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [budgets for mirrors](gateway-budgets.md), [warm standbys](warm-standbys.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
-| **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [long frames](long-frames.md), [why gateways got slower](gateway-regression.md), [one scheduler](gateway-scheduler.md), [whole runs at capacity](capacity-runs.md), [figures of earlier commits](earlier-figures.md), [the final runs](final-runs.md), [subscriptions behind a full edge](full-edges.md), [late gateways](late-gateways.md), [ending overload](ending-overload.md), [on separate machines](scale-with-edges.md), [the new placement there](placement-on-machines.md), [weights, budgets and groups there](budgets-on-machines.md), [the cost of a call](call-path.md), [a second time](call-path-again.md), [storms and rebalancing](edge-storms.md), [a busy gateway is not a dead one](busy-is-not-dead.md), [the queue of logins](queue-of-logins.md), [dense crowds](dense-crowds.md), [overloaded threads](overloaded-threads.md) |
+| **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [long frames](long-frames.md), [why gateways got slower](gateway-regression.md), [one scheduler](gateway-scheduler.md), [whole runs at capacity](capacity-runs.md), [figures of earlier commits](earlier-figures.md), [the final runs](final-runs.md), [subscriptions behind a full edge](full-edges.md), [late gateways](late-gateways.md), [ending overload](ending-overload.md), [on separate machines](scale-with-edges.md), [the new placement there](placement-on-machines.md), [weights, budgets and groups there](budgets-on-machines.md), [the cost of a call](call-path.md), [a second time](call-path-again.md), [storms and rebalancing](edge-storms.md), [a busy gateway is not a dead one](busy-is-not-dead.md), [cheap arrivals](cheap-arrivals.md), [the queue of logins](queue-of-logins.md), [dense crowds](dense-crowds.md), [overloaded threads](overloaded-threads.md) |
 | **Clients** | [The wire format](wire-format.md), [its short forms](short-forms.md), [its versions](protocol-versions.md), [structs and enums](structs-and-enums.md), [events](events.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [real links](real-links.md), [real providers](real-providers.md), [several providers, proxies and phones](reach.md), [spreadsheets](spreadsheets.md), [a client for Unity](csharp-client.md), [React and the packages](react-and-packages.md), [keeping guests](guests-are-kept.md), [a world's proof to a guest](proving-a-world.md), [the console](console.md) |
 | **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md), [the record of signing secrets](signing-record.md), [one key for each subject](subject-keys.md), [guests and roles beside a provider](defaults-of-sign-in.md) |
 | **Backups** | [Backup and restore](backup.md), [gaps](gaps.md), [timelines](timelines.md), [who deletes](pruning.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md), [salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md), [moving a world](moving-a-world.md), [commands that destroy](commands-that-destroy.md), [SQL](sql.md), [reading the log](log-from-a-backup.md) |

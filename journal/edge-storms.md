@@ -7,6 +7,8 @@ All runs below had 11,100 clients on two edge cores, on a machine whose load was
 
 ## Slowing the frames
 
+The pause that was chosen here has since been [removed](cheap-arrivals.md#two-changes).
+
 | Option | Verdict |
 |---|---|
 | Raise the listener's priority | An earlier prototype starved the worker, and the median got worse |
