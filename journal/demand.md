@@ -118,6 +118,8 @@ Under load the standbys now keep those zones, while all regions need at most 1.3
 | Compact again | 0.22 | 21% | 39 |
 | Standbys keep the zones | 0.05 | 13% | 43 |
 
+In the second run on the machines, the lost gateway came back and got its clients while some of its links to nodes were still cut. Under load, a new gateway now starts as an emptied one.
+
 These did not pay:
 
 - **Gifts that leap** from the middle of a slow process to the gateways around it ([the patch](direct-gifts.patch), which needs a field `copes` in the `Gateway` of the commit that added it).

@@ -7,6 +7,7 @@
 //!
 //! A thread also *lags* if its edges or its nodes are slow to reach it. Its capacity then halves until that ends.
 
+use super::AT_PLAY;
 use super::vitals::{Survey, Vitals, lowest_part};
 use crate::capacity::{Capacity, LONGEST_REST, median};
 use std::collections::{BTreeMap, VecDeque};
@@ -115,9 +116,18 @@ impl Capacities {
         let processes = threads.chunk_by(|a, b| a.id.process() == b.id.process()).count();
         let emptied_max = (threads.len() * (processes / 3).max(1) / processes.max(2)).min(threads.len() - 1);
         let mut emptied = threads.iter().filter(|it| self.of(it.id) == 0.0).count();
+        // A thread that joins a full world has yet to reach its nodes and edges. So it starts empty, and is filled as if it
+        // had been emptied, unless the others need it at once. A new writer of the directory cannot tell who has joined.
+        let clients: usize = threads.iter().map(|it| it.clients as usize).sum();
+        let is_peopled = clients > threads.len() * FEW_CLIENTS.0 as usize && usual_need >= AT_PLAY;
+        let first = if is_peopled && has_room && !self.usual_needs.is_empty() { 0.0 } else { 1.0 };
         let mut has_changed = false;
         for vitals in &threads {
-            let thread = self.threads.entry(vitals.id).or_insert_with(|| Thread::new(now, 1.0));
+            let thread = self.threads.entry(vitals.id).or_insert_with(|| {
+                let capacity = if emptied < emptied_max { first } else { 1.0 };
+                emptied += usize::from(capacity == 0.0);
+                Thread::new(now, capacity)
+            });
             let before = thread.capacity.value();
             thread.note(now, vitals, has_room);
             if before == 0.0 && emptied > emptied_max {

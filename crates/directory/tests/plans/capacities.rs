@@ -219,3 +219,14 @@ fn a_lag_of_three_seconds_moves_no_thousands_of_clients() {
     stage.waits.clear();
     assert_eq!(moved + handed_over(&mut stage, 10), 0.0);
 }
+
+#[test]
+fn a_gateway_that_joins_under_load_gets_no_clients_at_first_and_then_its_share_in_steps() {
+    let (mut stage, new) = (half_busy(), GatewayId(10));
+    stage.gateways.insert(new);
+    let clients = [7, 5, 25].map(|seconds| {
+        stage.run(seconds);
+        clients_of(&stage, new)
+    });
+    assert!(clients[0] == 0 && (500..1800).contains(&clients[1]) && clients[2] > 1600, "{clients:?}");
+}
