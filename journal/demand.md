@@ -134,6 +134,8 @@ With all gateways slow there were 1.7 and 0.7 moves a player, against 1.15 in on
 A trial with four clusters side by side overloaded the nodes, and its killed gateway missed three bounds.
 Many of the moves came from emptying a gateway that had lagged for 1.4 s, so a thread of over 500 clients must now lag for 4 s.
 
+The final rules, but for that of new gateways, held every bound in one run of each scenario. There were 1.7 moves a player with three slow gateways, 0.6 with one killed, and 0.4 with all slow.
+
 ## What stands in the way
 
 - **A move makes its receiver late,** so relief is slow. When threads are three quarters busy, a process that falls to half its speed begins to lose clients after about 6 s, and is relieved after 15 to 25 s.
