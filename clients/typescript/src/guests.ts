@@ -1,11 +1,21 @@
 // A guest's stored credentials, one for each world that was visited.
 
-import { cannotKeep, defaultStorage, type GuestStorage, inTurn, type Soon, then } from "./storage.js";
+import {
+  cannotKeep,
+  defaultStorage,
+  type GuestStorage,
+  inTurn,
+  isLater,
+  type Soon,
+  then,
+} from "./storage.js";
 
 type Store = GuestStorage | null | undefined;
 
 /** The key of the credentials, with spaces between them, in the order in which they are offered. */
 const GUESTS = "zonedb.guests";
+/** The name of the turns in which that list is read and written back. */
+const CHANGE = "zonedb.guests.change";
 /** The first clients stored their one credential under this key. */
 const FIRST_GUEST = "zonedb.guest";
 
@@ -19,6 +29,8 @@ export class Guests {
   private offered: string | undefined;
   /** The credential that was kept last. */
   private kept: string | undefined;
+  /** The storage has given a promise, so another client could write between a read and its write. */
+  private givesPromises = false;
 
   constructor(storage: Store) {
     this.lasting = storage === undefined ? defaultStorage() : storage;
@@ -58,7 +70,8 @@ export class Guests {
       write(this.ofTab, added(ofTab));
       return write(this.lasting, [...lasting, ...ofTab]);
     };
-    await this.withStored(store);
+    const change = () => this.withStored(store);
+    await (this.lasting && this.givesPromises ? inTurn(this.lasting, CHANGE, change) : change());
   }
 
   private untried(): Promise<string | undefined> {
@@ -68,9 +81,11 @@ export class Guests {
   /** A storage that cannot be read is an error too, since a new guest would displace the one that it may hold. */
   private async withStored<T>(act: (ofTab: string[], lasting: string[]) => Soon<T>): Promise<T> {
     try {
-      return await then(read(this.ofTab), (ofTab) =>
+      const outcome = then(read(this.ofTab), (ofTab) =>
         then(read(this.lasting), (lasting) => act(ofTab, lasting)),
       );
+      this.givesPromises ||= isLater(outcome);
+      return await outcome;
     } catch (cause) {
       throw cannotKeep(cause);
     }

@@ -50,23 +50,26 @@ function transact<T>(mode: IDBTransactionMode, act: (store: IDBObjectStore) => I
 /** What a storage gives, at once or later. */
 export type Soon<T> = T | PromiseLike<T>;
 
-/** Goes on at once unless `value` is a promise, so that no other tab can come between a read and its write. */
-export function then<T, U>(value: Soon<T>, next: (value: T) => Soon<U>): Soon<U> {
-  const isLater = typeof (value as PromiseLike<T> | undefined)?.then === "function";
-  return isLater ? (value as PromiseLike<T>).then(next) : next(value as T);
+export function isLater<T>(value: Soon<T>): value is PromiseLike<T> {
+  return typeof (value as PromiseLike<T> | undefined)?.then === "function";
 }
 
-/** The last turn of each storage, on a platform that has no locks. */
-const turns = new WeakMap<GuestStorage, Promise<unknown>>();
+/** Goes on at once unless `value` is a promise, so that no other tab can come between a read and its write. */
+export function then<T, U>(value: Soon<T>, next: (value: T) => Soon<U>): Soon<U> {
+  return isLater(value) ? value.then(next) : next(value);
+}
 
-/** Runs `task` while no other client of the storage runs its own. A page on plain HTTP can order only its own clients. */
+/** The last turn of each storage and name, on a platform that has no locks. */
+const turns = new WeakMap<GuestStorage, Record<string, Promise<unknown>>>();
+
+/** Runs `task` while no other client of the storage runs one of this name. A page on plain HTTP can order only its own clients. */
 export async function inTurn<T>(storage: GuestStorage, name: string, task: () => Promise<T>): Promise<T> {
   let running: Promise<T> | undefined;
   const locks = globalThis.window || storage === DATABASE ? globalThis.navigator?.locks : undefined;
   // A sandboxed frame has locks, but is refused each of them.
   await locks?.request(name, () => (running = task())).catch(() => {});
   if (running) return running;
-  const turn = Promise.resolve(turns.get(storage)).then(task, task);
-  turns.set(storage, turn);
+  const turn = Promise.resolve(turns.get(storage)?.[name]).then(task, task);
+  turns.set(storage, { ...turns.get(storage), [name]: turn });
   return turn;
 }

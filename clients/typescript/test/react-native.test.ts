@@ -32,6 +32,16 @@ test("text and saved results are the same without the platform's help", async ()
   assert.deepEqual(await onPhone(body), [bytes, text, false]);
 });
 
+test("a client that keeps its guest erases none that another world's client keeps meanwhile", async () => {
+  const body = `const { Guests } = await import("./dist/src/guests.js");
+    kept.set("zonedb.guests", "known");
+    const [newcomer, regular] = [new Guests(storage), new Guests(storage)];
+    for (const guests of [regular, newcomer, newcomer]) await guests.next();
+    await Promise.all([newcomer.inTurn(() => newcomer.keep("new")), later().then(() => regular.keep("renewed"))]);
+    return kept.get("zonedb.guests");`;
+  assert.equal(await onPhone(body), "renewed known new");
+});
+
 test("a phone keeps its guest in a storage of promises, or says that it cannot", async (t) => {
   const gateways = JSON.stringify((await new Dev(t).start()).links.gateways);
   const play = (options: string) => `connect({ gateways: ${gateways}, ${options} })`;
