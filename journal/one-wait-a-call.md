@@ -52,7 +52,9 @@ With all the changes, these twelve nodes choose rounds of 4 or 8 ms, and take 95
 A frame ends at a timestamp that all its zones have reached. So a change waited for each neighbour's *next* batch, which is half a round or more. Among 400,000 players that took 23 ms.
 
 A call may have the timestamp of its arrival, since whatever was answered before it was sent is earlier still. Its writer then closes its time as it proposes. All calls of a round thus lie before the ends of all zones' batches of that round.
-The wait is measured on the monotonic clock and taken from the logical clock *after* the echo, so a pause of the machine can only make a timestamp later. No timestamp is earlier than its writer's start, which tokens of a lost history rely on.
+The wait is measured on the monotonic clock and taken from the logical clock *after* the echo. We first reasoned that a pause could then only make a timestamp later.
+But a node that wakes has its clock from a packet, and lags by that packet's delay. With packets of 20 ms it dated a call below one that another zone had already answered.
+So a node backdates nothing for a second after its clock has jumped by over 1 ms. It then lags by its quickest packet's delay at most. No timestamp is earlier than its writer's start, which tokens of a lost history rely on.
 
 These runs had views of 144 m, and rounds of mostly 16 ms.
 
@@ -61,7 +63,7 @@ These runs had views of 144 m, and rounds of mostly 16 ms.
 | Timestamps of the run | 5.4 | 31.5, 55.0 | 23.5 | 89,686 | 4.85, 3.77 |
 | Of the arrival, and a closing | 1.7 | 28.6, 51.5 | 24.3 | 97,997 | 4.91, 3.67 |
 
-It is done only in rounds of 8 ms or more. The simulator seldom has those, so 160 seeds, and eight of each of 32 kinds, were run with it forced on in all rounds. None failed.
+It is done only in rounds of 8 ms or more. The simulator seldom has those, so 160 seeds, and eight of each of 32 kinds, were run with it forced on in all rounds. None failed. `zonedb-sim --long-rounds` has them in every seed.
 A closing at a future time was rejected by reasoning, since timestamps could then run ahead of the clock. Backdating without the closing would only shift all zones alike.
 
 ## On separate machines

@@ -7,11 +7,16 @@
 //!
 //! The clock is kept only in memory, and just its timeline is stored. `node/roll_call.rs` says how a node gets it, and who starts it.
 
+use std::time::Duration;
 use zonedb_format::replication::Reading;
 use zonedb_model::{Moment, Stamp, TimelineId};
 
 /// No clock gets this far, which is over 290,000 years. A later reading is damaged, and would leave no room to count on.
 const IMPOSSIBLE: Stamp = Stamp(1 << 63);
+/// A reading that is further ahead than this shows a pause, and not drift.
+const JUMP_MICROS: u64 = 1000;
+/// After a jump the clock lags by the delay of that one packet. Within this time it hears quick ones too.
+const CATCHING_UP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct StampClock {
@@ -22,6 +27,8 @@ pub struct StampClock {
     base: Option<(Stamp, Moment)>,
     /// It reads no less than this, which is the latest of other nodes' readings and above every stamp in this node's logs.
     floor: Stamp,
+    /// It may lag until then, since it has jumped.
+    catches_up_until: Moment,
 }
 
 impl StampClock {
@@ -56,9 +63,21 @@ impl StampClock {
 
     /// It is `None` until the clock runs.
     pub fn read(&self, now: Moment) -> Option<Reading> {
-        let run = |(stamp, at): (Stamp, Moment)| Stamp(stamp.0.saturating_add((now - at).as_micros() as u64));
-        let stamp = self.base.map_or(self.floor, |base| run(base).max(self.floor));
-        Some(Reading { timeline: self.timeline()?, stamp })
+        Some(Reading { timeline: self.timeline()?, stamp: self.run_to(now).max(self.floor) })
+    }
+
+    /// What it would read without what it has heard since it last settled.
+    fn run_to(&self, now: Moment) -> Stamp {
+        self.base.map_or(Stamp(0), |(stamp, at)| Stamp(stamp.0.saturating_add((now - at).as_micros() as u64)))
+    }
+
+    fn is_jumping(&self, now: Moment) -> bool {
+        self.floor.0.saturating_sub(self.run_to(now).0) > JUMP_MICROS
+    }
+
+    /// Whether it has lately jumped, as after a pause. It may then still be behind by a slow packet's delay.
+    pub fn is_catching_up(&self, now: Moment) -> bool {
+        now < self.catches_up_until || self.is_jumping(now)
     }
 
     /// What a header says of it.
@@ -88,6 +107,9 @@ impl StampClock {
 
     /// Runs on from what it has heard. `now` must have been read after that came, or each packet could gain time.
     pub fn settle(&mut self, now: Moment) {
+        if self.is_jumping(now) {
+            self.catches_up_until = now + CATCHING_UP;
+        }
         self.base = self.read(now).map(|reading| (reading.stamp, now));
     }
 }

@@ -193,7 +193,8 @@ impl Node {
     /// `came_by`.
     pub fn run_request(&mut self, now: Moment, came_by: Moment, from: Peer, request: &Request) -> Cost {
         self.context.set_time(now);
-        if matches!(request.ask, Ask::Call(_)) {
+        // The echo shows only that a lagging clock has passed the call's arrival, so nothing may be taken from it.
+        if matches!(request.ask, Ask::Call(_)) && !self.context.peers.clock.is_catching_up(now) {
             self.context.backdating = self.context.rounds.backdating(now - came_by);
         }
         let cost = if self.identity.may_serve() { self.on_request(from, request) } else { Cost::default() };

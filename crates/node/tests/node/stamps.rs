@@ -2,7 +2,7 @@
 
 use crate::doubts::start_in_place;
 use crate::old_disks::commit_more;
-use crate::rig::{Rig, Shape, ZONE, ms};
+use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use zonedb_format::Message;
 use zonedb_format::map::Group;
 use zonedb_format::operator::{NodeReport, Order, Response, Role, StallCause};
@@ -10,6 +10,7 @@ use zonedb_format::replication::Reading;
 use zonedb_format::request::{Ask, Call, Request};
 use zonedb_model::*;
 use zonedb_node::Recovered;
+use zonedb_node::load::LoadControl;
 
 const ZONES: u16 = 3;
 
@@ -47,8 +48,8 @@ fn zones_agree_on_logical_time_through_jumps_and_restarts_of_wrong_clocks() {
     assert_stamps_keep_time(&mut rig);
 }
 
-/// A new player joins in its home, which is this zone. Returns the stamp of that.
-fn write_in(rig: &mut Rig, zone: ShardId) -> Stamp {
+/// The call by which a new player joins in its home, which is this zone.
+fn join_in(rig: &Rig, zone: ShardId) -> Request {
     let grid = Grid { columns: ZONES, rows: 1, zone_mm: 64_000 };
     let caller = (rig.now.0..).map(Key).find(|key| grid.home(*key) == zone).unwrap();
     let call = Call {
@@ -64,7 +65,12 @@ fn write_in(rig: &mut Rig, zone: ShardId) -> Stamp {
         game_version: 1,
         claims: None,
     };
-    let request = Request { ticket: 1, shard: zone, awaiting: None, ask: Ask::Call(call) };
+    Request { ticket: 1, shard: zone, awaiting: None, ask: Ask::Call(call) }
+}
+
+/// Makes that call, and returns its stamp.
+fn write_in(rig: &mut Rig, zone: ShardId) -> Stamp {
+    let request = join_in(rig, zone);
     let before = rig.auditor.last_stamp(zone);
     rig.until("the zone writes", ms(5000), |rig| {
         (0..rig.hosts.len()).for_each(|node| _ = rig.ask(node, Message::Request(request.clone())));
@@ -96,6 +102,31 @@ fn after_a_restart_no_zone_stamps_below_what_another_has_logged_that_has_no_writ
     rig.lose(|_, _, _| true);
     restart_all(&mut rig, 0);
     let line = write_in(&mut rig, ShardId(1));
+    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
+}
+
+/// The paused node's clock is then only as good as its peers' packets, which are slow, so it must not backdate the line.
+#[test]
+fn a_node_that_wakes_in_long_rounds_stamps_no_call_below_one_that_was_answered_before() {
+    let mut rig = idle(Shape { replicas: 1, ..Shape::default() }, 0);
+    let [expeller, sleeper] = [ZONE, ShardId(1)].map(|zone| holder(&mut rig, zone));
+    rig.hosts[sleeper].load = Some(LoadControl::new(ms(16)));
+    rig.run(ms(1000));
+    (0..3).filter(|host| *host != sleeper).for_each(|host| rig.hosts[host].send_delay = ms(20));
+    let (paused_at, before) = (rig.now, rig.auditor.last_stamp(ShardId(1)));
+    rig.hosts[sleeper].paused = true;
+    rig.run(ms(100));
+
+    rig.received.clear();
+    let expulsion = Message::Request(join_in(&rig, ZONE));
+    rig.hosts[expeller].inbox.push((GATEWAY, expulsion));
+    rig.until("it is answered", ms(10), |rig| rig.received.iter().any(|it| matches!(it, Message::Reply(_))));
+    (rig.hosts[sleeper].paused, rig.hosts[sleeper].stood_still) = (false, rig.now - paused_at);
+    let line = Message::Request(join_in(&rig, ShardId(1)));
+    rig.hosts[sleeper].inbox.push((GATEWAY, line));
+    rig.run(ms(500));
+    let [expulsion, line] = [ZONE, ShardId(1)].map(|zone| rig.auditor.last_stamp(zone));
+    assert!(line > before, "the line has not been written");
     assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
 }
 
