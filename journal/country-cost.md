@@ -79,7 +79,7 @@ Among 400,000 players the typical view waited 54 ms for its turn and 23 for othe
 
 - **A margin for searches.** A visit unparks a member every third step, so a list of rows near the edge would hardly be used twice. A group has 1.1 members that step, so there is nothing to share.
 - Followed keys, limits and crossings stay with the general engine, which makes under 1% of the country's frames. So `steady.rs` remains.
-- The simulator's ticks are too short for batches to be held. With that bound removed, 140 seeds passed, and 137 of them joined batches.
+- The simulator's usual ticks are too short for batches to be held. With that bound removed, 140 seeds passed, and 137 of them joined batches. `zonedb-sim --long-rounds` holds them in every seed.
 
 ## What stands in the way
 

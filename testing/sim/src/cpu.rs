@@ -26,10 +26,15 @@ pub const SERVER_MESSAGE_MICROS: u64 = 1;
 /// A link is congested if its last message will arrive this much later than the network's latency explains.
 const CONGESTED_BEYOND: Duration = millis(100);
 
+/// With these, nodes backdate their calls and gateways hold their feeds' batches.
+pub const LONG_ROUND_AND_TICK: (Duration, Duration) = (millis(8), millis(20));
+
 /// The load controllers' settings. Most seeds make them small, so that a few clients are enough to engage them.
 #[derive(Clone, Copy, Debug)]
 pub struct Cpu {
     pub shortest_round: Duration,
+    /// Gateways' ticks are at least this long, whatever their own configuration says.
+    pub shortest_tick: Duration,
     /// To a node that paces its socket writes, each gateway counts as this many.
     pub writes_a_reader: u32,
     pub lane_connections: usize,
@@ -40,6 +45,7 @@ impl Cpu {
     pub fn draw(dice: &mut Dice) -> Self {
         Self {
             shortest_round: Duration::from_micros(dice.pick(&[200, 1_500, 1_500])),
+            shortest_tick: Duration::ZERO,
             writes_a_reader: dice.pick(&[1, 1, 20]),
             lane_connections: dice.pick(&[1, 2, 32, 32]),
             least_calls_a_second: dice.pick(&[1, 1_000]),

@@ -56,6 +56,7 @@ impl Sim {
         config.edge_address.clone_from(&entry.edge_address);
         (config.steers, config.limits.changes_a_frame) = (scenario.steers, scenario.changes_a_frame);
         config.answers_wait = id.is_multiple_of(4);
+        config.shortest_tick = config.shortest_tick.max(scenario.cpu.shortest_tick);
         config.lane_connections = scenario.cpu.lane_connections;
         config.least_calls_a_second = scenario.cpu.least_calls_a_second;
         config.least_clients = limits.least_clients;

@@ -39,6 +39,9 @@ struct Args {
     /// Make every player claim its key in the registry, as one whose subject is no number does. Some collide.
     #[arg(long)]
     subjects: bool,
+    /// Give nodes the long rounds, and gateways the long ticks, of a busy world.
+    #[arg(long)]
+    long_rounds: bool,
     /// Plant a bug, to see that it is found.
     #[arg(long, value_name = "BUG", value_parser = bug)]
     plant: Option<Bug>,
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         churn: args.churn,
         focus: args.focus,
         subjects: args.subjects,
+        long_rounds: args.long_rounds,
         trace: args.trace,
     };
     let summary = run_seeds(&seeds, threads, options, |report| {

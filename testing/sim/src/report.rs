@@ -23,6 +23,8 @@ pub struct Options {
     pub focus: Option<Focus>,
     /// Players sign in with subjects that are hashed, and so must claim their keys.
     pub subjects: bool,
+    /// Nodes have the long rounds, and gateways the long ticks, that they have in a busy world.
+    pub long_rounds: bool,
     /// Prints every event.
     pub trace: bool,
 }

@@ -160,10 +160,13 @@ impl Process {
 impl Sim {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario {
+        let mut scenario = Scenario {
             has_subjects: options.subjects,
             ..Scenario::draw(&mut dice, options.churn, options.focus)
         };
+        if options.long_rounds {
+            (scenario.cpu.shortest_round, scenario.cpu.shortest_tick) = crate::cpu::LONG_ROUND_AND_TICK;
+        }
         Self::of(scenario, dice, options.trace)
     }
 

@@ -249,6 +249,21 @@ fn a_hidden_scout_is_never_sent_to_another_team_through_changes_of_teams_resumes
 }
 
 #[test]
+fn worlds_with_the_long_rounds_and_ticks_of_a_busy_cluster_pass() {
+    for focus in [None, Some(Focus::Crowds), Some(Focus::Stealth)] {
+        let options = Options { focus, long_rounds: true, ..Options::default() };
+        let summary = run_seeds(&Vec::from_iter(1..=12), threads(), options, |_| ControlFlow::Continue(()));
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        for path in [
+            "gateway: batches of a feed are joined",
+            "node: a writer closed its time after calls that it had backdated",
+        ] {
+            assert!(summary.rare[path].1 >= 6, "{summary}");
+        }
+    }
+}
+
+#[test]
 fn rows_that_pass_between_owners_of_two_tables_pass() {
     all_pass_with(Some(Focus::SeveralOwners), &Vec::from_iter(1..=20));
 }
