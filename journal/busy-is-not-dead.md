@@ -25,8 +25,11 @@ Half of all threads had rounds of 0.5 to 3 s just after the one at 78 s, before 
 | Go by each gateway's own round trips | It would have spared gateways 8 and 11, but not 21 |
 | **Go by the longest pause from which any gateway has lately come back** | Chosen. Hosts of one kind pause alike, and 22 gateways give 22 times the warnings of one |
 
-A pause of 250 ms makes the wait 450 ms, and one of 500 ms makes it the longest, 1.2 s. That shrinks by 50 ms every 5 s. In a game with hooks the longest is 800 ms, since a player's hold of 2 s must also cover the move.
+A pause of 250 ms makes the wait 450 ms, and one of 400 ms makes it the longest, 800 ms. What is learned shrinks by 50 ms every 5 s, and is gone within 90 s.
 A silence of over 1.2 s teaches nothing, so one outage does not slow the next failover.
+
+At first the longest wait was 1.2 s in a game without hooks, and the second run of 400,000 players had that. A review (by a model) took it back to 800 ms, which the released manual promises for a dead gateway.
+What the shorter wait costs in false alarms on such hosts was not measured by itself.
 
 The first long pause in a steady cluster is still taken for a death. Nothing can tell the two apart in time.
 

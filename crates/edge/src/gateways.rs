@@ -210,7 +210,7 @@ impl Gateways {
     }
 
     fn patience(&self) -> u32 {
-        self.patience.checks(self.schema.as_ref().is_some_and(|schema| schema.presence.is_some()))
+        self.patience.checks()
     }
 
     /// The hub of a process has answered a probe. That is the first sign that a silence was a false alarm.

@@ -24,14 +24,15 @@ pub struct Patience {
 }
 
 impl Patience {
-    /// The checks that a silent process is given. In a game with hooks, the rest of a player's hold must be enough for a move.
-    pub fn checks(&self, has_hooks: bool) -> u32 {
+    /// The checks that a silent process is given. Whatever has been learned, a dead one is left within the documented 800 ms.
+    pub fn checks(&self) -> u32 {
         let least = if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { GATEWAY_SILENT_CHECKS };
-        let most = if has_hooks { WARY_SILENT_CHECKS } else { BUSY_SILENT_CHECKS };
-        (GATEWAY_SILENT_CHECKS + self.learned_checks.div_ceil(FORGOTTEN_IN_CHECKS)).clamp(least, most)
+        let learned = GATEWAY_SILENT_CHECKS + self.learned_checks.div_ceil(FORGOTTEN_IN_CHECKS);
+        learned.clamp(least, WARY_SILENT_CHECKS)
     }
 
-    /// A process has answered after so many checks. A silence that no patience would have outlasted teaches nothing.
+    /// A process has answered after so many checks. A far longer silence than it would wait for is an outage, and teaches
+    /// nothing.
     pub fn note_pause(&mut self, checks: u32) {
         if checks <= BUSY_SILENT_CHECKS {
             let added = MARGIN * checks.saturating_sub(USUAL_SILENT_CHECKS);

@@ -119,8 +119,24 @@ fn an_edge_that_has_seen_any_gateway_pause_outlasts_a_longer_pause_until_it_has_
     rig.run(SECOND);
     pause(&mut rig, other, 400, 15);
     assert_eq!(pause(&mut rig, used, 600, 15), 1);
-    assert_eq!(pause(&mut rig, used, 950, 95), 1);
+    assert_eq!(pause(&mut rig, used, 650, 95), 1);
     assert_eq!(pause(&mut rig, used, 350, 0), 2);
+}
+
+#[test]
+fn a_dead_gateway_is_left_within_800_ms_whatever_pauses_the_edge_has_seen() {
+    for pause_ms in [250, 400, 700, 1100, 3000] {
+        let mut rig = Rig::new(3);
+        let used = rig.gateway_in_use();
+        rig.run(SECOND);
+        rig.paused.push((used + 1) % 3);
+        rig.run(Duration::from_millis(pause_ms));
+        rig.paused.clear();
+        rig.run(SECOND);
+        rig.paused.push(used);
+        rig.run(Duration::from_millis(805));
+        assert_eq!(rig.hellos.len(), 2, "after a pause of {pause_ms} ms");
+    }
 }
 
 #[test]
