@@ -133,7 +133,7 @@ impl Auditor {
             };
         }
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
-            self.ticks.record(shard, &story);
+            self.ticks.record(committed, shard, &story);
             self.hoards.record(&story);
             self.rooms.record(shard, &txn, &story);
             self.prices.record(shard, self.shared_shard, &txn, &story);

@@ -10,6 +10,7 @@ use crate::faults::Mishap;
 use crate::network::{node_id, node_index};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
+use crate::ticking::delay_by_clocks;
 use std::time::Duration;
 use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_format::map::{Group, Map};
@@ -31,7 +32,7 @@ impl Sim {
                 self.fail("the world was never loaded".into())
             }
             Phase::Stormy { until } if self.now >= until => self.heal(),
-            Phase::Healed { since } => self.await_rest(self.now - since),
+            Phase::Healed { since } => self.await_rest(since),
             Phase::Parting => self.watch_parting(),
             _ => {}
         }
@@ -92,7 +93,8 @@ impl Sim {
         }
     }
 
-    fn await_rest(&mut self, waited: Duration) {
+    fn await_rest(&mut self, since: Moment) {
+        let waited = self.now - since;
         let destroyed = (0..self.nodes.len()).filter(|&index| self.is_destroyed(index));
         let without: Vec<_> = destroyed.map(node_id).collect();
         if waited >= OVERRIDE_AFTER && !without.is_empty() {
@@ -124,9 +126,9 @@ impl Sim {
                     self.phase = Phase::Over;
                 }
             }
-            Err(why) if waited > HEALING_LIMIT => {
+            Err(why) if waited > HEALING_LIMIT + delay_by_clocks(self, since) => {
                 let besides = self.check_safety().err().map(|what| format!("\n{what}")).unwrap_or_default();
-                self.fail(format!("{HEALING_LIMIT:?} after the last fault, {why} (L1){besides}"))
+                self.fail(format!("{waited:.0?} after the last fault, {why} (L1){besides}"))
             }
             Err(why) => trace!(self, "not at rest: {why}"),
         }

@@ -3,8 +3,9 @@
 use crate::game::Edition;
 use crate::sim::{EPOCH, Sim};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use zonedb_format::log::{Cause, Story};
-use zonedb_model::{Frontier, RowId, ShardId, Timestamp};
+use zonedb_model::{Frontier, Moment, RowId, ShardId, Timestamp};
 
 /// How many runs of each function change something, for each zone that the world has.
 const RUNS_A_ZONE: [(&str, usize); 6] =
@@ -21,10 +22,47 @@ pub struct TickTally {
     run_twice: Option<String>,
     /// When each zone's start hook set its timers, by its writer's clock.
     starts: Vec<Timestamp>,
+    /// By tick and row.
+    runs_of_rows: BTreeMap<(String, RowId), Vec<Run>>,
+}
+
+struct Run {
+    zone: ShardId,
+    committed: Moment,
+    /// By its writer's clock.
+    time: Timestamp,
+}
+
+/// For how long T4 has kept a row from its turns, which is by how far its clock went back as it crossed borders.
+/// A tick that is late by its own writer's clock adds nothing, and no crossing adds more than the clocks' `spread`.
+fn time_without_turns(runs: &[Run], since: Moment, spread: Duration) -> Duration {
+    let pairs = runs.iter().zip(runs.iter().skip(1));
+    pairs
+        .filter(|(last, next)| since <= last.committed && last.zone != next.zone && last.time < next.time)
+        .map(|(last, next)| {
+            let by_the_clocks = Duration::from_micros(next.time.0 - last.time.0);
+            (next.committed - last.committed).saturating_sub(by_the_clocks).min(spread)
+        })
+        .sum()
+}
+
+/// By how much the ticks' fixed numbers of runs may end later, because clocks have stayed wrong after the faults.
+pub fn delay_by_clocks(sim: &Sim, since: Moment) -> Duration {
+    if sim.scenario.edition != Edition::Ticking {
+        return Duration::ZERO;
+    }
+    let skews = || sim.nodes.iter().map(|node| node.process.skew_micros);
+    let spread = Duration::from_micros(skews().max().zip(skews().min()).map_or(0, |(a, b)| a.abs_diff(b)));
+    let rows = sim.auditor.ticks.runs_of_rows.values();
+    rows.map(|runs| time_without_turns(runs, since, spread)).max().unwrap_or_default()
 }
 
 impl TickTally {
-    pub fn record(&mut self, shard: ShardId, story: &Story) {
+    pub fn record(&mut self, committed: Moment, shard: ShardId, story: &Story) {
+        if let Cause::Tick(run) = &story.cause {
+            let runs = self.runs_of_rows.entry((run.name.clone(), run.row)).or_default();
+            runs.push(Run { zone: shard, committed, time: story.time });
+        }
         if let Cause::Tick(run) = &story.cause
             && let Some(other) =
                 self.turns.insert((run.name.clone(), run.row, run.interval.period_at(story.time)), shard)
@@ -75,5 +113,32 @@ impl Sim {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::millis;
+
+    #[test]
+    fn only_a_crossing_to_a_zone_whose_clock_is_behind_excuses_a_ticks_delay() {
+        // Each run has a zone, the true time, and its writer's time.
+        let excused = |runs: &[(u16, u64, u64)], since: u64, spread| {
+            let run = |&(zone, committed, time): &(u16, u64, u64)| Run {
+                zone: ShardId(zone),
+                committed: Moment(committed * 1000),
+                time: Timestamp(time * 1000),
+            };
+            let runs = Vec::from_iter(runs.iter().map(run));
+            time_without_turns(&runs, Moment(since * 1000), millis(spread)).as_millis()
+        };
+        let to_and_fro = [(0, 0, 2000), (1, 2100, 2100), (0, 2200, 4200), (1, 4300, 4300)];
+        assert_eq!(excused(&to_and_fro, 0, 2000), 4000);
+        assert_eq!(excused(&to_and_fro, 1, 2000), 2000, "the first wait began during the faults");
+        assert_eq!(excused(&to_and_fro, 0, 0), 0, "the clocks agree, so the commits were slow");
+        assert_eq!(excused(&[(0, 0, 2000), (1, 9000, 9000)], 0, 3000), 2000, "the rest is the tick's fault");
+        assert_eq!(excused(&[(0, 0, 0), (1, 9000, 11_000)], 0, 2000), 0, "that zone is ahead");
+        assert_eq!(excused(&[(0, 0, 0), (0, 9000, 100)], 0, 2000), 0, "it has not crossed");
     }
 }
