@@ -437,13 +437,19 @@ fn the_quickest_quorum_is_asked_and_no_smaller_one_dates_a_request() {
 
 #[test]
 fn a_busy_node_among_stalling_machines_asks_seldom_and_waits_for_no_straggler() {
-    let mut asker = Asker::new(12, 3).with_sources(|node| 1 + node / 3);
-    asker.round_trips.fill(Some(3000));
-    asker.noise = Some(SmallRng::seed_from_u64(1));
-    asker.time.set_beat(Beat { length: Duration::from_millis(6), offset: 0 });
-    let (waits, asks) = (asker.take_requests(10_000), asker.asks.iter().sum::<u32>() / 10);
-    let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
-    assert!(asks <= 2000 && median <= 11_500 && p99 <= 19_000, "{asks} asks a second, {median} and {p99} µs");
+    for round in [6_000, 8_000, 16_000, 32_000] {
+        let mut asker = Asker::new(12, 3).with_sources(|node| 1 + node / 3);
+        asker.round_trips.fill(Some(3000));
+        asker.noise = Some(SmallRng::seed_from_u64(1));
+        asker.time.set_beat(Beat { length: Duration::from_micros(round), offset: 0 });
+        let (waits, asks) = (asker.take_requests(10_000), asker.asks.iter().sum::<u32>() / 10);
+        let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+        // A request waits for its round's ask, and then for the echo.
+        assert!(
+            asks <= 2000 && median <= round / 2 + 8_500 && p99 <= round + 13_000,
+            "{asks} asks a second, {median} and {p99} µs, in rounds of {round} µs"
+        );
+    }
 }
 
 /// Only the first node of each machine is quick.

@@ -15,8 +15,8 @@ use zonedb_edge::Input;
 use zonedb_format::Message;
 use zonedb_format::request::Ask;
 use zonedb_gateway::{Config, ConnectionId};
-use zonedb_model::Moment;
 use zonedb_model::planted::{self, Bug};
+use zonedb_model::{Moment, rare};
 use zonedb_protocol::{Expander, Frame};
 
 const CLIENTS: u64 = 16;
@@ -153,15 +153,18 @@ fn the_frames_of_groups_hold_what_the_definition_says() {
 pub fn try_groups(kind: Kind) {
     let seeds = seeds(0..12);
     let run = |seed| {
+        rare::take();
         let mut play = Play::run_neighbours(kind, seed);
+        let joins = rare::take().get("gateway: batches of a feed are joined").copied().unwrap_or(0);
         assert_eq!(play.objections(seeds.end - seeds.start == 1), [None, None], "seed {seed}");
         let metrics = play.rig.gateway.metrics();
-        [metrics.frames, metrics.frames_in_groups, metrics.groups]
+        [metrics.frames, metrics.frames_in_groups, metrics.groups, joins]
     };
-    let sum = |all: [u64; 3], one: [u64; 3]| [0, 1, 2].map(|index| all[index] + one[index]);
-    let [frames, in_groups, groups] = seeds.clone().into_par_iter().map(run).reduce(|| [0; 3], sum);
-    println!("{frames} frames, {in_groups} of them in {groups} groups");
+    let sum = |all: [u64; 4], one: [u64; 4]| [0, 1, 2, 3].map(|index| all[index] + one[index]);
+    let [frames, in_groups, groups, joins] = seeds.clone().into_par_iter().map(run).reduce(|| [0; 4], sum);
+    println!("{frames} frames, {in_groups} of them in {groups} groups, and {joins} joins of batches");
     assert!(3 * in_groups > frames, "the runs tried too little");
+    assert!(joins > 100, "the lockstep holds no batches, so these runs must");
 }
 
 #[test]
