@@ -414,6 +414,31 @@ fn s2_is_broken_by_a_redefined_result_that_is_dropped_without_cause() {
 }
 
 #[test]
+fn a_bad_tokens_subscription_is_put_off_only_after_a_stall_and_is_then_owed_its_snapshot() {
+    let breaks = |features, is_stalled: bool, gets_snapshot: bool| {
+        let mut scene = Scene::new(GAME);
+        let (frontier, seal) = (Frontier::from_iter([(ZONES[0], Position(1))]), vec![7; 8].into());
+        let token = Token { subscriptions: vec![subscription("me")], frontier: frontier.clone(), seal };
+        scene.greet(ms(10), Some(token), Frontier::default(), features);
+        if is_stalled {
+            scene.receive(ms(1100), ServerMessage::Stalled(vec![ZONES[1]]));
+        }
+        let (reset, ended) = (Some(Reset::BadToken), vec![SubscriptionId(1)]);
+        scene.receive(ms(1200), ServerMessage::Frame(Frame { reset, frontier, ended, ..Frame::default() }));
+        if gets_snapshot {
+            scene.snapshot(ms(1300), "me", None);
+        }
+        scene.0.setting.due = Some(ms(5000));
+        let is_owed = check(&scene.0).violations.iter().any(|it| it.what.contains("never got its snapshot"));
+        (scene.breaks(Promise::S7), is_owed)
+    };
+    assert_eq!(breaks(Features::PARTIAL_RESETS, true, true), (false, false));
+    assert_eq!(breaks(Features::PARTIAL_RESETS, true, false), (false, true));
+    assert!(breaks(Features::PARTIAL_RESETS, false, true).0);
+    assert!(breaks(Features::default(), true, true).0);
+}
+
+#[test]
 fn s5_is_broken_if_the_snapshot_of_a_dropped_result_lacks_an_earlier_answer() {
     for (shown, is_broken) in [(Position(0), true), (Position(1), false)] {
         let mut scene = Scene::new(GAME);
