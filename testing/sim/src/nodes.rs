@@ -12,7 +12,7 @@ use crate::sim::{Process, Sim, trace};
 use std::time::Duration;
 use zonedb_directory::Settings;
 use zonedb_format::map::{Holds, Map, Member};
-use zonedb_format::replication::ClockSource;
+use zonedb_format::replication::{ClockSource, DiskVersion};
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
 use zonedb_node::load::LoadControl;
@@ -27,6 +27,8 @@ pub struct SimNode {
     /// The messages that its next turn will read.
     pub inbox: Vec<(Peer, Message)>,
     pub disk: Disk,
+    /// The greatest version that its disk has had just before a harm.
+    pub greatest_harmed: DiskVersion,
     /// The core has been told that the disk failed.
     pub disk_failed: bool,
     /// The core whose disk had failed, until the same process makes the next.

@@ -13,7 +13,7 @@ use zonedb_node::trust::Trust;
 /// A disk that was harmed, and whose replicas have not been doubted since.
 pub struct Rollback {
     pub node: usize,
-    /// The disk's versions just before and just after the harm.
+    /// The disk's greatest version before the harm, and its version just after.
     pub from: DiskVersion,
     pub to: DiskVersion,
     /// A peer has since told the node of a version that the harm took from it.

@@ -5,6 +5,7 @@ use crate::disk::Harm;
 use crate::faults::{Fault, Mishap, What};
 use crate::game::Edition;
 use crate::network::{Link, node_id};
+use crate::nodes::SimNode;
 use crate::operator::Task;
 use crate::rollbacks::{self, Rollback};
 use crate::sim::{NEVER, Phase, Sim, trace};
@@ -175,8 +176,10 @@ impl Sim {
         }
         for &index in nodes {
             self.stop_node(index, until);
-            let disk = &mut self.nodes[index].disk;
-            let from = Trust::restore(&disk.read()).version();
+            let SimNode { disk, greatest_harmed, .. } = &mut self.nodes[index];
+            // This harm may erase the doubt about the last, so it also answers for what that one took.
+            *greatest_harmed = Trust::restore(&disk.read()).version().max(*greatest_harmed);
+            let from = *greatest_harmed;
             disk.harm(harm, &mut self.dice);
             let to = Trust::restore(&disk.read()).version();
             self.unnoticed_rollbacks.push(Rollback { node: index, from, to, is_shown: false });
