@@ -6,3 +6,4 @@
 
 1. With records by thread and by phase: where does a call's time go, and why are the slowest slow? Does the world recover, now that late threads drop their unused mirrors and the directory hears of demand?
 2. After each round of fixes: which limit comes next?
+3. In the first of these runs, nodes' loops waited for their pinned cores a third of the time while half of each machine was idle. Is that the machines' tunnels, and does it end without pinning? A fifth of the world on 16 machines can answer that.
