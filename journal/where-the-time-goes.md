@@ -7,3 +7,88 @@
 1. With records by thread and by phase: where does a call's time go, and why are the slowest slow? Does the world recover, now that late threads drop their unused mirrors and the directory hears of demand?
 2. After each round of fixes: which limit comes next?
 3. In the first of these runs, nodes' loops waited for their pinned cores a third of the time while half of each machine was idle. Is that the machines' tunnels, and does it end without pinning? A fifth of the world on 16 machines can answer that.
+
+## The runs
+
+Each is one run of `whole_world.toml`, shortened to 150 s, with 400,000 players, `--tls --margin 1` and a plain build. All had 318 server cores on 84 to 88 shared virtual machines, whose traffic went through tunnels.
+The hosts differed from run to run, so a difference between columns is not a gain of the code alone. The *probe* is a fixed sort, and shows their speed.
+
+| | [Before](reports/groups-400k.txt), `2365242c` | [First](reports/phases-400k.txt), `11148619` | [Second](reports/demand-400k.txt), `5ce9f490` | [Third](reports/arrivals-400k.txt), `784236f7` |
+|---|--:|--:|--:|--:|
+| Cores of edges, gateways and nodes | 96, 132, 90 | 96, 132, 90 | 96, 132, 90 | 120, 108, 90 |
+| Time stolen | 11.6% | 12.2% | 8.2% | 3.4% |
+| The median probe, about, µs | | 515 | 425 | 570 |
+| View p50 before the faults, ms | 237 | 239 | 147 | **160** |
+| The country's p99 there | 2,970 | 1,531 | 368 | **497** |
+| The towns' p99 there | 18,366 | 1,933 | 315 | **460** |
+| Moves a player there | 1.4 | 1.6 | 0.79 | 0.32 |
+| Calls that failed | 11.7% | 6.4% | 0.008% | **0.047%** |
+| Resets after the warm-up | 58,652 | 16,144 | 0 | 0 |
+| The festival's slowest resume, s | 25.2 | 20.7 | 2.6 | **3.5** |
+| The country's p99.9 at a gateway's loss, s | 27.3 | 11.9 | 1.6 | **1.8** |
+| Frames a player-second | 7.9 | 8.0 | 12.8 | 12.7 |
+| µs a player-second of edges, gateways and nodes | 183, 217, 139 | 188, 232, 133 | 201, 151, 122 | **248, 156, 136** |
+| Promises broken | L1, S5 | L1, S5 | L1 | None |
+
+The third is worse than the second in the bold figures. Its hosts were a third slower by the probe, which would explain that, but we have not shown it.
+In the second, six clients' streams were stalled when the run ended. The lost gateway had just restarted and been given a whole share at once, and it took some links to nodes for cut. We infer that this was the cause. Such a gateway is [now filled gradually](demand.md).
+
+The first run had the records, the bound on idle mirrors and a first pricing by demand. The second added [fair shares in overload](overloaded-threads.md), [cheaper frames](country-cost.md), [a cheaper nearest K](nearest-cost.md), [longer rounds of nodes](one-wait-a-call.md) and [edges that outwait a pause](cheap-arrivals.md).
+Those entries have each change's gain by itself.
+
+## The table
+
+This is the third run before its faults, from 40,374 [traced views](tracing-views.md). Times are in milliseconds.
+
+| Phase | Limit | Typical view | Slowest 1% | Mean at the median server | At 90% | At the last |
+|---|--:|--:|--:|--:|--:|--:|
+| Bot to its gateway thread | 2.5 | 15.3 | 22.3 | 15.8 | 19.9 | 24.7 |
+| Gateway to the writer | 2.5 | 10.6 | 22.1 | 10.7 | 14.2 | 20.0 |
+| Wait to be run: the round and the clock's echo | 5 | 18.9 | 29.7 | 18.9 | 27.4 | 36.3 |
+| Run and commit | 7 | 27.7 | 28.5 | 28.0 | 37.6 | 44.8 |
+| Feed to the watcher's thread | 2.5 | 15.7 | 17.5 | 15.6 | 20.3 | 24.5 |
+| Wait for other zones to close | 0 | 7.2 | 10.5 | 6.9 | 11.9 | 22.1 |
+| Wait for the watcher to move | 0 | 0.0 | 2.1 | 0.0 | 0.0 | 0.4 |
+| Wait for the watcher's turn | 20, or 39 for the slowest | 40.1 | 193.7 | 39.8 | 44.7 | 45.0 |
+| Gateway to the watching bot | 2.5 | 25.1 | 309.2 | 25.3 | 47.1 | **177.0** |
+| **Call to view** | **42, or 61** | **161** | **636** | | | |
+
+**How the limit is counted.** A bare UDP echo between such machines [took 3 to 8 ms](budgets-on-machines.md), so a hop counts 2.5. A call makes four single hops and two round trips, and waits for one sync of 2 ms.
+A frame is a write to a socket, for which the edges' kernels took 11 µs. So 120 cores can make 10.9 million writes a second. Less the answers, that is a frame for each player every 39 ms.
+The typical view is at **3.8 times** the limit, and the country's p99 of 497 ms at **8 times**. The aim of twice the limit is missed.
+
+| Percent of the time, on the median machine | Computing | In the kernel, mostly sending | On disk | Waiting for a core | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| An edge's loop | 22 | 56 | 0 | 13 | 1 | 8 |
+| An edge's hub | 14 | 14 | 0 | 26 | 0 | 46 |
+| A gateway's loop | 43 | 5 | 0 | 16 | 3 | 33 |
+| A gateway's hub | 30 | 20 | 0 | 20 | 0 | 30 |
+| A node's loop | 39 | 10 | 0 | 34 | 2 | 15 |
+| A node's log | 2 | 7 | 18 | 13 | 0 | 60 |
+
+At the 90th percentile, edges' loops were idle for 2% of the time, gateways' for 26% and nodes' for 6%. A thread waits for a core that its process's hub or log has, or the machine's tunnel.
+
+**Why the last were last.** 73% of the slowest 1% met a slow host, 9% a thread with more work and 1% one as full as the rest, and 18% waited for others. Three of the 40 edges held 67%. The worst was denied its cores for 54% of the time, against 17% for the median.
+
+## What stands in the way
+
+1. **The tail is edges on slow hosts.** Nodes and gateways give up load when they are slow, and edges do not: the three kept their 10,000 clients, and moved none ([edges-3000](bugs/edges-3000-slow-edge-keeps-its-clients.md)). Without them the last phase would be at most about 50 ms.
+2. **Edges are busy in the kernel,** for 72% of their running time, and part of that is the bots' side of loopback. Only fewer packets can give much. That ties the turn's 40 ms to the number of edge cores.
+3. **From the gateway to the watcher's mirror takes 80 ms, against 17.** In a fifth of this world it takes 33 ms, with the same load on each node. So it is the cost of many peers: each node has 150 links, and batches for up to 32 ms to keep its packets down.
+   Asks that ride on appends would save [16 of a round's 28 writes](one-wait-a-call.md) to nodes.
+4. **A gateway costs 156 µs a player-second here.** [Its limit](country-cost.md) is about 34 on a faster machine. Gateways now have a third of their time to spare, so that bears on the number of cores more than on the wait.
+
+## Pinning, a wrong guess
+
+Nodes' loops wait for their cores a third of the time, so we expected much from letting them use a whole machine. [Four runs](reports/pinning-77k.txt) of [77,000 players](reports/pinning-77k.toml) on 16 machines, at `2063e9af`, say otherwise.
+
+| Threads of edges and gateways | Pinned | View p50, p99 | Ack p50 | Nodes' loops waiting for a core |
+|---|---|--:|--:|--:|
+| 18, 24 | Yes | 129, 324 | 54 | 30% |
+| 18, 24 | No | 126, 408 | 47 | 18% |
+| 24, 20 | Yes | 146, 445 | 78 | 28% |
+| 24, 20 | No | 119, 372 | 49 | 19% |
+
+A fourth edge thread on a machine of eight cores only took the bots' core. So the last run added machines of edges, and stayed pinned.
+
+We also meant to shrink the edges' windows, to shorten their queues. By arithmetic the windows never bind at full size, since 132 channels have 64 frames each. A full edge then joins a client's frames in one write, which is already fair.

@@ -200,6 +200,20 @@ mod tests {
         assert_eq!(batches, [Some(4), None, Some(8)]);
     }
 
+    /// The bug edges-3000.
+    #[test]
+    #[should_panic(expected = "it keeps them all")]
+    fn an_edge_on_a_slow_host_gives_up_clients() {
+        let load = |busy_percent| EdgeLoad { clients: 3300, busy_percent, url: String::new() };
+        let all = [(EdgeId::from_random(1 << 32), load(100)), (EdgeId::from_random(2 << 32), load(60))];
+        let mut rebalancer = Rebalancer { allowed_urls: vec![String::new()], ..Rebalancer::default() };
+        let mut seconds = (0..60).map(|second| Moment(second * 1_000_000));
+        assert!(
+            seconds.any(|now| rebalancer.plan(now, all[0].0, &all[0].1, &all).is_some()),
+            "it keeps them all"
+        );
+    }
+
     #[test]
     fn an_edge_with_time_to_spare_keeps_its_clients() {
         assert_eq!(run(&mut [3000, 0], 600, true), 0);
