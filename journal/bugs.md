@@ -18,6 +18,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-8](bugs/storage-8-read-error-sets-the-log-aside.md) | One failed or interrupted read set the whole log aside | fixed |
 | [storage-10](bugs/storage-10-failed-stat-taken-for-absence.md) | Three more places took a failed `stat` for a missing file | fixed |
 | [storage-11](bugs/storage-11-parents-not-durable.md) | A data folder whose parents the node had made was not durable | fixed |
+| [regions-1](bugs/regions-1-busiest-thread-stays-busy.md) | The busiest gateway thread is left well above the others | open |
 | [replication-2](bugs/replication-2-read-error-cuts-the-log.md) | A passing read error made a node cut its own log short | fixed |
 | [replication-3](bugs/replication-3-files-put-back-are-deleted.md) | A node deleted the files that an operator had put back | fixed |
 | [replication-4](bugs/replication-4-log-replaced-by-its-copy.md) | A node went on writing to a log file that a copy had replaced | fixed |

@@ -27,6 +27,25 @@ fn the_loss_of_a_gateway_in_the_towns_leaves_no_survivor_overloaded() {
     assert!(after.very_late < 0.005 && after.busiest < 1.6, "{after:?}");
 }
 
+/// The bug regions-1.
+#[test]
+#[should_panic(expected = "the threads are uneven")]
+fn the_busiest_thread_is_relieved_in_the_calm() {
+    let calm = warmed_up(1).run(50);
+    assert!(calm.busiest < 1.3, "the threads are uneven: {calm:?}");
+}
+
+/// The bug regions-1.
+#[test]
+#[should_panic(expected = "the threads are uneven")]
+fn the_busiest_thread_is_relieved_after_the_loss_of_a_gateway() {
+    let mut model = warmed_up(2);
+    model.run(20);
+    model.kill(model.process_in(12, 12));
+    let [_, after] = [15, 15].map(|seconds| model.run(seconds));
+    assert!(after.busiest < 1.3, "the threads are uneven: {after:?}");
+}
+
 #[test]
 fn a_host_that_becomes_slow_loses_a_part_of_its_load_within_seconds_and_keeps_the_rest() {
     let mut model = warmed_up(3);
