@@ -1,6 +1,6 @@
 // Draws the world around the player. Figures glide to where the database has them.
 
-import { FULL_HEALTH, type Point, SIGHT, TOWN_RADIUS, WOLF_HEALTH } from "../shared/rules.js";
+import { FULL_HEALTH, LAIR, type Point, SIGHT, TOWN_RADIUS, WOLF_HEALTH } from "../shared/rules.js";
 import { db, element, me, view } from "./session.js";
 
 const BLOWS_LAST_MS = 900;
@@ -69,6 +69,11 @@ function drawLand(): void {
   for (let row = 1; row < rows; row++) pen.fillRect(0, row * zoneSize, columns * zoneSize, 0.12);
 }
 
+function drawLair(): void {
+  pen.fillStyle = "#2a1f2b";
+  pen.fillRect(0, 0, LAIR.width, LAIR.height);
+}
+
 let lastDrawing = performance.now();
 function draw(now: number): void {
   const [share, before] = [1 - Math.exp((lastDrawing - now) / 80), drawn];
@@ -94,7 +99,7 @@ function draw(now: number): void {
   );
   [pen.font, pen.textAlign] = ["600 1.2px system-ui", "center"];
   if (camera.in === undefined) drawLand();
-  else disc(camera, SIGHT, "#2a1f2b");
+  else drawLair();
   for (const { id, at, hp } of view.rows("wolf").values()) drawWolf(glide(`wolf ${id}`, at), hp);
   for (const player of view.rows("player").values()) {
     const at = glide(`player ${player.id}`, player.at);
