@@ -111,7 +111,9 @@ Strain now takes at least 28 points more than the others need. Threads are spare
 ## After a gateway's loss
 
 Standbys take the clients at once. Making the regions compact again then moved four times as many as had been lost, onto threads that were still catching up.
-Under load the standbys now keep those zones, while all regions need at most 1.3 times the mirrors of a fresh cut.
+Under load the standbys now keep those zones, while the mean thread needs at most 1.3 times the mirrors that a fresh cut gave it before the loss.
+The first version compared with a fresh cut among the survivors. In one run on real processes, the loss of one of a few gateways then left 1.42 times the calm mirrors for good, where the bound is 1.3.
+A factor of 1.15 gave 1.22 there, but made the model of the whole world compact again, with 0.26 moves a player. To count the lost threads gives 1.12 there, and the model keeps its standbys. It has not run on separate machines.
 
 | Second model, the 15 s after a loss | Moves a player | Late | Mirrors a thread, 30 s later |
 |---|--:|--:|--:|

@@ -107,7 +107,7 @@ impl Surveyor {
         // Under load, a second move would make a failed gateway's clients and their new gateways late again.
         if verdict.usual_need >= AT_PLAY
             && let Some(goal) = left_with_standbys(map, &self.goal, &serving_ids)
-            && Territory::new(map.world.grid, &goal, &capacities, &loads).is_compact()
+            && Territory::new(map.world.grid, &goal, &capacities, &loads).is_compact(owner_count(&self.goal))
         {
             rare!("a gone gateway's zones stay with their standbys");
             tracing::info!("left the zones of a lost gateway with their standbys");
@@ -197,6 +197,10 @@ fn left_with_standbys(map: &Map, goal: &Regions, serving: &[GatewayId]) -> Optio
         (*zone, parts.into_iter().map(|(id, part)| Share::of_part(id, part)).collect())
     };
     goal.values().any(|shares| has_gone(shares)).then(|| goal.iter().map(owners).collect())
+}
+
+fn owner_count(regions: &Regions) -> usize {
+    std::collections::BTreeSet::from_iter(regions.values().flatten().map(|share| share.gateway)).len()
 }
 
 /// The edits that give these zones these shares.

@@ -19,7 +19,7 @@ const SLIVER: f64 = 0.3;
 const CROWDED: f64 = 0.1;
 /// When a border shifts, so many zones that are too large may be passed over.
 const MISFITS_MAX: u32 = 3;
-/// Regions are compact while they need up to this many times the mirrors of a fresh cut.
+/// Regions are compact while a thread needs up to this many times the mirrors that it would after a fresh cut.
 const RAGGED: f64 = 1.3;
 /// An excess is measured against no smaller a share than this, since whole zones fit a small one badly.
 const LEAST_MEASURE: f64 = 0.5;
@@ -120,10 +120,12 @@ impl<'a> Territory<'a> {
         (self.total() + mirrors) / self.gateways.len() as f64
     }
 
-    /// Whether regions may yet be scattered to save moves.
-    pub fn is_compact(&self) -> bool {
+    /// Whether regions may yet be scattered to save moves. `earlier` threads shared the world before a loss, which has
+    /// by itself given each survivor more mirrors.
+    pub fn is_compact(&self, earlier: usize) -> bool {
         let mirrors = |of: &Self| of.gateways.iter().map(|it| it.region.mirror_count()).sum::<usize>() as f64;
-        mirrors(self) <= RAGGED * mirrors(&self.cut())
+        let serving = self.gateways.len();
+        mirrors(self) / serving as f64 <= RAGGED * mirrors(&self.cut()) / earlier.max(serving) as f64
     }
 
     pub fn has_orphans(&self) -> bool {
