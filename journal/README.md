@@ -15,7 +15,7 @@ The independent testers and reviewers that these entries mention were language m
 | **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md), [the record of signing secrets](signing-record.md), [one key for each subject](subject-keys.md), [guests and roles beside a provider](defaults-of-sign-in.md) |
 | **Backups** | [Backup and restore](backup.md), [gaps](gaps.md), [timelines](timelines.md), [who deletes](pruning.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md), [salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md), [moving a world](moving-a-world.md), [commands that destroy](commands-that-destroy.md), [SQL](sql.md), [reading the log](log-from-a-backup.md) |
 | **Checking** | [The checker](checker.md), [publishes against a model](publishes-against-a-model.md), [documents that disagreed](disagreeing-documents.md), [judging frames](frame-oracle.md), [the simulator](simulator.md), [edges in the simulator](simulating-edges.md), [the independent audit](independent-audit.md), [a game's own tests](game-tests.md), [test switches](test-switches.md), [overlapping the tests](test-loop.md), [faults on separate machines](faults-on-machines.md), [fuzzing, old data and old programs](proof.md), [every bug found](bugs.md) |
-| **Measuring** | [How latency is measured](measuring-latency.md), [tracing views](tracing-views.md), [where the time goes in the whole world](where-the-time-goes.md), [the baseline](baseline.md), [what a release of fixes cost](cost-of-the-fixes.md), [what exact cuts cost](cost-of-exact-cuts.md), [what the second set of fixes cost](cost-of-the-second-fixes.md), [what the third set cost](cost-of-the-third-fixes.md), [what all the fixes since release 0.3 cost](cost-of-all-the-fixes.md), [the main workload with groups](world-with-groups.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [how they are coordinated](separate-machines.md), [one cut for all logs](one-cut-for-all-logs.md), [their runs](scale-runs.md), [a call's stages and what grows](stages-and-growth.md), [real power cuts](real-power-cuts.md), [the largest runs](largest-runs.md), [the whole world over TLS](whole-world.md), [why 400,000 players overloaded their gateways](whole-world-limits.md), [optimized builds](optimized-builds.md) |
+| **Measuring** | [How latency is measured](measuring-latency.md), [tracing views](tracing-views.md), [where the time goes in the whole world](where-the-time-goes.md), [the baseline](baseline.md), [what a release of fixes cost](cost-of-the-fixes.md), [what exact cuts cost](cost-of-exact-cuts.md), [what the second set of fixes cost](cost-of-the-second-fixes.md), [what the third set cost](cost-of-the-third-fixes.md), [what all the fixes since release 0.3 cost](cost-of-all-the-fixes.md), [the main workload with groups](world-with-groups.md), [one machine after the work on scale](runs-after-the-scale-work.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [how they are coordinated](separate-machines.md), [one cut for all logs](one-cut-for-all-logs.md), [their runs](scale-runs.md), [a call's stages and what grows](stages-and-growth.md), [real power cuts](real-power-cuts.md), [the largest runs](largest-runs.md), [the whole world over TLS](whole-world.md), [why 400,000 players overloaded their gateways](whole-world-limits.md), [optimized builds](optimized-builds.md) |
 
 ## Still missed or unproven
 
