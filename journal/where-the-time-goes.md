@@ -80,7 +80,7 @@ At the 90th percentile, edges' loops were idle for 2% of the time, gateways' for
 
 ## Pinning, a wrong guess
 
-Nodes' loops wait for their cores a third of the time, so we expected much from letting them use a whole machine. [Four runs](reports/pinning-77k.txt) of [77,000 players](reports/pinning-77k.toml) on 16 machines, at `2063e9af`, say otherwise.
+Nodes' loops wait for their cores a third of the time, so we expected much from letting them use a whole machine. [Four runs](reports/pinning-77k.txt) of [77,000 players](reports/pinning-77k.toml) on 16 machines, at `0f1a5c1f`, say otherwise.
 
 | Threads of edges and gateways | Pinned | View p50, p99 | Ack p50 | Nodes' loops waiting for a core |
 |---|---|--:|--:|--:|
