@@ -5,7 +5,8 @@
 ## How it showed
 
 In [runs of `00b8fe23`](../runs-after-the-scale-work.md), `three_armies.toml` broke L1 three times of three, and took 17,000 to 20,000 new snapshots. By turns with it, `b3fac761` took 2,900 to 7,200, and broke a promise only on a stalling host.
-`storm_tls.toml` resumed its slowest client in 15 to 25 s, with 12,000 to 29,000 new snapshots. An earlier commit took 9 s, but not by turns.
+`storm_tls.toml` resumed its slowest client in 15 to 25 s, with 12,000 to 29,000 new snapshots. One pair of runs on a quiet machine confirms a regression: 11.3 s and 886 snapshots at `e60fe337`, against 30.0 s and 27,929 at `00b8fe23`.
+Arrivals were tuned only on that workload's first storm, in which clients are away for 0.1 s. In its second they are away for 5 s, so look there first.
 
 ## Cause
 
