@@ -19,7 +19,7 @@ The independent testers and reviewers that these entries mention were language m
 
 ## Still missed or unproven
 
-[The known issues](../README.md#known-issues) list the open bugs, and [bugs.md](bugs.md) is the index of all bugs. This list is of the other gaps, and repeats a few of those bugs.
+[The known issues](../docs/known-issues.md) list the open bugs, and [bugs.md](bugs.md) is the index of all bugs. This list is of the other gaps, and repeats a few of those bugs.
 
 ### Safety and staying up
 - Changes of members have had the most bugs, and a model found four more that the simulator had not. It checks only safety, at small bounds,

@@ -1,0 +1,12 @@
+# Failures that have not been traced
+
+Only the simulator or the membership model has shown these. A change to the code or to the simulator changes what a seed does, so a seed that passes again proves no fix.
+Once a failure is traced to the product, it is fixed or goes into [the known issues](../docs/known-issues.md).
+
+- [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md): Very rarely, a client is still far behind half a minute after faults end. Only the simulator shows this, when its links to edges carry only about 44 kB a second.
+- [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md): Two seeds of the simulator once stalled.
+- [x-model-bounds](bugs/x-model-bounds.md): About half of the membership model's wide bounds have not run to their end under the present rule for starts. One, with two lost disks and a call in a whole move, never has.
+- [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md): Two simulated worlds once took over 28 s to work off their backlog.
+- [x-stall-told-earlier](bugs/x-stall-told-earlier.md): Two seeds of the simulator have broken ST1, and no longer show it. By the trace of one, the client was told of its stall, and the checker is wrong.
+- [x-new-seeds](bugs/x-new-seeds.md): One seed of the simulator once broke ST1, and no longer shows it.
+- [x-seed-15](bugs/x-seed-15.md): One seed of the simulator once broke R2.
