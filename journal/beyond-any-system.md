@@ -1,6 +1,6 @@
 # What no system can prevent
 
-The list of known issues mixed bugs with limits that no design escapes, so a reader could not see what was left to fix. A limit now goes into [the fault models](../docs/guarantees.md#fault-models), but only with two histories that give every server the same inputs and need different outcomes.
+The list of known issues mixed bugs with limits that no design escapes, so a reader could not see what was left to fix. A limit now goes into [the fault models](../docs/operating/fault-models.md), but only with two histories that give every server the same inputs and need different outcomes.
 
 | Limit | The history that must go on | The history that does harm |
 |---|---|---|

@@ -73,7 +73,7 @@ Three hundred seeds were too few. About one in 150 lost a committed entry, for o
 
 ## What remains
 
-A false `adopt`, and a rollback in place of which no reachable peer has heard, leave no evidence. [The guarantees](../docs/guarantees.md#disks) state both. We considered refusing `adopt` whenever a peer has heard any later version.
+A false `adopt`, and a rollback in place of which no reachable peer has heard, leave no evidence. [The guarantees](../docs/operating/fault-models.md#disks) state both. We considered refusing `adopt` whenever a peer has heard any later version.
 In a cluster of more than three nodes a replacement works for the shards that can start, so that would refuse the very folder that the others wait for.
 
 [No disk vouches for itself](no-disk-vouches.md) has since made one such rollback harmless beside any number of doubted disks.

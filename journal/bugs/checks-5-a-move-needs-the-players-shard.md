@@ -21,7 +21,7 @@ For those gateways the simulator's `reaches_shard_of` still excuses more than th
 ## Test
 
 `an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer` and `an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_has_come_since` in `crates/gateway/tests/gateway/presence.rs`, and `a_move_carries_the_last_gateways_word_for_the_admission` in `crates/edge/src/edge/tests/recovery.rs`.
-`a_move_to_a_gateway_that_has_just_started_needs_the_admitted_players_shard` shows what is left, which is [a limit of L4](../../docs/guarantees.md#when-a-connection-needs-its-players-zone).
+`a_move_to_a_gateway_that_has_just_started_needs_the_admitted_players_shard` shows what is left, which is [a limit of L4](../../docs/operating/waits.md#when-a-connection-needs-its-players-zone).
 `an_admitted_player_can_be_moved_to_a_new_gateway_while_its_own_shard_has_no_writer` and `a_player_who_is_banned_without_a_kick_is_not_served_after_a_move` are expected to fail.
 
 ## Cost

@@ -12,7 +12,7 @@ The gateway cannot tell this from a partition in which the directory and that zo
 
 ## Fix
 
-None has been kept, and the behaviour is unchanged. It is now [a limit of L3](../../docs/guarantees.md#when-a-connection-needs-its-players-zone). For the gateway to go on serving, the other side would have to wait for it without limit. But that side cannot tell the partition from the loss of a machine with a gateway and a node, whose players must go offline. So when the gateway hears no replica of the directory, one of L3, the absence before `onDisconnect`, and the hook's running at all must give.
+None has been kept, and the behaviour is unchanged. It is now [a limit of L3](../../docs/operating/waits.md#when-a-connection-needs-its-players-zone). For the gateway to go on serving, the other side would have to wait for it without limit. But that side cannot tell the partition from the loss of a machine with a gateway and a node, whose players must go offline. So when the gateway hears no replica of the directory, one of L3, the absence before `onDisconnect`, and the hook's running at all must give.
 
 That covers the script, in which the gateway hears one node of three. It does not cover a larger cluster that has lost two machines.
 

@@ -19,7 +19,7 @@ In each row, the disks, monotonic clocks and packets are the same in both histor
 | Half of the machines run while the others are down | That half is paused with all its clocks, and wakes to hear no other |
 | The world was off for a week, and an operator accepts the time | The clocks are a week ahead, and an operator accepts that |
 
-Only a source of time outside the cluster helps, so the packaged nodes [wait a minute for one](../beyond-any-system.md#the-wait-for-a-time-service). The rest is in [the fault model](../../docs/guarantees.md#clocks). `clocks_that_all_start_an_hour_ahead_write_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
+Only a source of time outside the cluster helps, so the packaged nodes [wait a minute for one](../beyond-any-system.md#the-wait-for-a-time-service). The rest is in [the fault model](../../docs/operating/fault-models.md#clocks). `clocks_that_all_start_an_hour_ahead_write_nothing`, in `crates/node/tests/node/limits.rs`, is expected to fail.
 The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed

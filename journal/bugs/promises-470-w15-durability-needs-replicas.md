@@ -35,4 +35,4 @@ Only a rollback in place that no peer has heard of goes on in silence. That disk
 
 ## How it ended
 
-The loss is in [the fault model](../../docs/guarantees.md#disks), and [its two histories](../beyond-any-system.md) are written down. `zonedb found` and `zonedb status` say what one replica risks, which `found_and_status_say_what_one_replica_risks` checks.
+The loss is in [the fault model](../../docs/operating/fault-models.md#disks), and [its two histories](../beyond-any-system.md) are written down. `zonedb found` and `zonedb status` say what one replica risks, which `found_and_status_say_what_one_replica_risks` checks.

@@ -12,7 +12,7 @@ The clone went on without the third voter, so only the witness knew of it.
 
 ## Fix
 
-[Witnessed stops are gone](../no-disk-vouches.md#witnessed-stops-are-gone). A clone must hear every voter, and each then ignores the original. A clone and a rollback that overlap are still two unnoticed disks, which [the fault model](../../docs/guarantees.md#disks) lists.
+[Witnessed stops are gone](../no-disk-vouches.md#witnessed-stops-are-gone). A clone must hear every voter, and each then ignores the original. A clone and a rollback that overlap are still two unnoticed disks, which [the fault model](../../docs/operating/fault-models.md#disks) lists.
 
 ## Test
 
