@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-This was the page on performance up to `4175695d`. [The final runs](final-runs.md) follow it.
+Most of this entry was the page on performance up to `4175695d`. [The last section](#from-release-03-to-00b8fe23) has its later figures. [The manual](../docs/performance.md) has the current ones.
 
 `world.toml`, the main job, is 2,500 players a core. **The build of `packaging/optimize` meets its bounds on a quiet host,** with gateways that are 93% busy. A plain release build misses them.
 A player receives 40% of the bytes that `23e19fe7` sent. The target of 4,000 players a core over TLS is missed.
@@ -177,3 +177,60 @@ So the bare writes would be about half of a gateway.
 |---|--:|--:|--:|--:|--:|
 | *Bound* | *3,000* | *150* | *150* | *5,000* | *150* |
 | Measured | 662 | 31.2 | 28.4 | 3,381 | 28.7 |
+
+## From release 0.3 to `00b8fe23`
+
+The runs are in [the final runs of release 0.3](final-runs.md) and in [those after the work on scale](runs-after-the-scale-work.md).
+Times are in milliseconds, with one figure for each run. *View* is from a call to a watcher's frame, and *ack* to its answer. Only `three_armies` broke promises.
+
+| Workload and options | Commit and build | View p50 | View p99 | Ack p99 | kbit/s | Bounds met |
+|---|---|---|---|---|---|---|
+| `world --gateways 9` | `bb7c4e55` plain | 84, 121, 64 | 197, 560, 133 | 87, 497, 60 | 12.0, 11.7, 12.1 | 7, 6, 9 of 14 |
+| Release 0.4, by turns | `b3fac761` plain | 81, 80, 72 | 207, 226, 183 | 68, 77, 66 | 11.6, 11.6, 11.7 | 7, 7, 7 of 14 |
+| `capacity --scale 0.75 --gateways 8 --edges 5` | `bb7c4e55` plain | 131, 144, 111 | 617, 376, 290 | 108, 75, 59 | 10.8, 10.6, 11.1 | 7, 8, 8 of 15 |
+| Release 0.4, by turns | `b3fac761` plain | 162, 224, 194 | 853, 1,012, 1,404 | 51, 64, 285 | 9.9, 9.6, 9.5 | 7, 7, 7 of 15 |
+| `three_armies` | `00b8fe23` plain | 210, 118, 133 | Unfinished, 11,305, unfinished | 3,500, 916, 3,402 | | 2, 2, 2 of 20 |
+| Release 0.4, by turns | `b3fac761` plain | 671, 218, 295 | 11,583, 4,403, 3,877 | 5,693, 358, 352 | | 2, 2, 2 of 20 |
+| `storm_tls` | `00b8fe23` plain | 92, 89, 98 | 166, 178, 182 in seconds 18 to 27 | 2,380, 1,911, 2,384 | | 4, 5, 4 of 9 |
+| `peak_faults` | `00b8fe23` plain | 71, 64 | 538, 458 | 286, 262 | 14.6, 14.8 | 6, 7 of 13 |
+| `world --gateways 9` | `d9ae5b76` optimized | 49, 46, 77 | 101, 93, 279 | 22, 19, 54 | 10.9, 10.9, 10.8 | 13, 14, 7 of 14 |
+| Release 0.2, by turns | `23e19fe7` plain | 54, 55, 152 | 130, 135, 1,626 | 25, 31, 575 | 27, 27, 22 | 11, 10, 6 of 14 |
+| The baseline, by turns | `7b11c56` plain | 48, 81, 100 | 135, 514, 618 | 29, 70, 258 | 24, 22, 21 | 10, 7, 7 of 14 |
+| `quiet`: 1,000 players on 8 cores | `8d524b7d` plain | 5.2, 4.9, 5.0 | 9.1, 8.4, 8.5 | 5.0, 4.7, 4.8 | 16.6 | All on time |
+| `quiet --scale 0.1` | `8d524b7d` plain | 4.5, 4.3, 4.3 | 9.1, 8.6, 8.4 | 4.0, 3.7, 3.7 | 4.6 | All on time |
+| `sparse`: 10,000 players in 2,000 zones on 12 cores | `8d524b7d` plain | 47, 41, 37 | 97, 81, 78 | 40, 30, 30 | 2.1 | 6 of 6 |
+| `rooms`: 10,000 players in 2,000 rooms, on a busy machine | `9ef80d1c` tuning | 48 | 93 (slowest 434) | 20 | | 5 of 5 |
+| `rooms_outside`: the same calls in the open world, with twice the views | `9ef80d1c` tuning | 60 | 136 (slowest 336) | 34 | | 5 of 5 |
+| `faults` | `d9ae5b76` optimized | 41 | 77 (slowest 2,021) | 9 | 7.6 | 8 of 8 |
+| `capacity --edges 5 --scale 0.42` | `d9ae5b76` optimized | 62 | 145 | 49 | 9.1 | 10 of 15 |
+| `world`, with its own 8 gateways | `4175695d` plain | 59 | 165 | | | Not all |
+| `festival`, `grey_faults` | `4175695d` plain | | | | | All |
+| `storm` | `4175695d` plain | | | | | All but one |
+| `internet` | `4175695d` plain | | 234 | | | 6 of 10 |
+| `login_wave` | `4175695d` plain | | 521 for those playing | | | 4 of 9 |
+| `hot_zone` | `4175695d` plain | | | | | 5 of 9 |
+| `action` | `4175695d` plain | 239 | 520 | | | 4 of 14 |
+
+### What was missed then
+
+- **`world`** has met its bounds only in one run of three of release 0.3's optimized build, with a ninth gateway.
+- **`capacity`** asks for 4,000 players a core over TLS. It misses its latency bounds at 1,680. At 3,000, gateways and edges are both full.
+- **`action`** (20 moves a second) and **`three_armies`** (marching crowds) are overloads: a quarter to a third of their calls are refused. `three_armies` also broke L1 in all three runs and S5 in two, since clients never caught up. Release 0.4 broke a promise in two of three.
+- **`sparse`** needs gateways with room for a short tick. With four of its 12 cores as gateways, the p99 is [about 170 ms](sparse-worlds.md).
+- **`hot_zone`** commits 86,000 calls a second in one zone, of 145,000.
+- **`storm`** and **`storm_tls`** resume their slowest client in 3.2 s and in 15 to 25 s, against 3. The latter also takes 12,000 to 29,000 new snapshots, where none is allowed.
+- **`internet`** and **`login_wave`** miss view p99 bounds of 170 and 150.
+- **`peak_faults`** has a view p99 of 262 to 322 ms before any fault, against 100. When an edge fails, its slowest client resumes in 2.6 to 2.7 s, against 2.
+- **`ten_minutes`** has never met its bounds. It, `raid` and `borders` have only [older figures](#the-other-workloads).
+
+### Distance from the floor
+
+These are µs of processor time for each player-second, in the `capacity` run at `d9ae5b76`. The floors are from a 2.1 GHz Xeon, so the ratios are rough.
+
+| Part | Measured | Budget for 4,000 a core | Floor | Distance |
+|---|--:|--:|---|---|
+| Edge | 228 | 146 | 131: TLS over TCP at a 60 ms tick | 1.7 times |
+| Gateway | 165 | 42 | 8.5 for mirrors and frames, the rest unmeasured | 3.9 times its budget |
+| Nodes, three replicas | 127 | 62 | 21, estimated | 6 times |
+
+At `d9ae5b76`, 100,000 players' egress was priced at $20,600 a month, and at `23e19fe7` at $45,700.
