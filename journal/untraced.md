@@ -9,4 +9,6 @@ Once a failure is traced to the product, it is fixed or goes into [the known iss
 - [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md): Two simulated worlds once took over 28 s to work off their backlog.
 - [x-stall-told-earlier](bugs/x-stall-told-earlier.md): Two seeds of the simulator have broken ST1, and no longer show it. By the trace of one, the client was told of its stall, and the checker is wrong.
 - [x-new-seeds](bugs/x-new-seeds.md): One seed of the simulator once broke ST1, and no longer shows it.
+- [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md): A few seeds of the focus on demotions end before a repair is due. By the trace of one, the scenario is at fault.
+- [x-checker-demands-an-unmigrated-value](bugs/x-checker-demands-an-unmigrated-value.md): The checker can raise a false alarm if a publish and a subscription pass each other on the wire.
 - [x-seed-15](bugs/x-seed-15.md): One seed of the simulator once broke R2.
