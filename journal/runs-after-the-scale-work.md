@@ -56,7 +56,7 @@ Its median is better in every pair, and so is the western camp before the march 
 
 ## `storm_tls.toml` and `peak_faults.toml`, on `00b8fe23` alone
 
-These did not run on the release. No promise broke. Time ran out before a third run of `peak_faults`, and before any of `action.toml`.
+These did not run on the release. No promise broke. `peak_faults` ran only twice, and `action.toml` not at all.
 
 | Workload | View p50 | p99 | Ack p50 | p99 | Slowest resume | Failed | Resnapshots | Frames a second | µs: edge, gateway, node | Bounds met | Wait |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|--:|

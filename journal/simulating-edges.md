@@ -45,7 +45,7 @@ Each has a test in `testing/sim/tests/seeds.rs`. The counts are of `--focus move
 
 ## The run
 
-Seeds 1 to 17,000 ran on 6 to 8 threads of a heavily shared host, at about 13 seeds a second. The aim was 20,000, and time ran out. The first 5,000 ran while the code was still being fixed.
+Seeds 1 to 17,000 ran on 6 to 8 threads of a heavily shared host, at about 13 seeds a second. The aim of 20,000 was not reached. The first 5,000 ran while the code was still being fixed.
 The other 12,000 ran at commit e42a719, where 5 failed, for the reasons below. Seed 17083, beyond them, also [broke C8](bugs/x-seed-17083.md). They reached every rare path of `crates/edge`, and 752 of the first 11,000 moved a client to the gateway of its region.
 The seeds found three bugs that are now fixed, two in the edge and one in the gateway: see [earlier-bugs.md](earlier-bugs.md).
 
