@@ -34,7 +34,7 @@ impl Restored {
         let mut used = Vec::from_iter(self.shards.iter().map(Shard::minted));
         let most = used.iter().copied().max().unwrap_or_default();
         empty.iter().for_each(|shard| used[usize::from(shard.0)] = most);
-        for key in Shard::rows_at_cut(&self.shards).map(|row| row.id.key()) {
+        for key in zonedb_shard::rows_at_cut(&self.shards).map(|row| row.id.key()) {
             if let Some(minter) = key.minter().filter(|minter| empty.contains(minter)) {
                 let count = &mut used[usize::from(minter.0)];
                 *count = key.minted_count(minter).map_or(*count, |before| (before + 1).max(*count));

@@ -8,8 +8,8 @@
 //! A shard's disk may be away when a timeline begins, and come back whole. An agent then finds the last stored transaction in
 //! the shard's log, and records that the timeline continues the earlier one all the same.
 
-use crate::agent::back;
 use crate::branches::{add_branches, listed_ids, trunk_of};
+use crate::horizon::back;
 use crate::restore::in_gap;
 use crate::{Backup, Error, Restored, Result, Store, Target, Verified, show_time};
 use std::collections::BTreeSet;

@@ -4,7 +4,8 @@ use crate::Restored;
 use std::collections::BTreeMap;
 use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_model::family::Family;
-use zonedb_model::minting::{BLOCK, Minted, Minter, Source, each_key, is_loadable};
+use zonedb_model::minting::{BLOCK, Minted, Minter, Source, is_loadable};
+use zonedb_model::named_keys::each_key;
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, HistoryId, Key, Row, ShardId};
 use zonedb_shard::Shard;
@@ -29,7 +30,7 @@ impl Minters {
         let (cluster, grid) = (restored.world.history, restored.world.grid);
         let counters = restored.shards.iter().map(Shard::minted).collect();
         let mut minters = Self { cluster, family, game, grid, spans, counters, unrecorded: BTreeMap::new() };
-        for key in Shard::rows_at_cut(&restored.shards)
+        for key in zonedb_shard::rows_at_cut(&restored.shards)
             .map(|row| row.id.key())
             .filter(|key| key.0 < Key::LOADED_LIMIT)
         {

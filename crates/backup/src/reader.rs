@@ -1,7 +1,7 @@
 //! Finding things in one timeline of a stored backup.
 
 use crate::dependencies::{self, succeeded};
-use crate::losses::Scrub;
+use crate::scrub::Scrub;
 use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;

@@ -58,7 +58,7 @@ impl Restored {
             shards,
             warnings,
         };
-        restored.warnings.extend(Shard::reconcile(&mut restored.shards));
+        restored.warnings.extend(zonedb_shard::reconcile(&mut restored.shards));
         restored
     }
 
@@ -226,7 +226,7 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
-                    warnings.extend(Shard::reconcile(&mut shards));
+                    warnings.extend(zonedb_shard::reconcile(&mut shards));
                     return Ok(Restored {
                         world,
                         time: point.time,

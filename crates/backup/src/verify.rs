@@ -101,8 +101,8 @@ impl Backup<'_> {
             Ok(())
         })?;
         warnings.extend(broken_at.map(|time| format!("at {} the shards disagreed", show_time(time))));
-        let mended = Shard::reconcile(&mut replay.shards);
+        let mended = zonedb_shard::reconcile(&mut replay.shards);
         warnings.extend(mended.iter().map(|what| format!("at {}, {what}", show_time(last.time))));
-        Ok((moments, Shard::rows_at_cut(&replay.shards).count()))
+        Ok((moments, zonedb_shard::rows_at_cut(&replay.shards).count()))
     }
 }

@@ -46,7 +46,7 @@ fn purses(restored: &Restored) -> Vec<(u64, i64)> {
     let player = restored.game.schema.table_named("player").unwrap();
     let gold =
         |row: &zonedb_model::Row| player.column_named("gold").unwrap().read(&row.cells).as_int().unwrap();
-    let players = Shard::rows_at_cut(&restored.shards).filter(|row| row.id.table() == player.id);
+    let players = zonedb_shard::rows_at_cut(&restored.shards).filter(|row| row.id.table() == player.id);
     let mut purses: Vec<_> = players.map(|row| (row.id.key().0, gold(&row))).collect();
     purses.sort_unstable();
     purses

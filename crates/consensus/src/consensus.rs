@@ -219,7 +219,7 @@ impl Consensus {
 
     /// Sends a message that promises nothing about the disk.
     pub fn tell(&self, host: &mut impl Host, to: GroupMember, message: ReplicaMessage) {
-        let needs_crash_vector = self.needs_crash_vector(&message);
+        let needs_crash_vector = crate::restart::needs_crash_vector(self.log(), &message);
         host.emit(Output::Send { to, message, needs_crash_vector, is_urgent: true });
     }
 

@@ -235,6 +235,11 @@ impl Log {
             self.slots.shrink_to(self.slots.len() * 2);
         }
     }
+
+    /// Of the last transaction in its log, committed or not.
+    pub fn last_stamp(&self) -> zonedb_model::Stamp {
+        self.base_at(self.end().index).expect("a log holds its end").stamp
+    }
 }
 
 impl Storage for Log {

@@ -34,6 +34,7 @@
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
+use crate::Log;
 use crate::consensus::{Consensus, RETRY_AFTER};
 use crate::founding::{FOUNDED_AT, Founding, founders, mapped_voters, may_be_new};
 use crate::hearing::{Hearing, Outlook, OwnDisk, acknowledges_with_vector};
@@ -247,24 +248,6 @@ impl Consensus {
         if self.provenance.doubt.is_some() && self.standing.admits(self.log().end()) {
             (self.provenance.doubt, self.provenance.refilled_as) = (None, host.first_version());
             self.save(host);
-        }
-    }
-
-    /// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
-    /// every replica that may come to count a superseded process's vote, though the later one never asked it.
-    pub(crate) fn needs_crash_vector(&self, replica_message: &ReplicaMessage) -> bool {
-        match replica_message {
-            // The asker may have lost its disk.
-            ReplicaMessage::RecoveryResponse { .. } => true,
-            // The receiver may become a voter by this membership.
-            ReplicaMessage::Piece(_) => true,
-            ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {
-                records.iter().any(|record| record::is_membership(record))
-            }
-            // A later process need not have asked the leader or the candidate.
-            ReplicaMessage::Appended { .. } => acknowledges_with_vector(self.log().members()),
-            ReplicaMessage::Ballot { trial, granted, .. } => *granted && !trial,
-            _ => false,
         }
     }
 
@@ -508,16 +491,7 @@ impl Consensus {
             |it: &Vec<GroupMember>| !it.iter().any(|group_member| host.is_retired(group_member.replica));
         let electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
         let doubted = electorates.filter_map(|voters| self.doubted_majority(host, &voters)).reduce(join);
-        doubted.or_else(|| self.wait_beside_demoted_voter(host))
-    }
-
-    /// The voters that are up would make a majority, if one of them were not demoted.
-    fn wait_beside_demoted_voter(&self, host: &impl View) -> Option<StallCause> {
-        let (members, is_up) = (self.log().members(), |it: GroupMember| host.is_up(it.node));
-        let demoted = members.demoted?.node;
-        let absent = members.counted().filter(|it| !is_up(*it)).map(|it| it.node).collect();
-        (!self.log().has_majority(is_up) && members.with_demoted(None).has_majority(is_up))
-            .then_some(StallCause::Demoted { demoted, absent })
+        doubted.or_else(|| wait_beside_demoted_voter(self.log(), host))
     }
 
     fn distrusts(&self, host: &impl View, voter: GroupMember) -> bool {
@@ -567,6 +541,33 @@ fn join(first: StallCause, second: StallCause) -> StallCause {
 
 fn union<T: Ord>(one: Vec<T>, other: Vec<T>) -> Vec<T> {
     BTreeSet::from_iter(one.into_iter().chain(other)).into_iter().collect()
+}
+
+/// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
+/// every replica that may come to count a superseded process's vote, though the later one never asked it.
+pub(crate) fn needs_crash_vector(log: &Log, replica_message: &ReplicaMessage) -> bool {
+    match replica_message {
+        // The asker may have lost its disk.
+        ReplicaMessage::RecoveryResponse { .. } => true,
+        // The receiver may become a voter by this membership.
+        ReplicaMessage::Piece(_) => true,
+        ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {
+            records.iter().any(|record| record::is_membership(record))
+        }
+        // A later process need not have asked the leader or the candidate.
+        ReplicaMessage::Appended { .. } => acknowledges_with_vector(log.members()),
+        ReplicaMessage::Ballot { trial, granted, .. } => *granted && !trial,
+        _ => false,
+    }
+}
+
+/// The voters that are up would make a majority, if one of them were not demoted.
+fn wait_beside_demoted_voter(log: &Log, host: &impl View) -> Option<StallCause> {
+    let (members, is_up) = (log.members(), |it: GroupMember| host.is_up(it.node));
+    let demoted = members.demoted?.node;
+    let absent = members.counted().filter(|it| !is_up(*it)).map(|it| it.node).collect();
+    (!log.has_majority(is_up) && members.with_demoted(None).has_majority(is_up))
+        .then_some(StallCause::Demoted { demoted, absent })
 }
 
 #[cfg(test)]

@@ -45,6 +45,7 @@ pub mod shared;
 pub mod sifting;
 pub mod trust;
 pub mod versions;
+mod weight;
 
 pub use feed_filter::FeedFilter;
 pub use message::Message;

@@ -2,6 +2,8 @@
 //!
 //! Every order may be sent again safely.
 
+pub use crate::weight::Weight;
+
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
 use crate::doubt::Doubt;
@@ -177,28 +179,6 @@ pub struct NodePace {
     pub wait: Duration,
     /// It is using a tenth of a processor or more.
     pub is_at_work: bool,
-}
-
-/// A server's share of the load, in percent of the share of one that keeps up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Weight(u8);
-
-impl Weight {
-    /// `part` is from 0 to 1.
-    pub fn of_part(part: f64) -> Self {
-        Self((100.0 * part).round() as u8)
-    }
-
-    /// From 0 to 1.
-    pub fn part(self) -> f64 {
-        f64::from(self.0.min(100)) / 100.0
-    }
-}
-
-impl Default for Weight {
-    fn default() -> Self {
-        Self(100)
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -294,7 +294,7 @@ pub enum Item {
         from: ReplicaId,
         to: ReplicaId,
         replica_message: ReplicaMessage,
-        /// Empty, unless the note must not be acted on without it: see `Consensus::needs_crash_vector`.
+        /// Empty, unless the note must not be acted on without it: see `needs_crash_vector` in `zonedb-consensus`.
         vector: CrashVector,
     },
     /// Consecutive envelopes of one queue, for the writer of `to`.

@@ -34,7 +34,7 @@ impl Clients {
         self.serial = self.serial.wrapping_add(1);
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
         self.by_id.insert(connection.id, slot as u32);
-        self.by_session.insert((connection.caller, connection.session), connection.client);
+        self.by_session.insert((connection.player.key, connection.session), connection.client);
         self.slots[slot] = TagFirst::Some(connection);
         self.slots[slot].get_mut().expect("it has just been filled")
     }
@@ -44,8 +44,8 @@ impl Clients {
         let slot = self.by_id.remove(id)? as usize;
         self.free.insert(slot);
         let connection = self.slots[slot].take()?;
-        if self.by_session.get(&(connection.caller, connection.session)) == Some(&connection.client) {
-            self.by_session.remove(&(connection.caller, connection.session));
+        if self.by_session.get(&(connection.player.key, connection.session)) == Some(&connection.client) {
+            self.by_session.remove(&(connection.player.key, connection.session));
         }
         while self.slots.pop_if(|slot| slot.get().is_none()).is_some() {
             self.free.remove(&self.slots.len());
@@ -173,6 +173,6 @@ impl Clients {
     /// The same, one pointer deeper.
     #[inline(always)]
     pub fn prefetch_queries(&self, client: ClientId) {
-        self.peek(client).inspect(|connection| connection.prefetch_queries());
+        self.peek(client).inspect(|connection| connection.stream.prefetch_queries());
     }
 }

@@ -188,7 +188,7 @@ impl Gateway {
     /// Connections are not indexed by player. Kicks wait for the upkeep, so that any number of them cost one scan.
     fn carry_out_kicks(&mut self) {
         let kicks = std::mem::take(&mut self.kicks);
-        let kicked = self.clients.iter().filter_map(|it| Some((it.client, kicks.get(&it.caller)?)));
+        let kicked = self.clients.iter().filter_map(|it| Some((it.client, kicks.get(&it.player.key)?)));
         for (client, kick) in kicked.collect::<Vec<_>>() {
             self.with(client, |connection, cx, _| connection.on_kick(cx, kick));
         }
@@ -231,7 +231,7 @@ impl Gateway {
         }
         for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
             self.with(client, |connection, cx, services| {
-                connection.update_access(cx, has_moved_hooks);
+                connection.access.update(cx, has_moved_hooks);
                 if let Some(schema) = schema.as_ref().filter(|_| connection.is_welcomed()) {
                     connection.on_new_game(cx, schema);
                 }
@@ -620,7 +620,7 @@ impl Gateway {
         self.key_claims.upkeep(cx, &mut services.router);
         self.signing_record.upkeep(cx, &mut services.router);
         for (client, presence) in self.presences.take_due(cx, |client| self.clients.peek(client).is_some()) {
-            let claims = self.clients.peek(client).and_then(Connection::all_claims);
+            let claims = self.clients.peek(client).and_then(|it| it.access.all_claims());
             services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
         }
         self.presences.renew(cx);
@@ -645,7 +645,7 @@ impl Gateway {
             let me = self.cx.config.id;
             self.send_away("this gateway is stopping", |connection| {
                 let is_moving = connection.is_direct(me) && now - since < DIRECT_CLIENTS_STAY;
-                now - since > SHUTDOWN_GRACE || !(is_moving || connection.has_unanswered_calls())
+                now - since > SHUTDOWN_GRACE || !(is_moving || connection.calls.has_unanswered())
             });
         }
     }
@@ -769,7 +769,7 @@ impl Gateway {
         let (mut last_call, mut has_belonged) = (0, false);
         if let Some(connection) = self.clients.named(id) {
             connection.tell_answers(&mut self.cx);
-            (last_call, has_belonged) = (connection.last_call(), connection.has_belonged());
+            (last_call, has_belonged) = (connection.calls.last_number(), connection.steering.has_belonged());
         }
         self.cx.effects.0.push(match farewell {
             Farewell::Goodbye(error) => Effect::Tell(id, ServerMessage::Goodbye(error)),

@@ -1,7 +1,6 @@
 //! Who may do and see what: a caller's claims, the rules that a game declares, and kicks.
 
 use crate::planted::Bug;
-use crate::schema::{Extension, Schema};
 use crate::{Key, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -67,18 +66,6 @@ impl Rules {
         let declared = claims.values.iter().filter(|(name, _)| self.claims.contains(name));
         let readable = Claims { roles: claims.roles.clone(), values: declared.cloned().collect() };
         (readable != *Claims::NONE).then(|| readable.into())
-    }
-}
-
-impl Schema {
-    /// The game's rules of access.
-    pub fn access(&self) -> &Rules {
-        for extension in &self.extensions {
-            if let Extension::Access(rules) = extension {
-                return rules;
-            }
-        }
-        Rules::NONE
     }
 }
 

@@ -1,7 +1,6 @@
 //! What a select asks of its rows beyond plain filters: alternatives, lists, columns of other rows, and a cursor.
 
 use crate::query::{Filter, Operand};
-use crate::schema::{Extension, Schema};
 use serde::{Deserialize, Serialize};
 
 /// The further conditions of one select. Like its filters, they apply before its limit or its nearest K.
@@ -26,19 +25,5 @@ pub struct Cursor {
 impl Conditions {
     pub fn alternatives(&self) -> impl Iterator<Item = &Filter> {
         self.clauses.iter().flatten()
-    }
-}
-
-impl Schema {
-    /// The conditions of those of a query's selects that have any.
-    pub fn conditions_of(&self, query: &str) -> impl Iterator<Item = &Conditions> {
-        self.extensions.iter().filter_map(move |extension| match extension {
-            Extension::Conditions(conditions) if conditions.query == query => Some(&**conditions),
-            _ => None,
-        })
-    }
-
-    pub fn conditions(&self, query: &str, select: usize) -> Option<&Conditions> {
-        self.conditions_of(query).find(|conditions| conditions.select == select)
     }
 }

@@ -17,6 +17,7 @@ mod hashing;
 mod ids;
 pub mod logic;
 pub mod minting;
+pub mod named_keys;
 pub mod order;
 mod places;
 pub mod planted;

@@ -7,6 +7,7 @@ mod extension;
 mod for_clients;
 mod former_names;
 mod owners;
+mod rooms;
 mod stored;
 mod unrecorded_names;
 

@@ -3,7 +3,6 @@
 //! Time is divided into *periods* of a tick's interval, counted from 1970. Every zone and every writer therefore
 //! agrees on when a period begins, and no schedule has to be stored.
 
-use crate::schema::{Extension, Schema};
 use crate::{RowId, TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -16,13 +15,6 @@ pub struct TickDef {
     pub name: String,
     /// When it runs.
     pub schedule: Schedule,
-}
-
-impl Schema {
-    /// The game's ticks and start hooks, in the order declared.
-    pub fn ticks(&self) -> impl Iterator<Item = &TickDef> {
-        self.extensions.iter().filter_map(|it| if let Extension::Tick(tick) = it { Some(tick) } else { None })
-    }
 }
 
 /// When a [`TickDef`] runs.

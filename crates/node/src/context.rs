@@ -6,6 +6,7 @@ use crate::backfill::Backfills;
 use crate::disk::{CheckpointJob, DiskOp};
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
+use crate::offload::{Awaited, Job};
 use crate::peers::Peers;
 use crate::quota_violations::QuotaViolations;
 use crate::rounds::Rounds;
@@ -321,5 +322,26 @@ impl NodeContext {
     /// From `span` to twice `span`.
     pub fn jitter(&mut self, span: Duration) -> Duration {
         span + span.mul_f32(self.random.random())
+    }
+
+    /// Works on so many bytes: at once if they are few, and otherwise on another thread.
+    pub fn compute<T: Send + 'static>(
+        &mut self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Awaited<T> {
+        let (job, result) = Job::new(work);
+        if bytes <= self.config.limits.piece_bytes {
+            job.run();
+        } else {
+            zonedb_model::rare!("node: a job is left to another thread");
+            self.effects.push(Effect::Offload(job));
+        }
+        result
+    }
+
+    /// Frees something on another thread.
+    pub fn discard(&mut self, garbage: impl Send + 'static) {
+        self.effects.push(Effect::Offload(Job::new(move || drop(garbage)).0));
     }
 }

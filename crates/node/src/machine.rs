@@ -95,4 +95,9 @@ impl Machine {
     pub fn commands(&self) -> &[Command] {
         if let Self::Directory(Some(directory)) = self { directory.commands() } else { &[] }
     }
+
+    /// A node's map is ahead of a writer's only if the directory has lost commits. New changes would then reuse versions.
+    pub fn is_behind_map(&self, node: &crate::context::NodeContext) -> bool {
+        self.position().0 < node.atlas.version()
+    }
 }

@@ -1,7 +1,5 @@
 //! Work that grows with a shard's size and cannot be cut into slices, which the driver does on another thread.
 
-use crate::api::Effect;
-use crate::context::NodeContext;
 use std::fmt;
 use std::sync::mpsc::{Receiver, channel};
 
@@ -9,6 +7,12 @@ use std::sync::mpsc::{Receiver, channel};
 pub struct Job(Box<dyn FnOnce() + Send>);
 
 impl Job {
+    /// Returns a job that does this work, and the place where its result will be.
+    pub(crate) fn new<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> (Self, Awaited<T>) {
+        let (sender, receiver) = channel();
+        (Self(Box::new(move || _ = sender.send(work()))), Awaited(receiver))
+    }
+
     pub fn run(self) {
         (self.0)()
     }
@@ -26,29 +30,5 @@ pub struct Awaited<T>(Receiver<T>);
 impl<T> Awaited<T> {
     pub fn take(&self) -> Option<T> {
         self.0.try_recv().ok()
-    }
-}
-
-impl NodeContext {
-    /// Works on so many bytes: at once if they are few, and otherwise on another thread.
-    pub fn compute<T: Send + 'static>(
-        &mut self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Awaited<T> {
-        let (sender, receiver) = channel();
-        let job = Job(Box::new(move || _ = sender.send(work())));
-        if bytes <= self.config.limits.piece_bytes {
-            job.run();
-        } else {
-            zonedb_model::rare!("node: a job is left to another thread");
-            self.effects.push(Effect::Offload(job));
-        }
-        Awaited(receiver)
-    }
-
-    /// Frees something on another thread.
-    pub fn discard(&mut self, garbage: impl Send + 'static) {
-        self.effects.push(Effect::Offload(Job(Box::new(move || drop(garbage)))));
     }
 }

@@ -5,6 +5,7 @@ use crate::disk::RecoveredGroup;
 use crate::replica::Replica;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use zonedb_format::command::Command;
 use zonedb_format::replica::{GroupId, Origin};
 use zonedb_format::replication::Item;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
@@ -155,7 +156,7 @@ impl Replicas {
                     if is_latest {
                         replica.drive(node, |consensus, host| consensus.adopt(host));
                     }
-                    node.peers.clock.recall(replica.last_stamp());
+                    node.peers.clock.recall(replica.log().last_stamp());
                     self.insert(group, replica);
                 }
                 None if is_foreign => node.erase(group),
@@ -273,6 +274,12 @@ impl Replicas {
     /// Whether the directory cannot commit, and so keeps a gateway off the map. A stall with none to list misleads nobody.
     pub fn is_directory_stalled(&self, node: &NodeContext) -> bool {
         let directory = self.get(GroupId::DIRECTORY);
-        directory.is_some_and(|it| it.is_stalled(node.now) && it.has_gateway_to_list(node))
+        directory.is_some_and(|it| {
+            crate::replica::is_stalled(&it.consensus, node.now) && it.has_gateway_to_list(node)
+        })
+    }
+
+    pub fn commands(&self) -> &[Command] {
+        self.get(GroupId::DIRECTORY).map_or(&[], |directory| directory.machine().commands())
     }
 }

@@ -51,7 +51,7 @@ struct Witness {
     refilled_as: DiskVersion,
 }
 
-/// A world as its disks had it. If they lacked committed transactions, its shards need [`Shard::reconcile`].
+/// A world as its disks had it. If they lacked committed transactions, its shards need [`zonedb_shard::reconcile`].
 pub struct Salvaged {
     /// The newest map that any disk had.
     pub map: Map,

@@ -6,7 +6,8 @@ use zonedb_format::map::Map;
 use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::request::{AroundLoad, Outcome};
-use zonedb_model::minting::{Minted, Minter, Source, each_key, is_loadable};
+use zonedb_model::minting::{Minted, Minter, Source, is_loadable};
+use zonedb_model::named_keys::each_key;
 use zonedb_model::{Cells, HistoryId, Key, ShardId, TableId, Value, codec};
 
 /// The minted keys that some rows name, by the shard that records them.

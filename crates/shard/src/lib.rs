@@ -40,7 +40,11 @@ pub use admin::loads::check_timers;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;
-pub use restore::cut::Prerequisite;
+pub use restore::cut::{Prerequisite, rows_at_cut};
+pub use restore::holdings::{
+    last_period_at_cut, messages_at_cut, online_at_cut, timers_at_cut, turns_at_cut,
+};
+pub use restore::reconcile::{disagreements, reconcile};
 pub use shard::Shard;
 pub use state::image::{Image, Rows};
 pub use state::shared_tables::SharedTables;

@@ -7,7 +7,6 @@ use crate::network::node_id;
 use crate::sim::{Phase, Sim};
 use zonedb_model::{Position, ShardId};
 use zonedb_node::salvage::{Salvage, Salvaged};
-use zonedb_shard::Shard;
 
 impl Sim {
     /// It changes nothing, and draws no random number.
@@ -32,6 +31,6 @@ impl Sim {
                 return Err(format!("it has {found:?} of shard {id}, which had committed {}", last.last()));
             }
         }
-        Shard::disagreements(&shards).into_iter().next().map_or(Ok(()), Err)
+        zonedb_shard::disagreements(&shards).into_iter().next().map_or(Ok(()), Err)
     }
 }

@@ -12,6 +12,7 @@ mod upload;
 
 pub use upload::Upload;
 
+use crate::horizon::oldest_kept;
 use crate::{Error, Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
@@ -843,18 +844,6 @@ impl Agent {
         (self.ending, self.survey) = (Some(Ending::Diverged(Error::diverged(self.timeline, &why))), None);
         self.upload(Object::Diverged(why));
     }
-}
-
-/// About when the oldest point was that a backup had. The time in its gaps is not part of what it covered.
-pub(crate) fn oldest_kept(catalog: &Catalog, keep: Duration) -> Option<Timestamp> {
-    let newest = catalog.newest?;
-    let past_gap =
-        |oldest, gap: &Gap| if gap.to >= oldest { back(oldest, gap.to - gap.from) } else { oldest };
-    Some(catalog.gaps.iter().rev().fold(back(newest.time, newest.covered.min(keep)), past_gap))
-}
-
-pub(crate) fn back(time: Timestamp, by: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_sub(by.as_micros().try_into().unwrap_or(u64::MAX)))
 }
 
 /// Counts the failures in a row, and keeps the reason for the last.

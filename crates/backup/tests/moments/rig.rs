@@ -58,7 +58,7 @@ pub fn key_at(zone: u16, n: usize) -> Key {
 }
 
 pub fn keys(restored: &Restored) -> Vec<Key> {
-    let mut keys: Vec<_> = Shard::rows_at_cut(&restored.shards).map(|row| row.id.key()).collect();
+    let mut keys: Vec<_> = zonedb_shard::rows_at_cut(&restored.shards).map(|row| row.id.key()).collect();
     keys.sort_unstable();
     keys
 }

@@ -219,7 +219,7 @@ pub struct EdgeReport {
 /// The gateways to which the directory gives less than a whole share of the clients.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GatewayCapacities {
-    pub threads: Vec<(GatewayId, crate::operator::Weight)>,
+    pub threads: Vec<(GatewayId, crate::weight::Weight)>,
 }
 
 /// How quickly work has lately got through a gateway's thread.

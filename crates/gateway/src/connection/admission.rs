@@ -7,6 +7,7 @@
 //! the admission, and the next one goes by that if the verdict is slow. A rejection that comes later still ends it.
 //! An edge could show that word again after a kick, so it lasts less long than gateways remember kicks, and is renewed.
 
+use super::client_clock::ClientClock;
 use super::{Connection, Farewell};
 use crate::context::Context;
 use crate::effects::{Admitted, Effect};
@@ -19,7 +20,7 @@ use zonedb_format::request::Outcome;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Key, RowId, SessionId, Stamp, TableId, Timestamp, codec, rare};
-use zonedb_protocol::{Error, ErrorCode};
+use zonedb_protocol::{Error, ErrorCode, Subscription};
 use zonedb_views::stream::TokenKeys;
 
 /// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
@@ -86,46 +87,68 @@ impl Access {
     pub fn is_admitted(&self) -> bool {
         self.admitted.is_some()
     }
-}
 
-impl Connection {
     /// All that its credential says, for a request that may be sent again under another game.
     pub fn all_claims(&self) -> Option<Arc<Claims>> {
-        Some(self.access.claims.clone())
+        Some(self.claims.clone())
     }
 
     /// A new game may read other claims, have no `onAdmit` hook to wait for, or have its hooks on another table.
-    pub fn update_access(&mut self, cx: &Context, has_moved_hooks: bool) {
+    pub fn update(&mut self, cx: &Context, has_moved_hooks: bool) {
         if has_moved_hooks {
             // The timestamps of two rows cannot be compared. Any kick on the new one is later than this connection.
-            self.access.admitted = self.access.admitted.map(|_| Stamp(0));
+            self.admitted = self.admitted.map(|_| Stamp(0));
         }
         let rules = cx.schema.access();
-        self.access.readable = rules.readable(&self.access.claims);
+        self.readable = rules.readable(&self.claims);
         // Only the shard's answer can tell whether a kick that has already come concerns this connection.
-        if !rules.has_admit_hook && self.access.early_kick.is_none() {
-            self.access.admitted.get_or_insert(Stamp(0));
+        if !rules.has_admit_hook && self.early_kick.is_none() {
+            self.admitted.get_or_insert(Stamp(0));
         }
     }
 
+    pub fn check_role(&self, cx: &Context, subscription: &Subscription) -> Result<(), Error> {
+        let allowed = cx.map().game.schema.access().check_query(&subscription.query, self.claims());
+        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))
+    }
+
+    /// Lets it in on the strength of its earlier admission, if the verdict is late and it cannot have been kicked since.
+    pub fn readmit_if_due(&mut self, cx: &Context, player: Key, clock: ClientClock) {
+        let Some((table, stamp, at)) = self.earlier.filter(|_| !self.is_admitted()) else {
+            return;
+        };
+        let (stamp, came) = (if table == cx.schema.presence { stamp } else { Stamp(0) }, clock.since);
+        // A gateway that was paused may not have noticed yet that the nodes gave up on it.
+        if cx.now - came >= VERDICT_WAIT
+            && !Bug::IgnoreEarlierAdmission.is_planted()
+            && cx.is_known_to_nodes()
+            && cx.recent_kicks.spare(player, stamp, came, clock.began_at - at)
+        {
+            rare!("gateway: a client is let in by its earlier admission");
+            self.admitted = Some(stamp);
+        }
+    }
+}
+
+impl Connection {
     /// The player's row, while the verdict on a connection that has been let in is asked for again.
     pub fn row_to_be_judged(&self) -> Option<RowId> {
         self.arrival.as_ref().filter(|news| news.needs_admission && self.is_welcomed()).map(|news| news.row)
     }
 
     fn holder(&self) -> Holder {
-        (self.caller, self.access.subject, self.session)
+        (self.player.key, self.access.subject, self.session)
     }
 
     /// Gives its edge this gateway's word for its admission, if that is due. One that rests on an earlier word gets none
     /// for a while, or an edge could renew its word for ever by connecting again before each verdict.
     pub(super) fn attest_if_due(&mut self, cx: &mut Context) {
-        let (table, at, Some(stamp)) = (cx.schema.presence, self.client_time(cx.now), self.access.admitted)
+        let (table, at, Some(stamp)) = (cx.schema.presence, self.clock.read(cx.now), self.access.admitted)
         else {
             return;
         };
         let is_stale = |last| cx.schema.access().has_admit_hook && at - last >= ATTEST_EVERY;
-        let is_trusted = self.access.earlier.is_none() || cx.now - self.connected.0 >= ATTEST_EVERY;
+        let is_trusted = self.access.earlier.is_none() || cx.now - self.clock.since >= ATTEST_EVERY;
         if is_trusted && self.access.attested.is_none_or(is_stale) {
             self.access.attested = Some(at);
             let tag = admission_tag(cx, &cx.token_keys, self.holder(), (table, stamp, at));
@@ -135,29 +158,12 @@ impl Connection {
 
     /// Takes what its edge says of its admission at an earlier gateway. An edge is not believed without the tag.
     pub fn on_earlier_admission(&mut self, cx: &Context, admission: Admission) {
-        let (now, Admission { table, stamp, at, .. }) = (self.client_time(cx.now), admission);
+        let (now, Admission { table, stamp, at, .. }) = (self.clock.read(cx.now), admission);
         if !self.access.is_admitted()
             && (now - at).max(at - now) <= ADMISSION_LASTS
             && is_attested(cx, self.holder(), admission)
         {
             self.access.earlier = Some((table, stamp, at));
-        }
-    }
-
-    /// Lets it in on the strength of its earlier admission, if the verdict is late and it cannot have been kicked since.
-    pub(super) fn readmit_if_due(&mut self, cx: &Context) {
-        let Some((table, stamp, at)) = self.access.earlier.filter(|_| !self.access.is_admitted()) else {
-            return;
-        };
-        let (stamp, came) = (if table == cx.schema.presence { stamp } else { Stamp(0) }, self.connected.0);
-        // A gateway that was paused may not have noticed yet that the nodes gave up on it.
-        if cx.now - came >= VERDICT_WAIT
-            && !Bug::IgnoreEarlierAdmission.is_planted()
-            && cx.is_known_to_nodes()
-            && cx.recent_kicks.spare(self.caller, stamp, came, self.connected.1 - at)
-        {
-            rare!("gateway: a client is let in by its earlier admission");
-            self.access.admitted = Some(stamp);
         }
     }
 

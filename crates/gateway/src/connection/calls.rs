@@ -45,33 +45,33 @@ impl Calls {
             answers: Vec::new(),
         }
     }
-}
 
-impl Connection {
-    pub fn has_unanswered_calls(&self) -> bool {
-        self.calls.unanswered > 0
+    pub fn has_unanswered(&self) -> bool {
+        self.unanswered > 0
     }
 
     /// The number of the last call that this connection has taken up, or 0.
-    pub fn last_call(&self) -> u64 {
-        self.calls.last_number
+    pub fn last_number(&self) -> u64 {
+        self.last_number
     }
 
+    #[inline]
+    pub fn has_waiting_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+}
+
+impl Connection {
     /// Announces a call.
     pub fn prefetch_call(&self, router: &Router) {
         preload(self.access.claims());
         router.prefetch_route(self.calls.last_route);
     }
 
-    #[inline]
-    pub fn has_waiting_answers(&self) -> bool {
-        !self.calls.answers.is_empty()
-    }
-
     /// The connection is closing.
     pub fn give_back_calls(&self, cx: &Context) {
         if self.calls.reserved > 0 {
-            self.with_rates(cx, |rates| rates.calls.give_back(self.calls.reserved));
+            self.player.with_rates(cx, |rates| rates.calls.give_back(self.calls.reserved));
         }
     }
 
@@ -102,7 +102,7 @@ impl Connection {
             {
                 Err(error)
             }
-            Err(error) => inquire(cx, self.caller, &mut call, error),
+            Err(error) => inquire(cx, self.player.key, &mut call, error),
         };
         let (row, objection) = match admitted {
             Ok(admitted) => admitted,
@@ -112,14 +112,14 @@ impl Connection {
             }
         };
         let call = self.take_up(cx, row, call, objection.is_some());
-        let claims = self.all_claims();
+        let claims = self.access.all_claims();
         services.router.start_call(cx, self.client, call, claims, objection, &mut self.calls.last_route);
         Ok(())
     }
 
     /// Looks for the first answer of a call that has been refused here, for as long as a call that may have run is tried.
     pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call) {
-        let Some(row) = into_inquiry(cx, self.caller, &mut call) else {
+        let Some(row) = into_inquiry(cx, self.player.key, &mut call) else {
             return self.answer(cx, call.number, Answer::Unknown);
         };
         let call = self.take_up(cx, row, call, true);
@@ -131,7 +131,7 @@ impl Connection {
         self.calls.unanswered += 1;
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
-        let id = CallId { caller: self.caller, session: self.session, number };
+        let id = CallId { caller: self.player.key, session: self.session, number };
         let arrival = self.arrival.as_ref().filter(|news| news.row == row && !is_inquiry).cloned();
         let claims = self.access.readable.clone();
         request::Call {
@@ -151,7 +151,7 @@ impl Connection {
 
     /// Returns the row that the call is addressed to.
     fn admit(&mut self, cx: &mut Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
-        self.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args)).map_or(Ok(()), Err)?;
+        self.player.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args)).map_or(Ok(()), Err)?;
         // It is about to be handed over, and a call that was still under way then could no longer be refused (C8).
         if cx.schema.presence.is_some() && !cx.is_known_to_nodes() && self.is_expiring(cx) {
             return Err(Error::new(
@@ -159,7 +159,7 @@ impl Connection {
                 "this player's zone has not confirmed its connection",
             ));
         }
-        let (limits, calls) = (cx.config.limits_of(self.is_guest), &mut self.calls);
+        let (limits, calls) = (cx.config.limits_of(self.player.is_guest), &mut self.calls);
         if calls.unanswered >= limits.unanswered_calls
             || calls.unanswered_bytes >= limits.unanswered_bytes
             || !calls.allowance.take(cx.now)
@@ -167,7 +167,7 @@ impl Connection {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
         if self.calls.reserved == 0 {
-            if !self.with_rates(cx, |rates| rates.calls.take_many(cx.now, CALLS_AT_ONCE)) {
+            if !self.player.with_rates(cx, |rates| rates.calls.take_many(cx.now, CALLS_AT_ONCE)) {
                 return Err(Error::new(ErrorCode::Limit, "this player is sending too many calls"));
             }
             self.calls.reserved = CALLS_AT_ONCE;
@@ -177,8 +177,8 @@ impl Connection {
             return Err(overloaded());
         }
         // The client goes by the time that it was welcomed with, or by a better one.
-        let wall = cx.time().max(self.client_time(cx.now));
-        check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
+        let wall = cx.time().max(self.clock.read(cx.now));
+        check_call(cx, services, (self.player.key, self.access.claims(), limits), wall, call)
     }
 
     /// On `Err` the connection is to be closed.

@@ -12,6 +12,7 @@ use zonedb_format::request::Ask;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Point, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
+use zonedb_views::stream::Stream;
 use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
@@ -155,19 +156,29 @@ impl Pace {
         let asked = self.asked.entry(shard).or_default();
         *asked = *asked | feed_filter;
     }
+
+    /// Whether its stream could be worse off elsewhere. Another gateway may lack a stopped shard that this one has
+    /// mirrored, or history that only this one has kept.
+    pub(super) fn depends_on_these_mirrors(&self, stream: &Stream, feeds: &Feeds, now: Moment) -> bool {
+        let is_old = |oldest| now - oldest > feeds.world().assured_retention() / 2;
+        stream.frontier().shards().any(|shard| feeds.is_stalled(now, shard, STALLED_AFTER))
+            || self.pins_history && stream.oldest_unsent(feeds).is_some_and(is_old)
+    }
+
+    /// Gives the mirrors that its next frame may read all that has come for them.
+    fn catch_up_mirrors(&self, stream: &Stream, cx: &mut Context, feeds: &mut Feeds) {
+        if stream.is_starting() || !self.is_plain(cx.now) {
+            return feeds.catch_up_all(cx);
+        }
+        let grid = feeds.world().grid;
+        let known = stream.frontier().shards().chain(self.unclosed.iter().copied());
+        known.chain(stream.zones_ahead(&grid)).for_each(|shard| feeds.catch_up(cx, shard));
+    }
 }
 
 impl Connection {
     pub fn is_stalled(&self) -> bool {
         !self.pace.stalled.is_empty()
-    }
-
-    /// Whether its stream could be worse off elsewhere. Another gateway may lack a stopped shard that this one has
-    /// mirrored, or history that only this one has kept.
-    pub(super) fn depends_on_these_mirrors(&self, feeds: &Feeds, now: Moment) -> bool {
-        let is_old = |oldest| now - oldest > feeds.world().assured_retention() / 2;
-        self.stream.frontier().shards().any(|shard| feeds.is_stalled(now, shard, STALLED_AFTER))
-            || self.pace.pins_history && self.stream.oldest_unsent(feeds).is_some_and(is_old)
     }
 
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
@@ -176,11 +187,6 @@ impl Connection {
         if self.stream.draft_bytes().is_some() {
             self.state.want_turn();
         }
-    }
-
-    /// Gives up the frame that is being written, to free its memory. A later turn begins it again.
-    pub fn discard_draft(&mut self) {
-        self.stream.discard_draft();
     }
 
     /// The sweep has come to this connection. On `Err` it is to be closed.
@@ -300,7 +306,7 @@ impl Connection {
                 .extend((!std::mem::replace(&mut self.standing.is_postponed, true)).then_some(self.client));
             return Ok(());
         }
-        self.catch_up_mirrors(cx, &mut services.feeds);
+        self.pace.catch_up_mirrors(&self.stream, cx, &mut services.feeds);
         // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
         let is_owed = self.pace.rhythm.is_beat_due(cx.now) && self.pace.rhythm.is_ahead_of_client
             || self.pace.waiting.is_some();
@@ -318,16 +324,6 @@ impl Connection {
             self.pace.rhythm.beat = cx.now;
         }
         self.hand_over_after_frame(cx, services)
-    }
-
-    /// Gives the mirrors that its next frame may read all that has come for them.
-    fn catch_up_mirrors(&self, cx: &mut Context, feeds: &mut Feeds) {
-        if self.stream.is_starting() || !self.pace.is_plain(cx.now) {
-            return feeds.catch_up_all(cx);
-        }
-        let grid = feeds.world().grid;
-        let known = self.stream.frontier().shards().chain(self.pace.unclosed.iter().copied());
-        known.chain(self.stream.zones_ahead(&grid)).for_each(|shard| feeds.catch_up(cx, shard));
     }
 
     pub(super) fn hand_over_after_frame(
@@ -417,8 +413,8 @@ impl Connection {
     ) -> Request<'a> {
         Request {
             mirrors: feeds,
-            limits: cx.config.limits_of(self.is_guest).of_views(),
-            sealer: Sealer { keys: &cx.token_keys, history: cx.history(), caller: self.caller },
+            limits: cx.config.limits_of(self.player.is_guest).of_views(),
+            sealer: Sealer { keys: &cx.token_keys, history: cx.history(), caller: self.player.key },
             budget,
             longest_budget: budget.max(cx.config.slice),
             even_if_empty,
@@ -546,8 +542,8 @@ impl Connection {
             Wait::FalseToken => self.stream.disown_token(),
             Wait::Search(row) => self.stream.search_again(row),
             Wait::Rows(rows) => {
-                let limits = cx.config.limits_of(self.is_guest);
-                cx.config.rates.with(self.caller, limits, |rates| {
+                let limits = cx.config.limits_of(self.player.is_guest);
+                cx.config.rates.with(self.player.key, limits, |rates| {
                     self.stream.starting.want_rows(&rows, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);
@@ -649,7 +645,7 @@ impl Connection {
             let revisited = self.stream.mirrors_to_revisit(feeds, round);
             revisited.into_iter().for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));
         }
-        if !self.is_leaving(now) {
+        if !self.steering.is_leaving(now) {
             self.stream
                 .zones_ahead(&grid)
                 .for_each(|shard| feeds.want(cx, Want { shard, since: None, feed_filter: FeedFilter::ALL }));
@@ -661,7 +657,7 @@ impl Connection {
         self.attest_if_due(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
         (self.pace.next_upkeep, self.pace.centre_at_upkeep) = (now + UPKEEP_EVERY, self.stream.centre());
-        self.check_clock(now, cx.time())?;
+        self.clock.check(now, cx.time())?;
         self.keep_mirrors(cx, feeds);
         self.stream.settle_mirrored_sources(feeds);
         if self.is_stalled() {
@@ -690,7 +686,7 @@ impl Connection {
         } else if let Some((shard, since, head)) = self.pace.waiting {
             let mirrored = feeds.mirror(shard).map(|mirror| mirror.head());
             let is_healthy = mirrored.is_some() && !feeds.is_stalled(now, shard, Duration::ZERO);
-            if let Some(mirrored) = mirrored.filter(|_| is_healthy && now - self.connected.0 > STALLED_AFTER)
+            if let Some(mirrored) = mirrored.filter(|_| is_healthy && now - self.clock.since > STALLED_AFTER)
                 && self.stream.begin_doubt(shard, mirrored)
             {
                 feeds.work.add(Step::Search, 1);

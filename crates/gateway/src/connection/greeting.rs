@@ -73,8 +73,8 @@ impl Connection {
     fn needs_confirmation(&self, cx: &Context) -> bool {
         let Some(table) = cx.map().game.schema.presence else { return false };
         // After that time no node can use a report that was made before this connection, and the others list it.
-        let is_new = cx.now - self.connected.0 < WELCOME_WAIT_MAX;
-        !cx.is_known_to_nodes() || is_new && cx.warnings.concern(cx.now, RowId::new(table, self.caller))
+        let is_new = cx.now - self.clock.since < WELCOME_WAIT_MAX;
+        !cx.is_known_to_nodes() || is_new && cx.warnings.concern(cx.now, RowId::new(table, self.player.key))
     }
 
     /// Answers the client's `Hello`, now or in a later call of `welcome_if_due`.
@@ -112,14 +112,14 @@ impl Connection {
         if self.is_welcomed() {
             return Ok(());
         }
-        self.readmit_if_due(cx);
+        self.access.readmit_if_due(cx, self.player.key, self.clock);
         let is_safe = self.access.is_admitted() && (self.arrival.is_none() || !self.needs_confirmation(cx));
         if let Some(greeting) = self.greeting.take_if(|_| is_safe) {
             self.welcome(cx, services, *greeting)?;
         } else if self
             .greeting
             .as_ref()
-            .is_some_and(|it| cx.now - self.connected.0 + it.waited > WELCOME_WAIT_MAX)
+            .is_some_and(|it| cx.now - self.clock.since + it.waited > WELCOME_WAIT_MAX)
         {
             let why = match self.access.is_admitted() {
                 true => "this gateway is not yet known to every node, and cannot reach this player's zone",
@@ -147,7 +147,7 @@ impl Connection {
         if self.is_expiring(cx) {
             self.refuse_unfit_calls(cx, services)?;
         }
-        if self.is_expiring(cx) && (!self.has_unanswered_calls() || cx.now >= self.expiry(cx)) {
+        if self.is_expiring(cx) && (!self.calls.has_unanswered() || cx.now >= self.expiry(cx)) {
             rare!("gateway: neither the directory nor a player's shard confirms its connection");
             let why = "this gateway can reach neither the directory nor this player's zone";
             return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into())));
@@ -161,7 +161,7 @@ impl Connection {
             // A crowd's verdicts take turns, for longer than a confirmation lasts.
             self.is_renewing = true;
             let renewal = Ask::Presence(self.presence(cx, row.table(), true).beside_verdict());
-            services.router.start_with_claims(cx, self.client, row, renewal, self.all_claims());
+            services.router.start_with_claims(cx, self.client, row, renewal, self.access.all_claims());
         }
         Ok(())
     }
@@ -205,9 +205,9 @@ impl Connection {
     ) -> Result<(), Farewell> {
         cx.lease_holders.end_application(self.client);
         let map = cx.map();
-        let time = self.client_time(cx.now);
+        let time = self.clock.read(cx.now);
         let welcome = Welcome {
-            caller: self.caller,
+            caller: self.player.key,
             credential: greeting.credential,
             history: cx.history(),
             grid: map.world.grid,
@@ -224,7 +224,7 @@ impl Connection {
         self.bounce(cx, &services.router, lacks_mirrors)?;
         let before = services.router.latest();
         let taken = greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message));
-        services.router.count_wait(before, cx.now - self.connected.0 + greeting.waited);
+        services.router.count_wait(before, cx.now - self.clock.since + greeting.waited);
         Ok(taken?)
     }
 }

@@ -97,7 +97,7 @@ impl Connection {
             self.state.want_turn();
         } else if (!cx.has_regions() || Bug::MoveClientsOffSlowGateways.is_planted())
             && !self.standing.is_heavy
-            && cx.edges.shed(cx.now, cx.config.id, self.edge, self.is_guest)
+            && cx.edges.shed(cx.now, cx.config.id, self.edge, self.player.is_guest)
         {
             // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
             rare!("gateway: a late client is shed");
@@ -109,7 +109,7 @@ impl Connection {
 
     /// Whether catching up from its client's token would take more than one frame, and more work than a snapshot.
     pub(super) fn has_costly_backlog(&self, cx: &Context, feeds: &Feeds) -> bool {
-        let changes_a_frame = cx.config.limits_of(self.is_guest).changes_a_frame;
+        let changes_a_frame = cx.config.limits_of(self.player.is_guest).changes_a_frame;
         let is_costly = |Backlog { changes, rows, .. }| changes > rows.max(changes_a_frame);
         self.stream.backlog(feeds).map_or(self.lateness.is_reset(), is_costly)
     }

@@ -2,10 +2,12 @@
 
 mod admission;
 mod calls;
+mod client_clock;
 mod frames;
 mod greeting;
 mod lateness;
 mod parking;
+mod player;
 mod rejoining;
 mod starvation;
 mod steering;
@@ -27,7 +29,7 @@ use std::mem::offset_of;
 use std::ops::Range;
 use zonedb_edge::Dismissal;
 use zonedb_format::request::{Ask, Presence};
-use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
+use zonedb_model::{EdgeId, Frontier, GatewayId, Moment, RowId, SessionId, ShardId, TableId};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
 use zonedb_views::stream::Stream;
 use zonedb_views::work::Step;
@@ -55,10 +57,10 @@ pub struct Connection {
     pub session: SessionId,
     /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
     arrival: Option<Box<Presence>>,
-    access: admission::Access,
-    connected: (Moment, Timestamp),
-    pub caller: Key,
-    calls: calls::Calls,
+    pub access: admission::Access,
+    clock: client_clock::ClientClock,
+    pub player: player::Player,
+    pub calls: calls::Calls,
     pub id: ConnectionId,
     pub client: ClientId,
     edge: EdgeId,
@@ -66,13 +68,10 @@ pub struct Connection {
     greeting: Option<Box<greeting::Greeting>>,
     unfit: Option<Box<unfit::Unfit>>,
     pub state: State,
-    is_guest: bool,
-    /// Its `Hello` named another history.
-    foreign_ids: Option<ForeignIds>,
     pub standing: Standing,
-    steering: steering::Steering,
+    pub steering: steering::Steering,
     pace: frames::Pace,
-    stream: Stream,
+    pub stream: Stream,
     handles: Handles,
     /// Which of its session's connections this is.
     pub number: u64,
@@ -124,12 +123,14 @@ impl Connection {
             id: ids.0,
             client: ids.1,
             edge: admitted.edge,
-            caller: admitted.caller,
+            player: player::Player {
+                key: admitted.caller,
+                is_guest: admitted.is_guest,
+                foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
+            },
             session: hello.session,
             number: hello.connection,
             state: State::Live,
-            is_guest: admitted.is_guest,
-            foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted),
             greeting: None,
             unfit: None,
@@ -141,7 +142,7 @@ impl Connection {
             leased_at: cx.now,
             stream,
             handles: Handles::new(hello.features),
-            connected: (cx.now, cx.time()),
+            clock: client_clock::ClientClock { since: cx.now, began_at: cx.time() },
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),
@@ -192,10 +193,6 @@ impl Connection {
         Ok(())
     }
 
-    fn check_ids(&self, args: &zonedb_model::Cells) -> Result<(), Error> {
-        self.foreign_ids.and_then(|ids| ids.refuse_query(args)).map_or(Ok(()), Err)
-    }
-
     /// The memory that grows with what its client asks for. Drafts, calls and history have limits of their own.
     pub fn holding(&self) -> zonedb_edge::Holding {
         let queries = self.stream.subscriptions();
@@ -210,7 +207,7 @@ impl Connection {
         if !self.leased.contains(&table) {
             self.leased.push(table);
             self.leased_at = cx.now;
-            cx.lease_holders.add(cx.now, RowId::new(table, self.caller), self.session);
+            cx.lease_holders.add(cx.now, RowId::new(table, self.player.key), self.session);
         }
         self.send_arrival(cx, services, self.presence(cx, table, true));
     }
@@ -228,7 +225,13 @@ impl Connection {
         if self.arrival.replace(news.clone().into()).is_none_or(|earlier| earlier.row != news.row) {
             self.announced_at = cx.now;
         }
-        services.router.start_with_claims(cx, self.client, news.row, Ask::Presence(news), self.all_claims());
+        services.router.start_with_claims(
+            cx,
+            self.client,
+            news.row,
+            Ask::Presence(news),
+            self.access.all_claims(),
+        );
     }
 
     /// The player's row, while its shard has not confirmed that it knows of this connection.
@@ -244,7 +247,7 @@ impl Connection {
     fn presence(&self, cx: &Context, table: TableId, online: bool) -> Presence {
         let needs_admission = online && cx.schema.access().has_admit_hook;
         Presence {
-            row: RowId::new(table, self.caller),
+            row: RowId::new(table, self.player.key),
             session: self.session,
             number: self.number,
             connection: self.leased_at.0,
@@ -256,23 +259,6 @@ impl Connection {
             admitted: self.access.admitted.filter(|_| needs_admission && self.is_welcomed()),
             ..Presence::default()
         }
-    }
-
-    /// Whether some subscription is waiting for its snapshot.
-    pub fn is_starting(&self) -> bool {
-        self.stream.is_starting()
-    }
-
-    /// The size of the frame that is being written, if there is one.
-    #[inline]
-    pub fn draft_bytes(&self) -> Option<usize> {
-        self.stream.draft_bytes()
-    }
-
-    /// Announces an upkeep.
-    #[inline]
-    pub fn prefetch_queries(&self) {
-        self.stream.prefetch_queries();
     }
 
     /// Settles its account, and returns its place in the sweep.
@@ -293,7 +279,7 @@ impl Connection {
             .stream
             .anchors()
             .chain(self.stream.starting.sightings())
-            .find(|(row, _)| row.key() == self.caller);
+            .find(|(row, _)| row.key() == self.player.key);
         let watched = || {
             let mut anchored: SmallVec<[_; 4]> = self.stream.anchors().map(|(_, shard)| shard).collect();
             anchored.sort_unstable();
@@ -302,21 +288,6 @@ impl Connection {
         own.map(|(_, shard)| shard)
             .or_else(watched)
             .or(self.standing.zone.filter(|_| self.lateness.is_reset()))
-    }
-
-    /// What the client takes the time to be: that of its `Welcome`, and the time since.
-    fn client_time(&self, now: Moment) -> Timestamp {
-        self.connected.1 + (now - self.connected.0)
-    }
-
-    /// A client dates its calls by that time, and learns a better one only by connecting again.
-    fn check_clock(&self, now: Moment, time: Timestamp) -> Result<(), Error> {
-        let theirs = self.client_time(now);
-        if (time - theirs).max(theirs - time) > zonedb_edge::CLOCKS_DIFFER_BY {
-            let why = "this connection's and this gateway's clocks differ: connect again";
-            return Err(Error::new(ErrorCode::Unavailable, why));
-        }
-        Ok(())
     }
 }
 

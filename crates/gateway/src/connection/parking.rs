@@ -130,7 +130,7 @@ impl<'c> Seat<'c> {
         (connection.standing, connection.pace.rhythm) = (parked.standing, parked.rhythm);
         let outcome = work(connection, cx, services);
         cx.charge(&mut connection.standing, services.feeds.work.take());
-        (parked.standing, parked.has_answers) = (connection.standing, connection.has_waiting_answers());
+        (parked.standing, parked.has_answers) = (connection.standing, connection.calls.has_waiting_answers());
         if connection.unfit.is_some() {
             parked.visit_due = cx.now;
         }
@@ -168,7 +168,7 @@ impl Connection {
             standing: self.standing,
             rhythm: self.pace.rhythm,
             visit_due,
-            has_answers: self.has_waiting_answers(),
+            has_answers: self.calls.has_waiting_answers(),
             id: self.id,
             edge: self.edge,
             next_upkeep,

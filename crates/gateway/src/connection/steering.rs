@@ -77,6 +77,15 @@ impl Steering {
     pub fn note_frame(&mut self, frame: &Frame) {
         self.may_bounce &= frame.frontier.is_empty();
     }
+
+    /// Whether the client has ever stood in a zone that this gateway should serve it in.
+    pub fn has_belonged(&self) -> bool {
+        self.belonged_in.is_some()
+    }
+
+    pub(super) fn is_leaving(&self, now: Moment) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
 }
 
 impl Connection {
@@ -129,7 +138,7 @@ impl Connection {
         };
         let farewell = self.zone().filter(is_foreign).and_then(|zone| self.better_gateway(cx, zone));
         let Some(farewell) = farewell else { return Ok(false) };
-        if self.has_unanswered_calls() {
+        if self.calls.has_unanswered() {
             rare!("gateway: a newcomer waits for its answers before it is sent on");
             let waits = cx.now < *self.steering.answers_due.get_or_insert(cx.now + PATIENCE_WITH_ANSWERS);
             if waits || router.is_declining(self.client) {
@@ -172,19 +181,10 @@ impl Connection {
         steering.due = due.map(|due| steering.due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// Whether the client has ever stood in a zone that this gateway should serve it in.
-    pub fn has_belonged(&self) -> bool {
-        self.steering.belonged_in.is_some()
-    }
-
-    pub(super) fn is_leaving(&self, now: Moment) -> bool {
-        self.steering.due.is_some_and(|due| due <= now)
-    }
-
     pub(super) fn hand_over(&self, cx: &Context, services: &mut Services) -> Result<(), Farewell> {
         // In mid-move the next gateway would have to mirror the zone that is being left.
-        if !self.is_leaving(cx.now)
-            || self.has_unanswered_calls()
+        if !self.steering.is_leaving(cx.now)
+            || self.calls.has_unanswered()
             || self.state.wants_turn()
             || !self.stream.is_settled()
         {
@@ -207,7 +207,7 @@ impl Connection {
         let is_free = !self.state.is_blocked()
             && !services.router.is_declining(self.client)
             && !self.has_costly_backlog(cx, &services.feeds)
-            && !self.depends_on_these_mirrors(&services.feeds, cx.now);
+            && !self.pace.depends_on_these_mirrors(&self.stream, &services.feeds, cx.now);
         let Some(farewell) = self.destination(cx).filter(|_| is_free) else {
             return Ok(self.release_held(cx, services)?);
         };
@@ -216,7 +216,7 @@ impl Connection {
         }
         let held =
             self.steering.held.get_or_insert_with(|| (cx.now + PATIENCE_WITH_ANSWERS, Vec::new()).into());
-        if cx.now < held.0 && self.has_unanswered_calls() {
+        if cx.now < held.0 && self.calls.has_unanswered() {
             return Ok(());
         }
         rare!("gateway: a client is handed over without a quiet moment");

@@ -2,16 +2,14 @@
 
 use super::Connection;
 use super::unfit::refuse_stand_in;
-use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::effects::Effect;
-use crate::rates::Rates;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::rare;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Error, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
-use zonedb_views::plan::{Plan, Planner};
+use zonedb_views::plan::Plan;
 use zonedb_views::stream::{Query, Resumed, Sealer};
 use zonedb_views::work::Step;
 
@@ -41,7 +39,7 @@ impl Connection {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);
                 self.stream.starting.made_at.insert(id, cx.now);
-                self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
+                self.pace.snapshots_paid_at = self.player.with_rates(cx, |rates| rates.repaid_at());
                 self.state.want_turn();
             }
             Err(error) => self.fail(cx, id, error),
@@ -55,28 +53,20 @@ impl Connection {
         services: &mut Services,
         subscription: &Subscription,
     ) -> Result<Plan, Error> {
-        let limits = cx.config.limits_of(self.is_guest);
-        let is_paid_for = self.take_interrupted(cx, subscription);
+        let limits = cx.config.limits_of(self.player.is_guest);
+        let is_paid_for = self.player.take_interrupted(cx, self.number, subscription);
         if self.stream.subscriptions().count() >= limits.subscriptions
             || self.stream.ended() >= ENDED_LIMIT
-            || !(is_paid_for || self.take_rate(cx, |rates| &mut rates.subscriptions, 1))
+            || !(is_paid_for || self.player.take_rate(cx, |rates| &mut rates.subscriptions, 1))
         {
             return Err(Error::new(ErrorCode::Limit, TOO_MANY));
         }
         let plan = self.plan(cx, subscription, self.stream.subscriptions().map(usage))?;
         if !is_paid_for {
             services.feeds.work.add(Step::Lookup, plan.anchors().count());
-            self.take_rates(cx, &plan)?;
+            self.player.take_rates(cx, &plan)?;
         }
         Ok(plan)
-    }
-
-    /// Whether an edge is repeating a subscription that was charged for, and got no snapshot.
-    fn take_interrupted(&self, cx: &Context, subscription: &Subscription) -> bool {
-        zonedb_edge::is_move(self.number)
-            && self.with_rates(cx, |rates| {
-                rates.interrupted.extract_if(.., |paid| paid == subscription).next().is_some()
-            })
     }
 
     /// Has the next frame list subscriptions as ended that this gateway never had.
@@ -88,32 +78,9 @@ impl Connection {
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
     pub fn note_interrupted(&self, cx: &Context) {
         if self.stream.is_starting() {
-            let limits = cx.config.limits_of(self.is_guest);
-            self.with_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
+            let limits = cx.config.limits_of(self.player.is_guest);
+            self.player.with_rates(cx, |rates| rates.note_interrupted(self.stream.starting(), limits));
         }
-    }
-
-    pub(super) fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
-        cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), work)
-    }
-
-    /// A client that comes from another history asks for everything again on its next connection, with this one's ids.
-    /// That may exceed a rate, and its snapshots then wait for the rate instead of failing.
-    fn take_rate(&self, cx: &Context, rate: fn(&mut Rates) -> &mut Allowance, count: usize) -> bool {
-        self.with_rates(cx, |rates| rate(rates).take_or_borrow(cx.now, count, self.foreign_ids.is_some()))
-    }
-
-    /// Counts the rows that a new snapshot must find, and the zones that it must mirror, against its identity's rates.
-    fn take_rates(&self, cx: &Context, plan: &Plan) -> Result<(), Error> {
-        let (anchors, zones) = (plan.anchors().count(), plan.most_zones(&cx.map().world.grid));
-        let what = if !self.take_rate(cx, |rates| &mut rates.anchors, anchors) {
-            "rows that it follows"
-        } else if !self.take_rate(cx, |rates| &mut rates.zones, zones) {
-            "zones that it watches"
-        } else {
-            return Ok(());
-        };
-        Err(Error::new(ErrorCode::Limit, format!("this player changes the {what} too fast")))
     }
 
     pub(super) fn resume(
@@ -126,7 +93,7 @@ impl Connection {
         let count = subscriptions.len();
         subscriptions.sort_by_key(|subscription| subscription.id);
         subscriptions.dedup_by_key(|subscription| subscription.id);
-        if subscriptions.len() < count || count > cx.config.limits_of(self.is_guest).subscriptions {
+        if subscriptions.len() < count || count > cx.config.limits_of(self.player.is_guest).subscriptions {
             return Err(Error::new(
                 ErrorCode::Protocol,
                 "the token has too many subscriptions, or one of them twice",
@@ -134,17 +101,17 @@ impl Connection {
         }
         let paid_for = subscriptions
             .iter()
-            .filter(|it| self.take_interrupted(cx, it))
+            .filter(|it| self.player.take_interrupted(cx, self.number, it))
             .map(|it| it.id)
             .collect::<Vec<_>>();
-        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.caller };
+        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.player.key };
         let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
         let opened = keys.find_map(|keys| sealer(keys).open(&frontier, &seal));
         // A made-up token's subscriptions count as new ones, before any is planned.
         let is_beyond_rate = |it: &mut Subscription| {
             opened.is_none()
                 && !paid_for.contains(&it.id)
-                && !self.take_rate(cx, |rates| &mut rates.subscriptions, 1)
+                && !self.player.take_rate(cx, |rates| &mut rates.subscriptions, 1)
         };
         let refused = subscriptions.extract_if(.., is_beyond_rate);
         let mut failed = Vec::from_iter(refused.map(|it| (it.id, Error::new(ErrorCode::Limit, TOO_MANY))));
@@ -152,8 +119,8 @@ impl Connection {
         let mut queries = Vec::new();
         let ids: Vec<_> = subscriptions.iter().map(|subscription| subscription.id).collect();
         for subscription in subscriptions {
-            let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
-            let plan = self.plan_for_anyone(
+            let (id, allowed) = (subscription.id, self.access.check_role(cx, &subscription));
+            let plan = self.player.plan_for_anyone(
                 cx,
                 &subscription,
                 queries.iter().map(|(_, plan): &(_, Plan)| (plan, plan.anchors().count())),
@@ -172,12 +139,13 @@ impl Connection {
             !forbidden.contains(&subscription.id)
                 && (paid_for.contains(&subscription.id)
                     || self
+                        .player
                         .take_rates(cx, plan)
                         .map_err(|error| failed.push((subscription.id, error)))
                         .is_ok())
         });
         self.stream = stream;
-        self.pace.snapshots_paid_at = self.with_rates(cx, |rates| rates.repaid_at());
+        self.pace.snapshots_paid_at = self.player.with_rates(cx, |rates| rates.repaid_at());
         self.stream.remove_all(&forbidden);
         self.stream.starting.made_at =
             self.stream.starting().filter(|it| new.contains(&it.id)).map(|it| (it.id, cx.now)).collect();
@@ -249,43 +217,8 @@ impl Connection {
         subscription: &Subscription,
         others: impl Iterator<Item = (&'a Plan, usize)>,
     ) -> Result<Plan, Error> {
-        self.check_role(cx, subscription)?;
-        self.plan_for_anyone(cx, subscription, others)
-    }
-
-    fn check_role(&self, cx: &Context, subscription: &Subscription) -> Result<(), Error> {
-        let allowed = cx.map().game.schema.access().check_query(&subscription.query, self.access.claims());
-        allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))
-    }
-
-    fn plan_for_anyone<'a>(
-        &self,
-        cx: &Context,
-        subscription: &Subscription,
-        others: impl Iterator<Item = (&'a Plan, usize)>,
-    ) -> Result<Plan, Error> {
-        self.check_ids(&subscription.args)?;
-        let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
-        let planner = Planner {
-            schema: &map.game.schema,
-            limits: limits.of_views(),
-            seal_key: &cx.config.seal_key,
-            caller: self.caller,
-        };
-        let plan = planner.plan(subscription)?;
-        let add = |(zones, anchors), (plan, rows): (&Plan, usize)| {
-            (zones + plan.most_zones(&map.world.grid), anchors + rows)
-        };
-        let (zones, anchors) = add(others.fold((0, 0), add), (&plan, plan.anchors().count()));
-        let limit = if zones > limits.zones {
-            format!("overlap at most {} zones", limits.zones)
-        } else if anchors > limits.anchors {
-            format!("follow at most {} rows", limits.anchors)
-        } else {
-            return Ok(plan);
-        };
-        let whose = if self.is_guest { "a guest's" } else { "a connection's" };
-        Err(Error::new(ErrorCode::Limit, format!("{whose} queries together may {limit}")))
+        self.access.check_role(cx, subscription)?;
+        self.player.plan_for_anyone(cx, subscription, others)
     }
 
     pub(super) fn fail(&mut self, cx: &mut Context, id: SubscriptionId, error: Error) {

@@ -11,7 +11,6 @@ mod budget_tests;
 mod closing;
 mod distance;
 mod fetches;
-mod history_budget;
 mod intake;
 mod lag;
 mod reading;
@@ -23,7 +22,6 @@ mod warming;
 
 pub use closing::STALLED_AFTER;
 pub use distance::Distance;
-pub use history_budget::{HISTORY_BYTES_A_THREAD, HistoryBudget};
 pub use waiters::Awaited;
 
 use crate::client_id::ClientId;

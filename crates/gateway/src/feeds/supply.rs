@@ -7,11 +7,11 @@
 use super::closing::Closer;
 use super::distance::Distance;
 use super::fetches::Fetch;
-use super::history_budget::{Cut, Cuts, Shortage};
 use super::reading::Reading;
 use super::waiters::Waiters;
 use crate::client_id::ClientId;
 use crate::context::Context;
+use crate::history_budget::{Cut, Cuts, Shortage};
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};

@@ -1,6 +1,7 @@
 //! One shard's supply, against a node that the test plays.
 
 use super::*;
+use crate::HistoryBudget;
 use crate::effects::Effect;
 use zonedb_format::Peer;
 use zonedb_format::feed::{Ending, Outline, Part, Start};

@@ -36,7 +36,7 @@ impl Gateway {
         }
         for client in std::mem::take(&mut self.services.as_mut().expect("it has a map").feeds.woken) {
             self.with(client, |connection, _, _| {
-                if connection.is_starting() {
+                if connection.stream.is_starting() {
                     connection.state.want_turn();
                 }
                 Ok(())
@@ -153,7 +153,8 @@ impl Gateway {
     fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
         let (connection, is_full) =
             (self.clients.get(client)?, self.draft_bytes > self.cx.config.draft_bytes);
-        if !is_full || connection.draft_bytes().is_none() && connection.state != State::AwaitsDraftRoom {
+        if !is_full || connection.stream.draft_bytes().is_none() && connection.state != State::AwaitsDraftRoom
+        {
             return None;
         }
         rare!("gateway: the largest draft is finished first");
@@ -161,7 +162,7 @@ impl Gateway {
         let connection = self.clients.get(largest).expect("a closed connection has no draft");
         if connection.standing.is_postponed || !connection.state.wants_turn() {
             // It waits for something, so only giving it up frees its memory.
-            connection.discard_draft();
+            connection.stream.discard_draft();
             self.note_draft(largest, None);
             return None;
         }
@@ -198,16 +199,16 @@ impl Gateway {
         else {
             return Duration::ZERO;
         };
-        let earlier = connection.draft_bytes();
+        let earlier = connection.stream.draft_bytes();
         let outcome = work(connection, cx, services);
         let cost = services.feeds.work.take();
         cx.charge(&mut connection.standing, cost);
         // Only its first slice shows that a frame is long, and with large rows that slice alone takes megabytes.
         let has_become_long =
-            earlier < Some(LONG_FRAME_BYTES) && connection.draft_bytes() >= Some(LONG_FRAME_BYTES);
+            earlier < Some(LONG_FRAME_BYTES) && connection.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
         let has_long_rival = || self.drafts.values().any(|bytes| *bytes >= LONG_FRAME_BYTES);
         if has_become_long && self.draft_bytes > cx.config.draft_bytes && has_long_rival() {
-            connection.discard_draft();
+            connection.stream.discard_draft();
             if connection.state.wants_turn() {
                 connection.state = State::AwaitsDraftRoom;
             }
@@ -215,7 +216,7 @@ impl Gateway {
         if connection.state.wants_turn() {
             cx.scheduler.enqueue(cx.now, client, &mut connection.standing);
         }
-        let (id, draft) = (connection.id, connection.draft_bytes());
+        let (id, draft) = (connection.id, connection.stream.draft_bytes());
         if may_park && let Some(parked) = connection.park(cx, services) {
             self.clients.park(parked);
         }

@@ -48,6 +48,33 @@ impl Extension {
 }
 
 impl Schema {
+    /// The game's rules of access.
+    pub fn access(&self) -> &access::Rules {
+        for extension in &self.extensions {
+            if let Extension::Access(rules) = extension {
+                return rules;
+            }
+        }
+        access::Rules::NONE
+    }
+
+    /// The game's ticks and start hooks, in the order declared.
+    pub fn ticks(&self) -> impl Iterator<Item = &TickDef> {
+        self.extensions.iter().filter_map(|it| if let Extension::Tick(tick) = it { Some(tick) } else { None })
+    }
+
+    /// The conditions of those of a query's selects that have any.
+    pub fn conditions_of(&self, query: &str) -> impl Iterator<Item = &Conditions> {
+        self.extensions.iter().filter_map(move |extension| match extension {
+            Extension::Conditions(conditions) if conditions.query == query => Some(&**conditions),
+            _ => None,
+        })
+    }
+
+    pub fn conditions(&self, query: &str, select: usize) -> Option<&Conditions> {
+        self.conditions_of(query).find(|conditions| conditions.select == select)
+    }
+
     /// The millimetres to which a table's positions are rounded, if it declares any.
     #[inline]
     pub fn precision_mm(&self, table: TableId) -> Option<i32> {

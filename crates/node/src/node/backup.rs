@@ -7,7 +7,6 @@ use std::time::Duration;
 use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
 };
-use zonedb_format::command::Command;
 use zonedb_format::operator::Response;
 use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
@@ -84,7 +83,7 @@ impl Node {
                 return Response::Waiting("this node is not in that timeline".into());
             }
             BackupOrder::ReadCommands(_, after) => {
-                let later = self.commands().iter().filter(|command| command.map_version > after);
+                let later = self.replicas.commands().iter().filter(|command| command.map_version > after);
                 return Response::Commands(later.cloned().collect());
             }
             BackupOrder::ReadLogs(_, tips) => {
@@ -110,10 +109,6 @@ impl Node {
         })
     }
 
-    fn commands(&self) -> &[Command] {
-        self.replicas.get(GroupId::DIRECTORY).map_or(&[], |directory| directory.machine().commands())
-    }
-
     /// Those that its replica of the directory has recorded, for [`Survey::log_ends`].
     pub fn log_ends(&self) -> LogEnds {
         match self.replicas.get(GroupId::DIRECTORY).map(|directory| directory.machine()) {
@@ -129,7 +124,7 @@ impl Node {
             map_version: map.version,
             shard_count: map.placements.len(),
             game_version: map.game_version,
-            last_command: self.commands().last().map_or(0, |command| command.map_version),
+            last_command: self.replicas.commands().last().map_or(0, |command| command.map_version),
             timeline: self.timeline(),
             starts: self
                 .timeline()

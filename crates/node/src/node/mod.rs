@@ -430,7 +430,7 @@ impl Node {
         if !self.stopped && self.replicas.iter().next().is_some() {
             node.writes.probe(now);
         }
-        node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
+        node.accounts.tick(now, || self.replicas.iter().map(|it| it.log().bytes()).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         node.detours.tick(now);
         if self.slowness.judge(&self.context) {
@@ -627,7 +627,7 @@ impl Node {
             metrics.dead_letters += replica.machine().dead_letter_count() as u64;
             metrics.troubled_ticks += replica.machine().tick_troubles().len() as u64;
             metrics.feeds += replica.feeds.len() as u64;
-            metrics.log_bytes += replica.log_bytes() as u64;
+            metrics.log_bytes += replica.log().bytes() as u64;
         }
         metrics
     }

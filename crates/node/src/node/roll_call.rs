@@ -165,7 +165,7 @@ fn roll_entry(replica: &Replica) -> RollEntry {
     let log = replica.consensus.log_view();
     RollEntry {
         group: replica.group(),
-        stamp: replica.last_stamp(),
+        stamp: replica.log().last_stamp(),
         is_doubted: log.is_doubted,
         settled: log.settled_members().clone(),
         proposed: log.proposed_members().into(),
@@ -303,7 +303,7 @@ impl ClockSeeker<'_> {
             tracing::info!(%running, %timeline, "giving up the logical clock, since the others have begun a later one");
         }
         for replica in self.replicas.iter_mut() {
-            node.peers.clock.recall(replica.last_stamp());
+            node.peers.clock.recall(replica.log().last_stamp());
             if replica.writing().is_some() {
                 replica.drive(node, |consensus, host| consensus.withdraw(host));
             }

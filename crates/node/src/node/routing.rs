@@ -2,8 +2,10 @@
 
 use super::Node;
 use crate::accounts::REQUEST_OVERHEAD;
+use crate::context::NodeContext;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
+use crate::replicas::Replicas;
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_format::map::MapUpdate;
 use zonedb_format::members::{GroupMember, NO_REPLICA};
@@ -156,7 +158,7 @@ impl Node {
                         start,
                         Detail { stories, feed_filter },
                     ),
-                    None => self.deny_feed(reader, feed),
+                    None => deny_feed(&mut self.context, &self.replicas, reader, feed),
                 }
             }
             FeedRequest::Close(feed) => {
@@ -170,18 +172,12 @@ impl Node {
                     let replica = group(feed).and_then(|group| self.replicas.get_mut(group));
                     match replica.and_then(|replica| replica.feeds.renew(self.context.now, reader, feed)) {
                         Some(position) => sent.push((feed, position)),
-                        None => self.deny_feed(reader, feed),
+                        None => deny_feed(&mut self.context, &self.replicas, reader, feed),
                     }
                 }
                 self.context.send(reader, Message::FeedEvent(FeedEvent::Sent(sent)));
             }
         }
-    }
-
-    fn deny_feed(&mut self, reader: Peer, feed: FeedId) {
-        let why =
-            Ending::NotHere(group_of(feed.shard).and_then(|group| self.replicas.hint(&self.context, group)));
-        self.context.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
     }
 
     fn on_packet(&mut self, from: NodeId, packet: &[u8]) {
@@ -370,4 +366,9 @@ impl Node {
 /// `None` for a shard that no world has, whose number might be taken for the directory's.
 pub(super) fn group_of(shard: ShardId) -> Option<GroupId> {
     (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
+}
+
+fn deny_feed(node: &mut NodeContext, replicas: &Replicas, reader: Peer, feed: FeedId) {
+    let why = Ending::NotHere(group_of(feed.shard).and_then(|group| replicas.hint(node, group)));
+    node.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
 }

@@ -77,7 +77,9 @@ impl Replica {
 
     /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
     pub fn survey(&self, node: &NodeContext) -> Option<(ReplicaSurvey, u64, u64)> {
-        let (Machine::Shard(shard), true) = (&self.machine, self.has_started()) else { return None };
+        let (Machine::Shard(shard), true) = (&self.machine, self.consensus.has_started()) else {
+            return None;
+        };
         let memberships = std::iter::once(self.log().settled_members()).chain(self.log().proposed_members());
         let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
         let Base { position: committed, stamp, .. } = self.committed_base();

@@ -21,6 +21,7 @@ mod snapshots;
 mod storage;
 mod writer;
 
+pub use admission::is_stalled;
 pub use inbound::Versions;
 pub use storage::Stored;
 
@@ -36,7 +37,7 @@ use zonedb_format::operator::{ReplicaReport, Role};
 use zonedb_format::record::Payload;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Health, ReplicaMessage};
-use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
+use zonedb_model::{Moment, NodeId, Position, ReplicaId};
 
 /// How often a replica looks at what is outstanding.
 const TEND_EVERY: Duration = Duration::from_millis(25);
@@ -75,22 +76,12 @@ impl Replica {
         self.group
     }
 
-    /// Of the last transaction in its log, committed or not.
-    pub fn last_stamp(&self) -> Stamp {
-        self.log().base_at(self.log().end().index).expect("a log holds its end").stamp
-    }
-
-    fn log(&self) -> &Log {
+    pub fn log(&self) -> &Log {
         self.consensus.log()
     }
 
     pub fn leader(&self) -> Option<GroupMember> {
         self.consensus.leader()
-    }
-
-    /// Whether it has ended its first inquiry.
-    pub fn has_started(&self) -> bool {
-        self.consensus.has_started()
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -169,7 +160,7 @@ impl Replica {
             return self.withdraw(node);
         }
         self.drive(node, |consensus, host| consensus.tend(host));
-        if self.has_started() {
+        if self.consensus.has_started() {
             self.tend_snapshots(node);
             if let Some(mut writing) = self.writing() {
                 writing.tend_outbox_senders(node);
@@ -221,7 +212,7 @@ impl Replica {
 
     pub fn role(&self) -> Role {
         let is_demoted = self.log().members().demoted.is_some_and(|it| it.replica == self.id);
-        if !self.has_started() {
+        if !self.consensus.has_started() {
             Role::Starting
         } else if self.writer.is_some() || self.planner.is_some() {
             Role::Writer
@@ -273,10 +264,6 @@ impl Replica {
     /// For the shared shard's replica. Returns whether there is more to do at once.
     pub fn extract_shared(&self, node: &mut NodeContext) -> bool {
         Extraction::advance(node, self.shard(), self.log(), self.applied)
-    }
-
-    pub fn log_bytes(&self) -> usize {
-        self.log().bytes()
     }
 }
 

@@ -25,11 +25,6 @@ impl Replica {
         self.planner = Some(Box::new(planner));
     }
 
-    /// A node's map is ahead of a writer's only if the directory has lost commits. New changes would then reuse versions.
-    pub(super) fn is_behind_map(&self, node: &NodeContext) -> bool {
-        self.machine.position().0 < node.atlas.version()
-    }
-
     /// `None` unless this replica writes the directory, and will go on doing so.
     pub fn planner(&mut self) -> Option<&mut Planner> {
         if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
@@ -76,7 +71,7 @@ impl Replica {
 
     /// Returns when the planner next has something to do.
     pub(super) fn plan(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let frozen = self.is_handing_over() || node.writes.has_failed() || self.is_behind_map(node);
+        let frozen = self.is_handing_over() || node.writes.has_failed() || self.machine.is_behind_map(node);
         let (Some(planner), Machine::Directory(Some(directory)), false) =
             (&mut self.planner, &self.machine, frozen)
         else {

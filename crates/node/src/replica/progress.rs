@@ -101,7 +101,7 @@ impl Replica {
         if !self.consensus.is_leader() {
             return self.consensus.obstacle_to_start(&self.view(node));
         }
-        if self.planner.is_some() && self.is_behind_map(node) {
+        if self.planner.is_some() && self.machine.is_behind_map(node) {
             return Some(StallCause::MapLost);
         }
         if node.writes.has_failed() || node.writes.is_cramped {

@@ -201,7 +201,7 @@ impl Replica {
             && members.can_demote()
             && members.counted().any(|it| !node.peers.is_up(it.node))
             && members.has_majority(|it| it.replica == self.id || is_well(&it));
-        let is_possible = self.has_started()
+        let is_possible = self.consensus.has_started()
             && members.is_voter(self.id)
             && self.consensus.leaderless_for(node.now) < DELAY_MAX
             && node.health() != Health::Gone

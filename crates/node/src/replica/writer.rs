@@ -91,10 +91,6 @@ impl Replica {
         self.admit(node).or_else(|decline| if decline == Decline::Overloaded { Ok(()) } else { Err(decline) })
     }
 
-    pub fn is_stalled(&self, now: Moment) -> bool {
-        is_stalled(&self.consensus, now)
-    }
-
     pub(super) fn start_writing(&mut self, node: &mut NodeContext) {
         let shard = self.machine.shard();
         node.peers.clock.recall(shard.stamp());
@@ -133,7 +129,7 @@ impl Replica {
     /// Those of `rows` whose requests would run in its shard or be led on from there, if it is that shard's writer and can commit.
     pub fn find_rows(&self, now: Moment, rows: &[RowId]) -> Vec<(RowId, ShardId)> {
         match &self.machine {
-            Machine::Shard(shard) if self.writer.is_some() && !self.is_stalled(now) => {
+            Machine::Shard(shard) if self.writer.is_some() && !is_stalled(&self.consensus, now) => {
                 rows.iter().filter(|row| shard.leads_to(**row)).map(|row| (*row, shard.id())).collect()
             }
             _ => Vec::new(),

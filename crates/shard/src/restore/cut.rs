@@ -44,6 +44,34 @@ impl Prerequisite {
     }
 }
 
+/// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
+/// way between two of them has the value with which it departed.
+pub fn rows_at_cut(shards: &[Shard]) -> impl Iterator<Item = Row> {
+    let deferred_tasks =
+        shards.iter().flat_map(|shard| shard.state().system_state.deferred_tasks.after(Seq(0)));
+    let deleted: FastSet<_> = deferred_tasks
+        .flat_map(|deferred_task| match &**deferred_task {
+            DeferredTask::Purge { rows, .. } | DeferredTask::Delete { rows, .. } => &rows[..],
+            _ => &[],
+        })
+        .collect();
+    stored_at_cut(shards).filter(move |row| !deleted.contains(&row.id))
+}
+
+/// The same, and the rows of large owners that are deleted but still stored.
+pub(crate) fn stored_at_cut(shards: &[Shard]) -> impl Iterator<Item = Row> {
+    shards.iter().map(Shard::state).flat_map(|state| {
+        let moving = under_way(shards, state).flat_map(Envelope::transits).map(|transit| transit.row);
+        // The shared shard may be half way through a change, which it would finish before anyone saw its rows.
+        let parts = state.system_state.staged.values().filter(|_| state.is_applying_upload());
+        let edits: FastMap<_, _> = parts.flat_map(|part| part.iter().cloned()).collect();
+        let edited: Vec<_> =
+            edits.iter().filter_map(|(&id, cells)| Some(Row { id, cells: cells.clone()? })).collect();
+        let kept = state.rows.iter().filter(move |(id, _)| !edits.contains_key(id));
+        kept.map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(edited).chain(moving)
+    })
+}
+
 impl Shard {
     /// Every dependency of the present state, with the shard that must meet it.
     pub fn dependencies(&self) -> Vec<(ShardId, Prerequisite)> {
@@ -92,34 +120,6 @@ impl Shard {
                 state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
             }
         }
-    }
-
-    /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
-    /// way between two of them has the value with which it departed.
-    pub fn rows_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
-        let deferred_tasks =
-            shards.iter().flat_map(|shard| shard.state().system_state.deferred_tasks.after(Seq(0)));
-        let deleted: FastSet<_> = deferred_tasks
-            .flat_map(|deferred_task| match &**deferred_task {
-                DeferredTask::Purge { rows, .. } | DeferredTask::Delete { rows, .. } => &rows[..],
-                _ => &[],
-            })
-            .collect();
-        Self::stored_at_cut(shards).filter(move |row| !deleted.contains(&row.id))
-    }
-
-    /// The same, and the rows of large owners that are deleted but still stored.
-    pub(crate) fn stored_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
-        shards.iter().map(Self::state).flat_map(|state| {
-            let moving = under_way(shards, state).flat_map(Envelope::transits).map(|transit| transit.row);
-            // The shared shard may be half way through a change, which it would finish before anyone saw its rows.
-            let parts = state.system_state.staged.values().filter(|_| state.is_applying_upload());
-            let edits: FastMap<_, _> = parts.flat_map(|part| part.iter().cloned()).collect();
-            let edited: Vec<_> =
-                edits.iter().filter_map(|(&id, cells)| Some(Row { id, cells: cells.clone()? })).collect();
-            let kept = state.rows.iter().filter(move |(id, _)| !edits.contains_key(id));
-            kept.map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(edited).chain(moving)
-        })
     }
 
     /// The logical timestamp of the last transaction.

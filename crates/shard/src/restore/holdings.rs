@@ -1,4 +1,4 @@
-//! What a world holds beside its rows, for an export. Each function takes all the shards, as [`Shard::rows_at_cut`] does.
+//! What a world holds beside its rows, for an export. Each function takes all the shards, as [`rows_at_cut`](crate::rows_at_cut) does.
 
 use crate::restore::in_transit::under_way;
 use crate::shard::Shard;
@@ -14,80 +14,74 @@ use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_model::{FastMap, FastSet, RowId, Seq, Timestamp};
 
-impl Shard {
-    /// The players who have had their connect hook, and are owed their disconnect hook.
-    pub fn online_at_cut(shards: &[Self]) -> FastSet<RowId> {
-        let resting = shards.iter().flat_map(|shard| shard.state().system_state.leases.iter());
-        let moving = travelling(shards).filter_map(|it| Some((&it.id, it.extras.leases.as_ref()?)));
-        resting.chain(moving).filter(|(_, leases)| leases.online).map(|(row, _)| *row).collect()
-    }
+/// The players who have had their connect hook, and are owed their disconnect hook.
+pub fn online_at_cut(shards: &[Shard]) -> FastSet<RowId> {
+    let resting = shards.iter().flat_map(|shard| shard.state().system_state.leases.iter());
+    let moving = travelling(shards).filter_map(|it| Some((&it.id, it.extras.leases.as_ref()?)));
+    resting.chain(moving).filter(|(_, leases)| leases.online).map(|(row, _)| *row).collect()
+}
 
-    /// The timers of each row that has any. A repeating one is past the runs that changed nothing, as a new writer has it.
-    pub fn timers_at_cut(shards: &[Self]) -> FastMap<RowId, Vec<Timer>> {
-        let mut all = FastMap::<_, Vec<_>>::default();
-        for state in shards.iter().map(Self::state) {
-            for (&row, stored) in state.system_state.timers.iter() {
-                for (index, timer) in stored.iter().enumerate() {
-                    let fired = fired_through(state, row, index).filter(|last| timer.due <= *last);
-                    let advanced =
-                        |(last, micros)| gaps::advanced(timer, last, Duration::from_micros(micros)).0;
-                    let timer = fired.zip(timer.repeat_micros).map_or_else(|| timer.clone(), advanced);
-                    insert_timer(all.entry(row).or_default(), timer);
-                }
+/// The timers of each row that has any. A repeating one is past the runs that changed nothing, as a new writer has it.
+pub fn timers_at_cut(shards: &[Shard]) -> FastMap<RowId, Vec<Timer>> {
+    let mut all = FastMap::<_, Vec<_>>::default();
+    for state in shards.iter().map(Shard::state) {
+        for (&row, stored) in state.system_state.timers.iter() {
+            for (index, timer) in stored.iter().enumerate() {
+                let fired = fired_through(state, row, index).filter(|last| timer.due <= *last);
+                let advanced = |(last, micros)| gaps::advanced(timer, last, Duration::from_micros(micros)).0;
+                let timer = fired.zip(timer.repeat_micros).map_or_else(|| timer.clone(), advanced);
+                insert_timer(all.entry(row).or_default(), timer);
             }
         }
-        all.extend(
-            travelling(shards).filter(|it| !it.timers.is_empty()).map(|it| (it.id, it.timers.clone())),
-        );
-        all
     }
+    all.extend(travelling(shards).filter(|it| !it.timers.is_empty()).map(|it| (it.id, it.timers.clone())));
+    all
+}
 
-    /// The messages, requests and replies for which the game's logic has yet to run, wherever they are.
-    pub fn messages_at_cut(shards: &[Self]) -> impl Iterator<Item = &RowMessage> {
-        let sent = under_way(shards).filter_map(|envelope| match &*envelope.content {
-            Content::RowMessage(row_message) | Content::DeadLetter(row_message, _) => Some(row_message),
+/// The messages, requests and replies for which the game's logic has yet to run, wherever they are.
+pub fn messages_at_cut(shards: &[Shard]) -> impl Iterator<Item = &RowMessage> {
+    let sent = under_way(shards).filter_map(|envelope| match &*envelope.content {
+        Content::RowMessage(row_message) | Content::DeadLetter(row_message, _) => Some(row_message),
+        _ => None,
+    });
+    let kept = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
+        let deferred = state.deferred_tasks.after(Seq(0)).filter_map(|task| match &**task {
+            DeferredTask::RowMessage(row_message) => Some(row_message),
             _ => None,
         });
-        let kept = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
-            let deferred = state.deferred_tasks.after(Seq(0)).filter_map(|task| match &**task {
-                DeferredTask::RowMessage(row_message) => Some(row_message),
-                _ => None,
-            });
-            let early =
-                state.orders.values().flat_map(|order| order.values()).filter_map(|entry| match entry {
-                    OrderEntry::Early(row_message) => Some(row_message),
-                    _ => None,
-                });
-            let waiting = state.parked.row_messages.values().flatten().chain(state.delayed.row_messages());
-            deferred.chain(waiting.chain(early).map(|row_message| &**row_message))
+        let early = state.orders.values().flat_map(|order| order.values()).filter_map(|entry| match entry {
+            OrderEntry::Early(row_message) => Some(row_message),
+            _ => None,
         });
-        sent.chain(kept).filter(|it| it.leg.runs_logic() && it.event().is_none())
-    }
+        let waiting = state.parked.row_messages.values().flatten().chain(state.delayed.row_messages());
+        deferred.chain(waiting.chain(early).map(|row_message| &**row_message))
+    });
+    sent.chain(kept).filter(|it| it.leg.runs_logic() && it.event().is_none())
+}
 
-    /// The start of the latest period in which any zone is known to have run this tick.
-    pub fn last_period_at_cut(shards: &[Self], tick: &TickDef) -> Option<Timestamp> {
-        let periods = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
-            let with_effect =
-                state.ticks.iter().filter(|last| last.name == tick.name).map(|last| last.period);
-            with_effect.chain(state.last_turns.get(tick).into_iter().flatten().map(|(_, period)| *period))
-        });
-        periods.filter(|period| *period != NO_TURN).max()
-    }
+/// The start of the latest period in which any zone is known to have run this tick.
+pub fn last_period_at_cut(shards: &[Shard], tick: &TickDef) -> Option<Timestamp> {
+    let periods = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
+        let with_effect = state.ticks.iter().filter(|last| last.name == tick.name).map(|last| last.period);
+        with_effect.chain(state.last_turns.get(tick).into_iter().flatten().map(|(_, period)| *period))
+    });
+    periods.filter(|period| *period != NO_TURN).max()
+}
 
-    /// The period of the last turn in this tick, for each row that has had one.
-    pub fn turns_at_cut(shards: &[Self], tick: &TickDef) -> FastMap<RowId, Timestamp> {
-        let Schedule::EveryRow(_, table) = tick.schedule else { return FastMap::default() };
-        let resting = shards.iter().map(Self::state).flat_map(|state| {
-            let (orders, spans) = (&state.system_state.orders, state.system_state.last_turns.get(tick));
-            state.rows.keys().filter(move |row| row.table() == table).filter_map(move |row| {
-                Some((*row, own_turn(orders.get(row), tick).or_else(|| Some(period_of(spans?, *row)))?))
-            })
-        });
-        let moving =
-            travelling(shards).filter_map(|it| Some((it.id, own_turn(Some(&it.extras.order), tick)?)));
-        moving.chain(resting).filter(|(_, period)| *period != NO_TURN).collect()
-    }
+/// The period of the last turn in this tick, for each row that has had one.
+pub fn turns_at_cut(shards: &[Shard], tick: &TickDef) -> FastMap<RowId, Timestamp> {
+    let Schedule::EveryRow(_, table) = tick.schedule else { return FastMap::default() };
+    let resting = shards.iter().map(Shard::state).flat_map(|state| {
+        let (orders, spans) = (&state.system_state.orders, state.system_state.last_turns.get(tick));
+        state.rows.keys().filter(move |row| row.table() == table).filter_map(move |row| {
+            Some((*row, own_turn(orders.get(row), tick).or_else(|| Some(period_of(spans?, *row)))?))
+        })
+    });
+    let moving = travelling(shards).filter_map(|it| Some((it.id, own_turn(Some(&it.extras.order), tick)?)));
+    moving.chain(resting).filter(|(_, period)| *period != NO_TURN).collect()
+}
 
+impl Shard {
     /// Whether the start hook of this name has succeeded here.
     pub fn has_started(&self, hook: &str) -> bool {
         self.state().system_state.started.iter().any(|name| name == hook)

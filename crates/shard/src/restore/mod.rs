@@ -1,7 +1,7 @@
 //! What a restore does with all the shards of a world at once.
 
 pub mod cut;
-mod holdings;
+pub mod holdings;
 mod in_transit;
-mod reconcile;
+pub mod reconcile;
 mod row_messages;

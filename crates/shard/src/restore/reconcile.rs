@@ -4,6 +4,7 @@
 //! such a world is consistent. What was lost stays lost, but afterwards every queue moves, no shard waits
 //! for a position that never comes, and every key is in one place to which its home leads.
 
+use super::cut::stored_at_cut;
 use crate::restore::cut::Prerequisite;
 use crate::restore::in_transit::{edit_under_way, empty, under_way};
 use crate::restore::row_messages;
@@ -35,59 +36,54 @@ struct Whereabouts {
     envelope: Option<(ShardId, Seq)>,
 }
 
-impl Shard {
-    /// What is wrong with these shards as a world, in sentences. They must be all its shards, in order.
-    pub fn disagreements(shards: &[Self]) -> Vec<String> {
-        let behind: BTreeSet<_> = unmet(shards).into_iter().map(|(_, shard, _)| shard).collect();
-        let behind = &behind | &renumbered(shards).into_iter().map(|(from, ..)| from).collect();
-        let lost = behind.into_iter().map(|shard| {
-            format!(
-                "shard {shard} had lost transactions that others had seen, and the rows and messages in them"
-            )
-        });
-        let mut ids = FastSet::default();
-        let doubled: Vec<_> =
-            Self::stored_at_cut(shards).map(|row| row.id).filter(|id| !ids.insert(*id)).collect();
-        let doubled = doubled.first().map(|first| {
-            format!(
-                "{} rows, such as {first:?}, were in two shards, and the copies that were last in use count",
-                doubled.len()
-            )
-        });
-        let stopped = shards.iter().filter_map(|shard| {
-            Some(format!("shard {} had stopped, because {}", shard.id(), shard.lost_history()?))
-        });
-        lost.chain(doubled).chain(astray(shards)).chain(stopped).collect()
-    }
+/// What is wrong with these shards as a world, in sentences. They must be all its shards, in order.
+pub fn disagreements(shards: &[Shard]) -> Vec<String> {
+    let behind: BTreeSet<_> = unmet(shards).into_iter().map(|(_, shard, _)| shard).collect();
+    let behind = &behind | &renumbered(shards).into_iter().map(|(from, ..)| from).collect();
+    let lost = behind.into_iter().map(|shard| {
+        format!("shard {shard} had lost transactions that others had seen, and the rows and messages in them")
+    });
+    let mut ids = FastSet::default();
+    let doubled: Vec<_> = stored_at_cut(shards).map(|row| row.id).filter(|id| !ids.insert(*id)).collect();
+    let doubled = doubled.first().map(|first| {
+        format!(
+            "{} rows, such as {first:?}, were in two shards, and the copies that were last in use count",
+            doubled.len()
+        )
+    });
+    let stopped = shards.iter().filter_map(|shard| {
+        Some(format!("shard {} had stopped, because {}", shard.id(), shard.lost_history()?))
+    });
+    lost.chain(doubled).chain(astray(shards)).chain(stopped).collect()
+}
 
-    /// Removes the [`Shard::disagreements`], and returns them. A consistent cut is left as it is.
-    pub fn reconcile(shards: &mut [Self]) -> Vec<String> {
-        let found = Self::disagreements(shards);
-        if !found.is_empty() {
-            shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.lost_history = None);
-            for (from, to, first) in renumbered(shards) {
-                set_received(shards[usize::from(to.0)].state_to_restore(), from, Seq(first.0 - 1));
-            }
-            for (dependent, shard, dependency) in unmet(shards) {
-                meet(shards, dependent, shard, dependency);
-            }
-            let shared = shards.iter().map(Self::state).find(|it| it.is_shared());
-            let shared = shared.map(|it| it.system_state.shared_version).unwrap_or_default();
-            for system_state in shards.iter_mut().map(|it| &mut it.state_to_restore().system_state) {
-                if system_state.shared_version.position > shared.position {
-                    system_state.shared_version = shared;
-                }
-            }
-            let latest = drop_earlier_copies(shards);
-            point_to(shards, &latest);
-            recount_withheld(shards);
-            // A row transfer or the news of its landing may have been lost, and nothing must wait for that.
-            shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.row_transfers.clear());
-            reconcile_orders(shards, &latest);
-            shards.iter_mut().for_each(|shard| chase_owners(shard.state_to_restore()));
+/// Removes the [`disagreements`], and returns them. A consistent cut is left as it is.
+pub fn reconcile(shards: &mut [Shard]) -> Vec<String> {
+    let found = disagreements(shards);
+    if !found.is_empty() {
+        shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.lost_history = None);
+        for (from, to, first) in renumbered(shards) {
+            set_received(shards[usize::from(to.0)].state_to_restore(), from, Seq(first.0 - 1));
         }
-        found
+        for (dependent, shard, dependency) in unmet(shards) {
+            meet(shards, dependent, shard, dependency);
+        }
+        let shared = shards.iter().map(Shard::state).find(|it| it.is_shared());
+        let shared = shared.map(|it| it.system_state.shared_version).unwrap_or_default();
+        for system_state in shards.iter_mut().map(|it| &mut it.state_to_restore().system_state) {
+            if system_state.shared_version.position > shared.position {
+                system_state.shared_version = shared;
+            }
+        }
+        let latest = drop_earlier_copies(shards);
+        point_to(shards, &latest);
+        recount_withheld(shards);
+        // A row transfer or the news of its landing may have been lost, and nothing must wait for that.
+        shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.row_transfers.clear());
+        reconcile_orders(shards, &latest);
+        shards.iter_mut().for_each(|shard| chase_owners(shard.state_to_restore()));
     }
+    found
 }
 
 /// Each is with the shard that has it, and the shard that does not meet it.

@@ -460,7 +460,7 @@ fn an_export_has_no_row_of_a_large_owner_that_has_been_deleted() {
     quota_violation(&mut world, giver, key);
     begin(&mut world, A, key, "quit", &[]).unwrap();
     let shards = Vec::from_iter(world.zones.into_iter().map(|zone| zone.follower));
-    let exported = Vec::from_iter(zonedb_shard::Shard::rows_at_cut(&shards).map(|row| row.id));
+    let exported = Vec::from_iter(zonedb_shard::rows_at_cut(&shards).map(|row| row.id));
     assert_eq!(exported, [player(giver)]);
 }
 

@@ -9,7 +9,7 @@ use zonedb_format::leg::CallSite;
 use zonedb_format::request::{Answer, Ask, Decline};
 use zonedb_format::shared::Version;
 use zonedb_model::{ColumnId, Position, Seq, ShardId, Stamp, Timestamp, Value};
-use zonedb_shard::{Ack, Limits, Reception, Shard};
+use zonedb_shard::{Ack, Limits, Reception};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -130,7 +130,7 @@ fn with_doubled_item() -> (World, u64, u64) {
 fn items_after_restore(mut world: World) -> (usize, Vec<ShardId>) {
     assert!(!world.restore().is_empty());
     let shards = Vec::from_iter(world.zones.iter().map(|zone| reloaded(&zone.follower)));
-    let exported = Shard::rows_at_cut(&shards).filter(|row| row.id.table() == ITEM).count();
+    let exported = zonedb_shard::rows_at_cut(&shards).filter(|row| row.id.table() == ITEM).count();
     world.carry(A, B);
     world.settle();
     let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);

@@ -346,7 +346,7 @@ impl World {
     /// Becomes the world that a restore makes of what has committed. Returns the restore's warnings.
     pub fn restore(&mut self) -> Vec<String> {
         let mut shards = Vec::from_iter(self.zones.iter().map(|zone| reloaded(&zone.follower)));
-        let warnings = Shard::reconcile(&mut shards);
+        let warnings = zonedb_shard::reconcile(&mut shards);
         shards.into_iter().for_each(|shard| self.start_from(shard));
         warnings
     }

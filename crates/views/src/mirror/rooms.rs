@@ -1,74 +1,13 @@
-//! A zone's rooms, and the rows in them.
-//!
-//! Views place all rooms on one [`PLANE`], further from the open world than any radius reaches. A row in a room thus has a
-//! point like any other, which no area of the open world covers. All rooms overlap on that plane, so whatever reads it
-//! by points must first have narrowed its rows or changes to one [`Room`].
+//! The rows that are in a zone's rooms.
 
 use super::buckets::{self, Buckets, NoteSlot, Placed};
-use super::{Filter, Found, Mirror, Source, Spot, Whose};
+use super::{Filter, Found, Mirror, PLANE, Room, Source, Spot, Whose, on_plane};
 use crate::ring::Ring;
 use crate::work::{Step, Work};
-use std::num::NonZeroU64;
-use zonedb_model::rooms::SIDE_LIMIT_MM;
-use zonedb_model::{Cells, FastMap, Grid, Place, Point, Position, Rect, RowId, ShardId, TableId};
+use zonedb_model::{FastMap, Place, Point, Position, Rect, RowId, TableId};
 
-/// Where the origin of each room lies. Any radius around any point of the plane fits in the coordinates.
-const WEST: i32 = -Point::LIMIT_MM - SIDE_LIMIT_MM - SIDE_LIMIT_MM / 4;
-pub const PLANE: Rect =
-    Rect { min: Point { x: WEST, y: 0 }, max: Point { x: WEST + SIDE_LIMIT_MM, y: SIDE_LIMIT_MM } };
 /// The side of the smallest square that a room's buckets divide.
 const SIDE_MIN_MM: u32 = 1 << 14;
-
-/// A room's point on the plane of rooms.
-#[inline]
-pub fn on_plane(Point { x, y }: Point) -> Point {
-    Point { x: WEST + x, y }
-}
-
-/// The plane that a centre is on. A fixed centre may be outside the world, but never that far.
-#[inline]
-pub fn plane_of(centre: Point, grid: &Grid) -> Rect {
-    if centre.x < -Point::LIMIT_MM { PLANE } else { grid.world() }
-}
-
-/// A room's id, in a form that makes an `Option` of it one word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Room(NonZeroU64);
-
-impl Room {
-    const MARKER: NonZeroU64 = NonZeroU64::new(1 << 63).expect("it is not zero");
-
-    #[inline]
-    pub fn new(id: RowId) -> Self {
-        Self(Self::MARKER | u64::from(id))
-    }
-
-    /// The room that a row is in.
-    pub fn of(cells: Option<&Cells>) -> Option<Self> {
-        cells?.place().room().map(Self::new)
-    }
-
-    /// The same, which reads the cells only if their spot is in a room.
-    #[inline(always)]
-    pub fn at(spot: Spot, cells: Option<&Cells>) -> Option<Self> {
-        if spot.is_in_room() { Self::of(cells) } else { None }
-    }
-
-    #[inline]
-    pub fn id(self) -> RowId {
-        (self.0.get() ^ Self::MARKER.get()).into()
-    }
-
-    pub fn shard(self, grid: &Grid) -> ShardId {
-        grid.home(self.id().key())
-    }
-
-    /// Indexes of changes list a room's contents with the rows that it owns.
-    #[inline]
-    pub(super) fn in_indexes(self) -> Spot {
-        Spot::with(self.id())
-    }
-}
 
 /// The rows that are in rooms now. A room has no entry for a table of which it has no rows.
 #[derive(Default)]
@@ -117,7 +56,7 @@ impl Contents {
 
 /// A mirror does not know a room's size, so its buckets divide a square that doubles until it has every row.
 fn square_with(point: Point) -> Rect {
-    let side = ((point.x - WEST).max(point.y) as u32 + 1).next_power_of_two().max(SIDE_MIN_MM) as i32;
+    let side = ((point.x - PLANE.min.x).max(point.y) as u32 + 1).next_power_of_two().max(SIDE_MIN_MM) as i32;
     Rect { min: PLANE.min, max: on_plane(Point { x: side, y: side }) }
 }
 

@@ -9,7 +9,6 @@ use super::{Query, Request, Stream, Wait, Workbench};
 use crate::Mirrors;
 use crate::work::Step;
 use zonedb_format::feed::Since;
-use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Reset, Section, SubscriptionId};
 
@@ -90,17 +89,11 @@ impl Stream {
         outcome
     }
 
-    /// Whether its next frame must wait while the shared shard is behind.
-    fn needs_shared(&self, mirrors: &dyn Mirrors) -> bool {
-        Bug::WaitForSharedShard.is_planted()
-            || self.reset_waits_for_shared(mirrors) && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
-    }
-
     #[inline]
     fn try_frame(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         let mirrors = request.mirrors;
-        let mut waits = self.shared_wait(mirrors).map_or(Vec::new(), |wait| vec![wait]);
-        if !waits.is_empty() && self.needs_shared(mirrors) {
+        let mut waits = self.shared(mirrors).wait().map_or(Vec::new(), |wait| vec![wait]);
+        if !waits.is_empty() && self.shared(mirrors).is_needed() {
             return Outcome::Wait(waits);
         }
         let mut underway = match self.underway.take() {
@@ -148,7 +141,8 @@ impl Stream {
             if !terms.with_snapshots && (!terms.joining.is_empty() || more.iter().any(is_for_more)) {
                 let head = |shard| mirrors.mirror(shard).map(|it| it.head_stamp());
                 let heads = self
-                    .readable_frontier(mirrors)
+                    .shared(mirrors)
+                    .readable_frontier()
                     .shards()
                     .map(head)
                     .try_fold(Stamp(0), |all, it| Some(all.max(it?)));
@@ -167,7 +161,10 @@ impl Stream {
         let cap = awaited
             .cap
             .into_iter()
-            .chain(self.end_of_stride(request).filter(|_| self.spans_migration.is_none()))
+            .chain(
+                end_of_stride(&self.frontier, self.stride, request)
+                    .filter(|_| self.spans_migration.is_none()),
+            )
             .min()
             .filter(|_| !self.awaits_snapshots());
         // A shorter frame may not reach the same shards.
@@ -177,23 +174,6 @@ impl Stream {
             cap,
             ..awaited
         }
-    }
-
-    /// The timestamp of the first change beyond the stride in any shard, if there is one.
-    fn end_of_stride(&self, request: &Request) -> Option<Stamp> {
-        let ends = self.frontier.iter().filter_map(|(shard, after)| {
-            let mirror = request
-                .mirrors
-                .mirror(shard)
-                .filter(|it| (it.history.oldest()..it.head()).contains(&after))?;
-            let most = (STRIDE_TIMES_LIMIT * request.limits.changes_a_frame)
-                .max(STRIDE_TIMES_ROWS * mirror.row_count());
-            // No frame passes half a change of the shared tables, so that must not limit the zones.
-            let is_shared = shard == request.mirrors.grid().shared_shard();
-            let upto = if is_shared { mirror.whole_near(mirror.head(), after)? } else { mirror.head() };
-            mirror.history.stamp_beyond(after, upto, self.stride.min(most))
-        });
-        ends.min()
     }
 
     /// Goes on with the draft, and begins it again as often as it must. Returns the end of the finished draft.
@@ -209,7 +189,7 @@ impl Stream {
                 Some(end) => end,
                 None => {
                     self.pass_lulls(mirrors);
-                    let start = self.readable_frontier(mirrors);
+                    let start = self.shared(mirrors).readable_frontier();
                     *draft = None;
                     self.verify_token(&start, request)?;
                     if self.awaits_snapshots() && !self.starting.choose_snapshots(&self.cut, &self.answered) {
@@ -230,7 +210,9 @@ impl Stream {
                         self.starting.note_heads(&self.frontier, &terms.joining, mirrors);
                         self.thin_sources(mirrors, request.limits.anchors)?;
                         // A source that has just been settled may need a later version of the shared tables.
-                        if let Some(wait) = self.shared_wait(mirrors).filter(|_| self.needs_shared(mirrors)) {
+                        if let Some(wait) =
+                            self.shared(mirrors).wait().filter(|_| self.shared(mirrors).is_needed())
+                        {
                             return Err(Stop::Wait(vec![wait]));
                         }
                     }
@@ -264,8 +246,8 @@ impl Stream {
                 Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
                 Stop::TooLarge => {
                     self.stride /= STRIDE_TIMES_LIMIT;
-                    if let Some(cap) =
-                        self.end_of_stride(request).filter(|cap| terms.cap.is_none_or(|it| *cap < it))
+                    if let Some(cap) = end_of_stride(&self.frontier, self.stride, request)
+                        .filter(|cap| terms.cap.is_none_or(|it| *cap < it))
                     {
                         *terms = Terms { cap: Some(cap), ..Terms::default() };
                     }
@@ -349,7 +331,7 @@ impl Stream {
             self.anchors = anchors;
         }
         if draft.has_stepped {
-            self.move_areas(request.mirrors.grid());
+            self.live.move_areas(&self.anchors, request.mirrors.grid());
         }
         let sections = self.take_parts(draft, is_reshaped, workbench);
         workbench.recycle(&mut draft.parts);
@@ -357,7 +339,7 @@ impl Stream {
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || has_stepped || is_reshaped || anchors_travelled;
         if has_snapshots || is_reshaped || anchors_travelled {
-            self.outdate_seal();
+            self.last_seal.outdate();
         }
         (self.frontier, self.awaited, self.spans_migration) = (frontier, None, None);
         self.starting.has_met_migration = false;
@@ -418,7 +400,7 @@ impl Stream {
             }
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
                 if !binding.has_token_state_of(&walk.binding) {
-                    (self.sealed_with, self.query_state) = (None, None);
+                    (self.last_seal.sealed_with, self.last_seal.query_state) = (None, None);
                 }
                 std::mem::swap(binding, &mut walk.binding);
             }
@@ -449,4 +431,19 @@ impl Stream {
         }
         Ok(())
     }
+}
+
+/// The timestamp of the first change beyond the stride in any shard, if there is one.
+fn end_of_stride(frontier: &Frontier, stride: usize, request: &Request) -> Option<Stamp> {
+    let ends = frontier.iter().filter_map(|(shard, after)| {
+        let mirror =
+            request.mirrors.mirror(shard).filter(|it| (it.history.oldest()..it.head()).contains(&after))?;
+        let most =
+            (STRIDE_TIMES_LIMIT * request.limits.changes_a_frame).max(STRIDE_TIMES_ROWS * mirror.row_count());
+        // No frame passes half a change of the shared tables, so that must not limit the zones.
+        let is_shared = shard == request.mirrors.grid().shared_shard();
+        let upto = if is_shared { mirror.whole_near(mirror.head(), after)? } else { mirror.head() };
+        mirror.history.stamp_beyond(after, upto, stride.min(most))
+    });
+    ends.min()
 }

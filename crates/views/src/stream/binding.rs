@@ -3,7 +3,7 @@
 //! With its binding, a selection tells from a row's value alone whether that is in its result.
 
 use super::area::{Reach, Region};
-use super::rooms::Site;
+use super::site::Site;
 use crate::mirror::Spot;
 use crate::plan::{Centre, Resolved, Scope, Selection};
 use smallvec::SmallVec;

@@ -82,7 +82,8 @@ impl Stream {
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.
     pub(super) fn pass_lulls(&mut self, mirrors: &dyn Mirrors) {
-        let is_read = |shard| shard != mirrors.grid().shared_shard() || self.wait_to_go_on(mirrors).is_none();
+        let is_read =
+            |shard| shard != mirrors.grid().shared_shard() || self.shared(mirrors).wait_to_go_on().is_none();
         let mirrored = self.frontier.iter().filter_map(|(shard, at)| Some((mirrors.mirror(shard)?, at)));
         let lulled = mirrored.filter(|(it, at)| it.lull_since(*at).is_some() && is_read(it.shard));
         for (Mirror { shard, history, .. }, position) in lulled.collect::<SmallVec<[_; 4]>>() {

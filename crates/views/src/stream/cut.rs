@@ -1,6 +1,6 @@
 //! Picks where a frame ends: at one logical timestamp, up to which every zone's log is known.
 
-use super::rooms::site_of;
+use super::site::site_of;
 use super::{Closing, Wait};
 use crate::Mirrors;
 use crate::mirror::{Clue, Event, History, Mark, Mirror, Room};

@@ -90,7 +90,7 @@ impl Draft {
         let is_held = start.len() < stream.frontier.len();
         let live = stream.live.iter().filter(|query| !(is_held && query.plan.is_shared()));
         let starting =
-            stream.starting.due().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
+            stream.starting.due().filter(|it| terms.with_snapshots && stream.shared(mirrors).can_start(it));
         let (mut lowest, mut reads_shared) = (start.clone(), false);
         stream.check_mirrors(&start, mirrors)?;
         let selections =

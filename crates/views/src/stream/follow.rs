@@ -1,7 +1,7 @@
 //! Follows one row through its changes, from shard to shard.
 
 use super::cut::Cut;
-use super::rooms::{Site, site_of};
+use super::site::{Site, site_of};
 use crate::mirror::{Event, Kind, Mark, Mirror, Room};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -5,13 +5,11 @@
 //! this zone knows of: one that is in transit from it, or is apart from its owner. So every seal says which zones are
 //! *entangled* in that way, and a frame that changes which they are has a new seal.
 
-use super::area::Region;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
-use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_format::log::Transit;
-use zonedb_model::{Frontier, Grid, Place, ShardId, rare};
+use zonedb_model::{Frontier, Place, ShardId, rare};
 use zonedb_protocol::Frame;
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
@@ -20,7 +18,8 @@ pub(super) const TRANSITS_MAX: usize = 16;
 impl Stream {
     /// Works out which shards are entangled at the frontier.
     pub(super) fn find_entangled(&mut self, mirrors: &dyn Mirrors) {
-        let may_have_strays = self.may_shrink && self.bindings().any(|(_, it)| it.target.owner().is_some());
+        let may_have_strays =
+            self.may_shrink && self.live.bindings().any(|(_, it)| it.target.owner().is_some());
         let is_entangled = |shard, position| {
             let Some(mirror) = mirrors.mirror(shard).filter(|_| !may_have_strays) else { return true };
             if !mirror.may_have_transits(position) {
@@ -33,9 +32,9 @@ impl Stream {
         let shards =
             self.frontier.iter().filter(|(it, at)| self.frontier.len() > 1 && is_entangled(*it, *at));
         let entangled: SmallVec<_> = shards.map(|(shard, _)| shard).collect();
-        if entangled[..] != self.entangled[..] {
-            self.entangled = entangled;
-            self.outdate_seal();
+        if entangled[..] != self.last_seal.entangled[..] {
+            self.last_seal.entangled = entangled;
+            self.last_seal.outdate();
         }
     }
 
@@ -43,19 +42,14 @@ impl Stream {
     fn may_show(&self, mirrors: &dyn Mirrors, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
         let Some(position) = self.frontier.get(*to) else { return false };
         let is_seen = match row.cells.place() {
-            Place::With(owner) => self.bindings().any(|(_, it)| it.target.owner() == Some(owner)),
-            _ => self.areas(mirrors.grid()).any(|(selection, area)| {
+            Place::With(owner) => self.live.bindings().any(|(_, it)| it.target.owner() == Some(owner)),
+            _ => self.live.areas(mirrors.grid()).any(|(selection, area)| {
                 selection.reads(row.id)
                     && area.holds(row.id, &row.cells)
                     && selection.passes_filters(row.id, &row.cells)
             }),
         };
         is_seen && !mirrors.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
-    }
-
-    pub(super) fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = (&'s Selection, Region)> {
-        self.bindings()
-            .filter_map(|(selection, binding)| Some((selection, binding.whole_region(selection, grid)?)))
     }
 
     /// Returns a frame that changes no result and drops the stopped zones that nothing needs, if there are any.
@@ -79,8 +73,8 @@ impl Stream {
         }
         let is_needed = |shard| {
             shard == grid.shared_shard()
-                || self.entangled.binary_search(&shard).is_ok()
-                || self.areas(grid).any(|(_, area)| area.overlaps(shard, grid))
+                || self.last_seal.entangled.binary_search(&shard).is_ok()
+                || self.live.areas(grid).any(|(_, area)| area.overlaps(shard, grid))
                 || self
                     .anchors
                     .iter()
@@ -99,7 +93,7 @@ impl Stream {
         self.discard_work();
         self.return_before_lulls();
         let left: Frontier = self.frontier.iter().filter(|(shard, _)| left.contains(*shard)).collect();
-        self.outdate_seal();
+        self.last_seal.outdate();
         self.frontier.retain(|shard| !left.contains(shard));
         self.unchecked.retain(|shard| !left.contains(*shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));

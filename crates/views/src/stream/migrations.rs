@@ -13,7 +13,7 @@ use super::cut::{Cut, counted_marks};
 use super::draft::Draft;
 use super::follow::Anchor;
 use super::part::Part;
-use super::rooms::{Site, site_of};
+use super::site::{Site, site_of};
 use super::walk::Walk;
 use super::{Query, Stream, Wait};
 use crate::mirror::{Clue, Mirror, Room, Spot, Unmigrated};

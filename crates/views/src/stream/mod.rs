@@ -28,6 +28,7 @@ mod follow;
 pub mod group;
 mod heard;
 mod leaving;
+mod live;
 mod locate;
 mod merge;
 mod migrations;
@@ -44,6 +45,7 @@ mod sealer;
 mod searches;
 mod section;
 mod shared_tables;
+mod site;
 mod sources;
 mod starting;
 mod steady;
@@ -96,8 +98,7 @@ pub struct Stream {
     answered_when_asked: Option<Arc<Frontier>>,
     /// Whose row transfers its snapshots wait for.
     client: (Key, SessionId),
-    /// In the order of their ids.
-    live: Vec<Query>,
+    live: live::LiveQueries,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
     anchors: SmallVec<[Anchor; 1]>,
     pub starting: Starting,
@@ -114,24 +115,13 @@ pub struct Stream {
     cut: Vec<SubscriptionId>,
     /// The client lets a frame replace some of its results while the others go on.
     pub takes_partial_resets: bool,
-    /// Those of its last seal.
-    horizons: token::Horizons,
-    /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before the later one.
-    is_dated: bool,
-    /// The id of the keys of that seal, unless the token state has changed since.
-    sealed_with: Option<u32>,
-    /// A part of that state, if it has been parked since. It is unset with `sealed_with`.
-    query_state: Option<token::QueryState>,
-    /// The id of that seal, to which frontier tags refer.
-    seal_id: u64,
+    last_seal: token::LastSeal,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
     /// The shards, in order, whose positions in that token have yet to be held against its horizons. Seals keep those.
     unchecked: Vec<ShardId>,
     /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
     reach_searches: Option<Vec<verify::ReachSearch>>,
-    /// As of its last seal: the shards of the frontier that it could not leave without reading them.
-    entangled: SmallVec<[ShardId; 4]>,
     /// That token has turned out to be of transactions that the logs lack.
     is_disowned: bool,
     /// The shards whose writers have been asked whether their logs reach to where the client says that it has been.
@@ -225,11 +215,6 @@ impl Stream {
         live.ok().or_else(starting).expect("a draft has no ended subscription")
     }
 
-    /// The selections of the live queries, each with its binding.
-    fn bindings(&self) -> impl Iterator<Item = (&Selection, &Binding)> {
-        self.live.iter().flat_map(Query::aimed)
-    }
-
     #[inline]
     fn anchor(&self, row: RowId) -> Option<Anchor> {
         self.anchors.binary_search_by_key(&row, |anchor| anchor.row).ok().map(|index| self.anchors[index])
@@ -238,12 +223,6 @@ impl Stream {
     /// The subscriptions that have had no snapshot yet.
     pub fn starting(&self) -> impl Iterator<Item = &Subscription> {
         self.starting.queries.iter().chain(&self.behind_reset).map(|query| &query.subscription)
-    }
-
-    /// Announces an upkeep.
-    #[inline]
-    pub fn prefetch_queries(&self) {
-        prefetch(&self.live[..]);
     }
 
     /// The parts of a stream that an answer reads, by their offsets.
@@ -258,14 +237,15 @@ impl Stream {
         fields.map(|(offset, size)| offset..offset + size)
     }
 
+    /// Announces an upkeep.
+    #[inline]
+    pub fn prefetch_queries(&self) {
+        prefetch(&self.live[..]);
+    }
+
     /// How many subscriptions have ended since the last frame.
     pub fn ended(&self) -> usize {
         self.ended.len()
-    }
-
-    /// Whether a subscription has had its snapshot.
-    pub fn is_live(&self, id: SubscriptionId) -> bool {
-        self.live.iter().any(|query| query.subscription.id == id)
     }
 
     /// Where each anchor is, or is going.
@@ -282,11 +262,6 @@ impl Stream {
     /// Where its first anchor with a position is.
     pub fn centre(&self) -> Option<zonedb_model::Point> {
         self.anchors.iter().find_map(|anchor| anchor.point)
-    }
-
-    /// Whether the client has been shown, or answered from, beyond this position.
-    pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
-        self.seen_of(shard) > Some(position)
     }
 
     fn seen_of(&self, shard: ShardId) -> Option<Position> {
@@ -307,7 +282,7 @@ impl Stream {
 
     /// Starts a subscription again under a new game. If the client has a result for it, the next frame replaces that.
     pub fn redefine(&mut self, subscription: Subscription, plan: Plan) {
-        match self.is_live(subscription.id) {
+        match self.live.has(subscription.id) {
             true if self.takes_partial_resets => {
                 self.cut.push(subscription.id);
                 // A frame must end the old result even if the subscription fails before its snapshot.
@@ -354,7 +329,7 @@ impl Stream {
     /// The next frame says that these have ended. The stream must not have them.
     pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
         self.ended.extend(ids);
-        self.outdate_seal();
+        self.last_seal.outdate();
         self.owes_frame = true;
     }
 
@@ -388,7 +363,7 @@ impl Stream {
     }
 
     fn drop_unused_anchors(&mut self) {
-        self.outdate_seal();
+        self.last_seal.outdate();
         let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting.queries));
         self.anchors.retain(|anchor| live.contains(&anchor.row));
         self.starting.searches.retain(|row, _| starting.contains(row));
@@ -443,8 +418,8 @@ impl Stream {
         self.cut.append(&mut self.dropped);
         self.starting.release_snapshots(|_| true);
         (self.is_unverified, self.unchecked, self.reach_searches) = (false, Vec::new(), None);
-        self.outdate_seal();
-        for query in std::mem::take(&mut self.live) {
+        self.last_seal.outdate();
+        for query in std::mem::take(&mut *self.live) {
             self.cut.push(query.subscription.id);
             self.start(query.subscription, query.plan);
         }
@@ -467,5 +442,14 @@ impl Stream {
             .queries
             .iter()
             .any(|query| self.reset.is_some() || self.cut.contains(&query.subscription.id))
+    }
+
+    pub fn is_live(&self, id: SubscriptionId) -> bool {
+        self.live.has(id)
+    }
+
+    /// Whether the client has been shown, or answered from, beyond this position.
+    pub fn has_seen_beyond(&self, shard: ShardId, position: Position) -> bool {
+        self.seen_of(shard) > Some(position)
     }
 }

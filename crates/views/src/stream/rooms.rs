@@ -7,21 +7,14 @@ use super::area::Region;
 use super::binding::{Binding, Candidate, Target};
 use super::cut::Cut;
 use super::section::{Change, Side};
-use crate::mirror::{Clue, Filter, Found, PLANE, Room, Spot};
+use super::site::site_of;
+use crate::mirror::{Clue, Filter, Found, PLANE, Room};
 use crate::plan::Selection;
 use crate::ring::{Ring, Sieve};
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Grid, Point, Rect, RowId, ShardId, TableId};
-
-/// A row's point as views have it, and the room that it is in.
-pub type Site = (Point, Option<Room>);
-
-pub fn site_of(cells: Option<&Cells>) -> Option<Site> {
-    let spot = Spot::of(cells);
-    (spot.point().y >= 0).then(|| (spot.point(), Room::at(spot, cells)))
-}
 
 impl Region {
     /// The same circle in a room, if its centre is in one.

@@ -12,6 +12,7 @@ use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Frontier, Grid, RowId, ShardId, TableId};
 
 impl Selection {
@@ -29,43 +30,53 @@ fn feed_filter_of<'q>(queries: impl IntoIterator<Item = &'q Query>) -> FeedFilte
         .fold(FeedFilter::default(), |all, it| all | it.feed_filter())
 }
 
-impl Stream {
+/// How far a stream can read the shared tables from these mirrors.
+pub(super) struct SharedReading<'a> {
+    stream: &'a Stream,
+    mirrors: &'a dyn Mirrors,
+}
+
+impl SharedReading<'_> {
     /// The frontier, less the shared shard if the stream must go on without that.
     #[inline]
-    pub(super) fn readable_frontier(&self, mirrors: &dyn Mirrors) -> Frontier {
-        let mut frontier = self.frontier.clone();
-        if self.wait_to_go_on(mirrors).is_some() {
-            frontier.retain(|shard| shard != mirrors.grid().shared_shard());
+    pub(super) fn readable_frontier(&self) -> Frontier {
+        let mut frontier = self.stream.frontier.clone();
+        if self.wait_to_go_on().is_some() {
+            frontier.retain(|shard| shard != self.mirrors.grid().shared_shard());
         }
         frontier
     }
 
     /// Whether the shared shard lets a query have its snapshot.
-    pub(super) fn can_start(&self, query: &Query, mirrors: &dyn Mirrors) -> bool {
-        !query.plan.is_shared()
-            || self.wait_to_go_on(mirrors).or_else(|| self.wait_to_start(query, mirrors)).is_none()
+    pub(super) fn can_start(&self, query: &Query) -> bool {
+        !query.plan.is_shared() || self.wait_to_go_on().or_else(|| self.wait_to_start(query)).is_none()
     }
 
     /// What keeps some query of shared tables from going on, or from beginning.
     #[inline]
-    pub(super) fn shared_wait(&self, mirrors: &dyn Mirrors) -> Option<Wait> {
-        let starting = || self.starting.queries.iter().find_map(|query| self.wait_to_start(query, mirrors));
-        self.wait_to_go_on(mirrors).or_else(starting)
+    pub(super) fn wait(&self) -> Option<Wait> {
+        let starting = || self.stream.starting.queries.iter().find_map(|query| self.wait_to_start(query));
+        self.wait_to_go_on().or_else(starting)
     }
 
     /// Whether its next frame would take away a result of shared tables, and could not bring it back.
-    pub(super) fn reset_waits_for_shared(&self, mirrors: &dyn Mirrors) -> bool {
-        let cut = self.starting.queries.iter().filter(|query| self.cut.contains(&query.subscription.id));
-        cut.into_iter().any(|query| !self.can_start(query, mirrors))
+    pub(super) fn holds_up_reset(&self) -> bool {
+        let cut = self
+            .stream
+            .starting
+            .queries
+            .iter()
+            .filter(|query| self.stream.cut.contains(&query.subscription.id));
+        cut.into_iter().any(|query| !self.can_start(query))
     }
 
     #[inline]
-    pub(super) fn wait_to_go_on(&self, mirrors: &dyn Mirrors) -> Option<Wait> {
+    pub(super) fn wait_to_go_on(&self) -> Option<Wait> {
         // It sorts after every zone.
         let (shard, position) =
-            self.frontier.last().filter(|(it, _)| *it == mirrors.grid().shared_shard())?;
-        let (since, feed_filter) = (Since::Position(position), feed_filter_of(&self.live));
-        match mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
+            self.stream.frontier.last().filter(|(it, _)| *it == self.mirrors.grid().shared_shard())?;
+        let (since, feed_filter) = (Since::Position(position), feed_filter_of(&*self.stream.live));
+        match self.mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
             None => Some(Wait::Mirrors(vec![Want { shard, since: Some(since), feed_filter }])),
             Some(mirror) if position < mirror.history.oldest() && mirror.lull_since(position).is_none() => {
                 Some(Wait::Past(shard, since))
@@ -74,18 +85,31 @@ impl Stream {
         }
     }
 
-    fn wait_to_start(&self, query: &Query, mirrors: &dyn Mirrors) -> Option<Wait> {
+    fn wait_to_start(&self, query: &Query) -> Option<Wait> {
         if !query.plan.is_shared() {
             return None;
         }
-        let (shard, feed_filter) = (mirrors.grid().shared_shard(), feed_filter_of([query]));
-        match mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
+        let (shard, feed_filter) = (self.mirrors.grid().shared_shard(), feed_filter_of([query]));
+        match self.mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
             None => Some(Wait::Mirrors(vec![Want { shard, since: None, feed_filter }])),
             Some(mirror) => {
                 let whole = mirror.whole_near(mirror.head(), mirror.history.oldest());
-                whole.is_none_or(|it| self.has_seen_beyond(shard, it)).then_some(Wait::Progress(shard))
+                whole.is_none_or(|it| self.stream.seen_of(shard) > Some(it)).then_some(Wait::Progress(shard))
             }
         }
+    }
+
+    /// Whether its next frame must wait while the shared shard is behind.
+    pub(super) fn is_needed(&self) -> bool {
+        Bug::WaitForSharedShard.is_planted()
+            || self.holds_up_reset() && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
+    }
+}
+
+impl Stream {
+    #[inline]
+    pub(super) fn shared<'a>(&'a self, mirrors: &'a dyn Mirrors) -> SharedReading<'a> {
+        SharedReading { stream: self, mirrors }
     }
 
     /// Fails if the stream goes on without the shared shard, and `end` needs more of that than the client has.

@@ -218,7 +218,7 @@ impl Stream {
 
     fn drop_result(&mut self, id: SubscriptionId) {
         self.discard_work();
-        if self.is_live(id)
+        if self.live.has(id)
             && let Some(query) = self.remove(id)
         {
             self.start(query.subscription, query.plan);

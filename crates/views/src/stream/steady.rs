@@ -18,7 +18,7 @@ use crate::plan::Selection;
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::Range;
-use zonedb_model::{Frontier, Grid, Point, Position, TableId, rare};
+use zonedb_model::{Frontier, Point, Position, TableId, rare};
 
 /// With more anchors than this, some nearly always travel, and it is not worth a look whether all stay.
 const ANCHORS_MAX: usize = 16;
@@ -72,7 +72,7 @@ impl<'c, 'a> Steady<'c, 'a> {
         self.is_short = Step::Change.times(changes) <= self.request.longest_budget;
         self.anchors_rest() || {
             self.updates.sort_by_key(|(time, ..)| *time);
-            stream.bindings().all(|(selection, binding)| self.keeps_shards(selection, binding))
+            stream.live.bindings().all(|(selection, binding)| self.keeps_shards(selection, binding))
         }
     }
 
@@ -249,19 +249,4 @@ fn stays(anchor: &Anchor, mark: &Mark, event: &Event) -> bool {
         && Room::at(mark.to, event.new.as_ref()) == anchor.room
 }
 
-impl Stream {
-    /// Takes the areas that need no walks to where their centres now are.
-    pub(super) fn move_areas(&mut self, grid: &Grid) {
-        for query in &mut self.live {
-            for (selection, binding) in query.plan.selections.iter().zip(&mut query.bindings) {
-                if let Some((row, radius)) =
-                    binding.aimed(selection).walks_with().filter(|_| selection.count().is_none())
-                    && let Some((centre, room)) =
-                        self.anchors.iter().find(|it| it.row == row).and_then(Anchor::site)
-                {
-                    binding.target = Target::Area(Region::around(centre, radius, None, grid).in_room(room));
-                }
-            }
-        }
-    }
-}
+impl Stream {}

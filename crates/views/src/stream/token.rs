@@ -7,6 +7,7 @@
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
+use super::live::LiveQueries;
 use super::sealer::{Sealer, TokenKeys};
 use super::{Query, Request, Stream, Workbench};
 use crate::mirror::{PLANE, Room, Spot};
@@ -258,6 +259,42 @@ fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid
     bindings.collect()
 }
 
+/// What a stream remembers of the last seal that its client was sent.
+#[derive(Default)]
+pub(super) struct LastSeal {
+    /// The horizons that it was made with.
+    pub(super) horizons: Horizons,
+    /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before the later one.
+    pub(super) is_dated: bool,
+    /// The id of the keys that made it, unless the token state has changed since.
+    pub(super) sealed_with: Option<u32>,
+    /// A part of that state, if the stream has been parked since. It is unset with `sealed_with`.
+    pub(super) query_state: Option<QueryState>,
+    /// Frontier tags refer to the seal by this.
+    pub(super) id: u64,
+    /// The shards of the frontier that the stream could not leave without reading them.
+    pub(super) entangled: SmallVec<[ShardId; 4]>,
+}
+
+impl LastSeal {
+    /// Call it when the token state changes. The next frame then has a whole seal.
+    pub(super) fn outdate(&mut self) {
+        (self.sealed_with, self.query_state) = (None, None);
+    }
+}
+
+impl LiveQueries {
+    pub(super) fn encode(&self, maybe_forgotten: &[SubscriptionId], keys: &TokenKeys) -> QueryState {
+        let (mut bytes, mut scratch) = (Vec::with_capacity(128), Vec::with_capacity(64));
+        let queries: SmallVec<[_; 4]> =
+            self.iter().map(|it| SealedQuery::new(it, keys, &mut scratch)).collect();
+        codec::append(&queries, &mut bytes);
+        let split = bytes.len();
+        codec::append(&Vec::from_iter(maybe_forgotten.iter().filter(|id| self.has(**id))), &mut bytes);
+        QueryState { bytes: bytes[..].into(), split }
+    }
+}
+
 impl Stream {
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
@@ -271,50 +308,37 @@ impl Stream {
             let history = history.filter(|it| (it.oldest()..=it.head()).contains(&position));
             if let Some(stamp) = history.map(|it| it.stamp_at(position)) {
                 renewed.get_or_insert_default().raise(shard, grid, Stamp(stamp.0 + SEAL_LASTS));
-                has_passed |= stamp > self.horizons.of(shard, grid);
+                has_passed |= stamp > self.last_seal.horizons.of(shard, grid);
             }
             is_certain &= history.is_some();
         }
         if renewed.is_some() {
             self.find_entangled(*mirrors);
         }
-        if self.sealed_with == Some(sealer.keys.id) && !has_passed {
+        if self.last_seal.sealed_with == Some(sealer.keys.id) && !has_passed {
             return workbench
                 .shelf
-                .put(&sealer.keys.tag_frontier(self.seal_id, &self.frontier).to_le_bytes());
+                .put(&sealer.keys.tag_frontier(self.last_seal.id, &self.frontier).to_le_bytes());
         }
-        self.outdate_seal();
-        self.is_dated = is_certain && renewed.is_some();
+        self.last_seal.outdate();
+        self.last_seal.is_dated = is_certain && renewed.is_some();
         let renewed = renewed.unwrap_or_default();
-        self.horizons = if self.is_dated { renewed } else { renewed.union(self.horizons) };
+        self.last_seal.horizons =
+            if self.last_seal.is_dated { renewed } else { renewed.union(self.last_seal.horizons) };
         let state = ShardState {
             frontier: &self.frontier,
-            horizons: self.horizons,
-            is_dated: self.is_dated,
+            horizons: self.last_seal.horizons,
+            is_dated: self.last_seal.is_dated,
             anchors: &self.anchors,
-            entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
+            entangled: self
+                .frontier
+                .shards()
+                .map(|it| self.last_seal.entangled.binary_search(&it).is_ok())
+                .collect(),
         };
-        let (id, seal) = state.seal(&self.encode_queries(sealer.keys), sealer);
-        (self.seal_id, self.sealed_with) = (id, Some(sealer.keys.id));
+        let (id, seal) = state.seal(&self.live.encode(&self.maybe_forgotten, sealer.keys), sealer);
+        (self.last_seal.id, self.last_seal.sealed_with) = (id, Some(sealer.keys.id));
         seal.into()
-    }
-
-    /// Call it when the token state changes. The next frame then has a whole seal.
-    pub(super) fn outdate_seal(&mut self) {
-        (self.sealed_with, self.query_state) = (None, None);
-    }
-
-    pub(super) fn encode_queries(&self, keys: &TokenKeys) -> QueryState {
-        let (mut bytes, mut scratch) = (Vec::with_capacity(128), Vec::with_capacity(64));
-        let queries: SmallVec<[_; 4]> =
-            self.live.iter().map(|it| SealedQuery::new(it, keys, &mut scratch)).collect();
-        codec::append(&queries, &mut bytes);
-        let split = bytes.len();
-        codec::append(
-            &Vec::from_iter(self.maybe_forgotten.iter().filter(|id| self.is_live(**id))),
-            &mut bytes,
-        );
-        QueryState { bytes: bytes[..].into(), split }
     }
 
     /// Takes up a token, which is `None` if it could not be opened. If it is not good for these queries, the stream is
@@ -331,8 +355,8 @@ impl Stream {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let is_authentic = token.is_some();
         let taken = token.and_then(|OpenedToken { mut state, frontier, keys }| {
-            (self.frontier, self.is_dated) = (frontier, state.is_dated);
-            (self.horizons, self.maybe_forgotten) =
+            (self.frontier, self.last_seal.is_dated) = (frontier, state.is_dated);
+            (self.last_seal.horizons, self.maybe_forgotten) =
                 (state.horizons.completed(), std::mem::take(&mut state.maybe_forgotten));
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_accounted_for = |id| ids.contains(&id) || self.maybe_forgotten.contains(&id);
@@ -349,7 +373,7 @@ impl Stream {
         });
         let Some((anchors, bindings, state)) = taken else {
             rare!("gateway: a bad token");
-            self.horizons = Horizons::default();
+            self.last_seal.horizons = Horizons::default();
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.retain(|(subscription, plan)| admits(subscription, plan));
             queries.into_iter().for_each(|(subscription, plan)| self.start(subscription, plan));
@@ -357,7 +381,8 @@ impl Stream {
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };
         };
         let shards = self.frontier.shards().zip(state.entangled);
-        self.entangled = shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
+        self.last_seal.entangled =
+            shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
             if let Some(bindings) = bindings {
                 self.live.push(Query::new(subscription, plan, bindings));

@@ -12,9 +12,10 @@
 use super::binding::Target;
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all};
+use super::live::LiveQueries;
 use super::nearest::Nearest;
 use super::request::Stop;
-use super::rooms::site_of;
+use super::site::site_of;
 use super::token::SEAL_LASTS;
 use super::{Request, Stream, Wait};
 use crate::Mirrors;
@@ -41,6 +42,34 @@ pub struct Doubt {
 impl Doubt {
     pub fn note_answer(&mut self, position: Position) {
         self.answered = self.answered.max(position);
+    }
+}
+
+impl LiveQueries {
+    /// Reads the anchors' points, and the values of filters' columns.
+    /// Returns whether each is where the seal says, and the columns name what it says.
+    fn find_anchors(&mut self, anchors: &mut [Anchor], start: &Cut) -> bool {
+        let place = |anchor: &Anchor| match anchor.whereabouts {
+            Whereabouts::Gone(shard) => (anchor.row, Whereabouts::Held(shard)),
+            at => (anchor.row, at),
+        };
+        let values = find_all(anchors.iter().map(place), start);
+        anchors
+            .iter_mut()
+            .for_each(|it| *it = Anchor::new(it.row, it.whereabouts, values.get(&it.row).copied()));
+        let is_as_sealed =
+            |it: &Anchor| matches!(it.whereabouts, Whereabouts::Gone(_)) != values.contains_key(&it.row);
+        let read = |row, _| -> Result<Option<&Cells>, ()> {
+            let index = anchors.binary_search_by_key(&row, |anchor| anchor.row);
+            index.map(|_| values.get(&row).copied()).map_err(drop)
+        };
+        let mut bindings = self.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
+        anchors.iter().all(is_as_sealed)
+            && bindings.all(|(selection, binding)| {
+                let found =
+                    selection.resolve(None, read).ok().filter(|it| it.as_ref() == binding.named.as_deref());
+                found.map(|found| binding.named = found.map(Into::into)).is_some()
+            })
     }
 }
 
@@ -93,7 +122,7 @@ impl Stream {
         let mut due = start.clone();
         due.retain(|shard| self.unchecked.binary_search(&shard).is_ok());
         for (mirror @ &Mirror { shard, .. }, position) in self.readable_cut(&due, mirrors)?.iter() {
-            let horizon = self.horizons.of(shard, mirrors.grid());
+            let horizon = self.last_seal.horizons.of(shard, mirrors.grid());
             let least_stamp = match self.lulled.get(shard) {
                 Some(claimed) => mirror.lull_since(claimed).map(|lull| lull.stamp),
                 None => Some(mirror.history.stamp_at(position)),
@@ -110,7 +139,10 @@ impl Stream {
         let (mirrors, grid) = (request.mirrors, request.mirrors.grid());
         let cut = self.readable_cut(start, mirrors)?;
         if self.reach_searches.is_none() {
-            if !(self.find_anchors(&cut) && self.find_centres(mirrors) && self.could_be_at(&cut, grid)) {
+            if !(self.live.find_anchors(&mut self.anchors, &cut)
+                && self.find_centres(mirrors)
+                && self.could_be_at(&cut, grid))
+            {
                 return Err(Wait::FalseToken.into());
             }
             let searches = self.live.iter().flat_map(|query| {
@@ -157,33 +189,6 @@ impl Stream {
         Ok(Cut::exactly(mirrors, start).expect("every mirror can be read there"))
     }
 
-    /// Reads the anchors' points, and the values of filters' columns.
-    /// Returns whether each is where the seal says, and the columns name what it says.
-    fn find_anchors(&mut self, start: &Cut) -> bool {
-        let place = |anchor: &Anchor| match anchor.whereabouts {
-            Whereabouts::Gone(shard) => (anchor.row, Whereabouts::Held(shard)),
-            at => (anchor.row, at),
-        };
-        let values = find_all(self.anchors.iter().map(place), start);
-        self.anchors
-            .iter_mut()
-            .for_each(|it| *it = Anchor::new(it.row, it.whereabouts, values.get(&it.row).copied()));
-        let is_as_sealed =
-            |it: &Anchor| matches!(it.whereabouts, Whereabouts::Gone(_)) != values.contains_key(&it.row);
-        let read = |row, _| -> Result<Option<&Cells>, ()> {
-            let index = self.anchors.binary_search_by_key(&row, |anchor| anchor.row);
-            index.map(|_| values.get(&row).copied()).map_err(drop)
-        };
-        let mut bindings =
-            self.live.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
-        self.anchors.iter().all(is_as_sealed)
-            && bindings.all(|(selection, binding)| {
-                let found =
-                    selection.resolve(None, read).ok().filter(|it| it.as_ref() == binding.named.as_deref());
-                found.map(|found| binding.named = found.map(Into::into)).is_some()
-            })
-    }
-
     /// Moves each view that goes with a row to where that row is at the frontier. Returns whether all could be read.
     /// It needs no mirrors but those of these rows.
     pub(super) fn find_centres(&mut self, mirrors: &dyn Mirrors) -> bool {
@@ -211,12 +216,14 @@ impl Stream {
     /// Whether a frame could have ended at `start` without a new seal.
     fn could_be_at(&self, start: &Cut, grid: &Grid) -> bool {
         let reaches_seal = |(mirror, position): (&Mirror, _)| {
-            mirror.history.stamp_at(position).0 + SEAL_LASTS >= self.horizons.latest().0
+            mirror.history.stamp_at(position).0 + SEAL_LASTS >= self.last_seal.horizons.latest().0
         };
-        let is_too_early =
-            self.is_dated && start.frontier.len() == self.frontier.len() && !start.iter().any(reaches_seal);
+        let is_too_early = self.last_seal.is_dated
+            && start.frontier.len() == self.frontier.len()
+            && !start.iter().any(reaches_seal);
         !is_too_early
             && self
+                .live
                 .areas(grid)
                 .flat_map(|(_, area)| area.zones(grid))
                 .all(|zone| start.frontier.contains(zone))
@@ -236,7 +243,7 @@ impl Stream {
     /// After `Wait::FalseToken`. The token's positions mean nothing here, so the snapshot need not pass them.
     pub fn disown_token(&mut self) {
         rare!("gateway: a token is of transactions that the logs lack");
-        (self.frontier, self.horizons) = Default::default();
+        (self.frontier, self.last_seal.horizons) = Default::default();
         self.is_disowned = true;
         self.reset(Reset::BadToken);
     }

@@ -19,7 +19,7 @@ pub const LOOKAHEADS_A_ZONE: i32 = 16;
 impl Stream {
     /// Each shard of its frontier, with its position and the feed filter that it needs there.
     pub fn reads(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
-        let reads = Reads::new(self.bindings(), &self.anchors, grid);
+        let reads = Reads::new(self.live.bindings(), &self.anchors, grid);
         self.frontier.iter().map(move |(shard, position)| (shard, position, reads.filter(shard)))
     }
 
@@ -52,7 +52,7 @@ impl Stream {
             return Vec::new();
         };
         left.rotate_left(first);
-        let reads = Reads::new(self.bindings(), &self.anchors, mirrors.grid());
+        let reads = Reads::new(self.live.bindings(), &self.anchors, mirrors.grid());
         let revisited = left.into_iter().filter_map(|(mirror, left_at)| {
             let after = left_at.clamp(mirror.history.oldest(), mirror.head());
             let row =
@@ -67,7 +67,7 @@ impl Stream {
 
     /// The zones that a view could soon reach, if it goes on moving.
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
-        let areas = self.bindings().filter_map(|(selection, binding)| {
+        let areas = self.live.bindings().filter_map(|(selection, binding)| {
             let circle = binding.target.region().circle.filter(|_| binding.target.room().is_none());
             let ((_, radius), (centre, _)) = selection.walks_with().zip(circle)?;
             Some(Rect::around(centre, radius + grid.zone_mm / LOOKAHEADS_A_ZONE))

@@ -191,7 +191,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     let (schema, names) = (&restored.game.schema, &args.tables);
     let tables = chosen_tables(schema, names)?;
     let mut rows = vec![Vec::new(); schema.tables.len()];
-    for row in Shard::rows_at_cut(&restored.shards) {
+    for row in zonedb_shard::rows_at_cut(&restored.shards) {
         rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
     }
     let mut folder = ExportFolder::open(&args.folder, restored.world.history)?;

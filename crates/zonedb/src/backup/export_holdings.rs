@@ -9,7 +9,6 @@ use zonedb_model::schema::Schema;
 use zonedb_model::ticks::Schedule;
 use zonedb_model::{FastMap, FastSet, Key, RowId, Timestamp};
 use zonedb_script::Handlers;
-use zonedb_shard::Shard;
 
 /// The default is that of an export which has only rows.
 #[derive(Default)]
@@ -31,26 +30,29 @@ pub struct Holdings {
 impl Holdings {
     pub fn of(restored: &Restored) -> Self {
         let (shards, schema) = (&restored.shards[..], &restored.game.schema);
-        let (mut all_timers, mut rowless) = (Shard::timers_at_cut(shards), Shard::online_at_cut(shards));
+        let (mut all_timers, mut rowless) =
+            (zonedb_shard::timers_at_cut(shards), zonedb_shard::online_at_cut(shards));
         let mut holdings = Self { handlers: Handlers::of(&restored.game), ..Self::default() };
         if !all_timers.is_empty() || !rowless.is_empty() {
-            for id in Shard::rows_at_cut(shards).map(|row| row.id).filter(|id| !schema.is_dropped(id.table()))
+            for id in zonedb_shard::rows_at_cut(shards)
+                .map(|row| row.id)
+                .filter(|id| !schema.is_dropped(id.table()))
             {
                 holdings.timers.extend(all_timers.remove_entry(&id));
                 holdings.online.extend(rowless.take(&id));
             }
         }
         for tick in schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart) {
-            let (latest, grid) = (Shard::last_period_at_cut(shards, tick), restored.world.grid);
+            let (latest, grid) = (zonedb_shard::last_period_at_cut(shards, tick), restored.world.grid);
             holdings.ticks.get_or_insert_default().extend(latest.map(|it| (tick.name.clone(), Time(it))));
             for (zone, shard) in grid.shards().zip(shards) {
-                let period = Shard::last_period_at_cut(std::slice::from_ref(shard), tick);
+                let period = zonedb_shard::last_period_at_cut(std::slice::from_ref(shard), tick);
                 if period != latest && matches!(tick.schedule, Schedule::EveryZone(_)) {
                     let (tick, area_mm) = (tick.name.clone(), grid.area(zone));
                     holdings.lags.push(Lag { tick, area_mm, period: period.map(Time) });
                 }
             }
-            holdings.turns.push((tick.name.clone(), Shard::turns_at_cut(shards, tick)));
+            holdings.turns.push((tick.name.clone(), zonedb_shard::turns_at_cut(shards, tick)));
         }
         holdings.find_obstacles(restored, rowless);
         holdings
@@ -69,7 +71,7 @@ impl Holdings {
 
     fn find_obstacles(&mut self, restored: &Restored, mut rowless: FastSet<RowId>) {
         let (shards, schema) = (&restored.shards[..], &restored.game.schema);
-        if let Some(messages) = tally(Shard::messages_at_cut(shards).map(|it| &it.handler)) {
+        if let Some(messages) = tally(zonedb_shard::messages_at_cut(shards).map(|it| &it.handler)) {
             self.obstacles.push(format!(
                 "Messages or exchanges are under way: {messages}. Stop the gateways, and stop the timers and ticks with \
                  `zonedb publish --pause`. If `zonedb status` lists a function that waits, publish a correction"

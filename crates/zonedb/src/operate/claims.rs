@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
 use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction, reservation_of};
-use zonedb_model::minting::keys_in_fields;
+use zonedb_model::named_keys::keys_in_fields;
 use zonedb_model::schema::Table;
 use zonedb_model::{Grid, Key, NewRow};
 use zonedb_operator::Operator;

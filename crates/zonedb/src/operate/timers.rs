@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::time::{Duration, UNIX_EPOCH};
 use zonedb_format::shard::timers::{Timer, insert_timer};
-use zonedb_model::minting::keys_in_fields;
+use zonedb_model::named_keys::keys_in_fields;
 use zonedb_model::schema::{self, Field, Schema};
 use zonedb_model::{Key, Timestamp};
 use zonedb_protocol::json::{self, Unambiguous};

@@ -18,7 +18,6 @@ use zonedb_backup::show_time;
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::{Grid, Row, TableId};
 use zonedb_server::access::Access;
-use zonedb_shard::Shard;
 
 /// The tables are read again for this long, while each reading meets a later game than it began with.
 const SAME_GAME_WITHIN: Duration = Duration::from_secs(60);
@@ -121,7 +120,8 @@ impl Job<'_> {
             eprintln!("As of {}.", show_time(world.time));
         });
         let tables = self.tables_wanted(&world.game.schema)?;
-        let rows = Shard::rows_at_cut(&world.shards).filter(|row| tables.contains(&row.id.table())).collect();
+        let rows =
+            zonedb_shard::rows_at_cut(&world.shards).filter(|row| tables.contains(&row.id.table())).collect();
         drop(world.shards);
         self.fill(&world.game, world.world.grid, &tables, rows)
     }

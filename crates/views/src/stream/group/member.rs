@@ -199,7 +199,7 @@ impl Stream {
                 far_zones |= u8::from(is_far) << index;
             }
         }
-        let seal = self.lend_seal(shards, keys);
+        let seal = self.last_seal.lend(shards, keys, || self.live.encode(&self.maybe_forgotten, keys));
         let mut member = Member {
             shards,
             home,
@@ -232,15 +232,15 @@ impl Stream {
         Member { shards, shape, centre, room, at, seal, ranks, handles, .. }: Member,
     ) -> Handles {
         // These have left the cache since its last visit, and are waited for together.
-        for query in &self.live {
+        for query in self.live.iter() {
             prefetch(&query.plan.selections[..]);
             prefetch(&query.bindings[..]);
         }
-        self.take_seal_back(seal, shards);
+        self.last_seal.take_back(seal, shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
         self.anchors[0].point = Some(centre);
         let mut ranks = ranks.into_iter();
-        for Query { plan, bindings, bands, .. } in &mut self.live {
+        for Query { plan, bindings, bands, .. } in self.live.iter_mut() {
             for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
                 let Some((_, radius)) = binding.aimed(selection).walks_with() else { continue };
                 let rank = selection.nearest().and_then(|_| ranks.next());

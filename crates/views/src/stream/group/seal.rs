@@ -1,11 +1,11 @@
 //! Seals a member's token without its stream. Only its positions, its centre and its entangled zones change while it is parked.
 
-use super::super::Stream;
 use super::super::follow::{Anchor, Whereabouts};
 use super::super::sealer::{Sealer, TokenKeys};
 use super::super::token::{Horizons, QueryState, SEAL_LASTS, ShardState};
 use super::member::Shards;
 use super::{Group, Member};
+use crate::stream::token::LastSeal;
 use zonedb_model::Stamp;
 
 /// What a member's last seal is good for.
@@ -22,29 +22,34 @@ pub(super) struct Seal {
     queries: Option<QueryState>,
 }
 
-impl Stream {
-    pub(super) fn lend_seal(&mut self, shards: Shards, keys: &TokenKeys) -> Seal {
+impl LastSeal {
+    pub(super) fn take_back(&mut self, seal: Seal, shards: Shards) {
+        self.query_state = seal.queries;
+        if seal.is_renewed {
+            (self.id, self.horizons, self.is_dated) = (seal.id, seal.horizons, true);
+            let entangled = shards.iter().enumerate().filter(|(index, _)| seal.entangled >> index & 1 == 1);
+            self.entangled = entangled.map(|(_, shard)| shard).collect();
+        }
+    }
+
+    pub(super) fn lend(
+        &mut self,
+        shards: Shards,
+        keys: &TokenKeys,
+        encode: impl FnOnce() -> QueryState,
+    ) -> Seal {
         let bits =
             shards.iter().enumerate().map(|(index, it)| u8::from(self.entangled.contains(&it)) << index);
         let entangled: u8 = bits.sum();
         let is_good =
             self.sealed_with == Some(keys.id) && entangled.count_ones() as usize == self.entangled.len();
         Seal {
-            id: self.seal_id,
+            id: self.id,
             horizons: self.horizons,
             keys: is_good.then_some(keys.id),
             entangled,
             is_renewed: false,
-            queries: is_good.then(|| self.query_state.take().unwrap_or_else(|| self.encode_queries(keys))),
-        }
-    }
-
-    pub(super) fn take_seal_back(&mut self, seal: Seal, shards: Shards) {
-        self.query_state = seal.queries;
-        if seal.is_renewed {
-            (self.seal_id, self.horizons, self.is_dated) = (seal.id, seal.horizons, true);
-            let entangled = shards.iter().enumerate().filter(|(index, _)| seal.entangled >> index & 1 == 1);
-            self.entangled = entangled.map(|(_, shard)| shard).collect();
+            queries: is_good.then(|| self.query_state.take().unwrap_or_else(encode)),
         }
     }
 }
