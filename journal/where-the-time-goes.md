@@ -7,6 +7,8 @@
 1. With records by thread and by phase: where does a call's time go, and why are the slowest slow? Does the world recover, now that late threads drop their unused mirrors and the directory hears of demand?
 2. After each round of fixes: which limit comes next?
 3. In the first of these runs, nodes' loops waited for their pinned cores a third of the time while half of each machine was idle. Is that the machines' tunnels, and does it end without pinning? A fifth of the world on 16 machines can answer that.
+4. Do the changes to slow edges and to nodes with many peers shorten the tail and the typical view? Both faults show only among hosts of different speeds and 150 links a node.
+5. On the final code, and on the same hosts by turns: what does the shipped build, which is guided by a profile, gain over a plain one? Do the promises hold in several runs running?
 
 ## The runs
 
