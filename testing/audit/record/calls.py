@@ -234,7 +234,7 @@ def check_contained(history, findings, attempt):
     start, end, args, record = attempt["sent"] - 4, attempt["t"] + 1, attempt["args"], history.record
     row = (
         ("guild", args["guild"])
-        if attempt["name"] in ("rule", "disband")
+        if attempt["name"] in ("rule", "disband", "lodge")
         else ("totem", args["totem"])
         if "totem" in args
         else None
@@ -246,7 +246,7 @@ def check_contained(history, findings, attempt):
     life = history.lives.get(row, [])
     steps = [step for step in life if step.time < start][-1:] + [step for step in life if start <= step.time <= end]
     if (
-        attempt["name"] == "turn"
+        attempt["name"] in ("turn", "keepDen", "keepHut")
         or attempt["connection"]["welcomed"] > start
         or not steps
         or any(step.op == "delete" for step in steps)

@@ -1,7 +1,9 @@
 """A cluster on this machine, with each node, gateway and edge in a process of its own, and the faults that hit it."""
 
 import asyncio
+import collections
 import contextlib
+import http.client
 import json
 import os
 import random
@@ -12,11 +14,13 @@ import socket
 import struct
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 JWT_SECRET = "only-for-the-record-check-0123456789"
 OLD_SECRET, NEW_SECRET = "the-old-signing-secret-0123456789", "the-new-signing-secret-0123456789"
 EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads", "links", "migrations", "stops", "overload"
+EXTRAS += "rooms", "stealth", "groups", "hosts", "demotions"
 MIGRATED = "player", "item", "sheep", "totem", "pebble", "ware", "dial"
 COLUMNS, ROWS, ZONE_METRES, WARES = 8, 4, 50, 200
 GATEWAYS, EDGES = 3, 2
@@ -37,6 +41,22 @@ def shunned(setup, edition):
     """The constant by which editions redefine the query `friends`."""
     definition = edition // 2 if setup["redefine"] else 0
     return "abm"[definition] if definition < 3 else f"x{definition}"
+
+
+freezes: collections.Counter[subprocess.Popen] = collections.Counter()
+
+
+@contextlib.contextmanager
+def frozen(process: subprocess.Popen) -> Iterator[None]:
+    """Freezes a process, which runs again once no overlapping fault holds it."""
+    freezes[process] += 1
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        freezes[process] -= 1
+        if not freezes[process]:
+            process.send_signal(signal.SIGCONT)
 
 
 class Server:
@@ -215,9 +235,7 @@ class Cluster:
     async def publish_edition(self):
         """Each edition has one more start hook and reorders parameters, and some redefine a query."""
         parts = self.setup | {  # With `flip`, a hook that the set-up lacks comes and goes.
-            "growth": "growth" in self.extras,
-            "loads": "loads" in self.extras,
-            "migrations": "migrations" in self.extras,
+            **{extra: extra in self.extras for extra in EXTRAS},
             "has_door": self.setup["door"] or (self.setup["flip"] and self.edition % 2),
             "has_hooks": self.setup["hooks"] or (self.setup["flip"] and self.edition % 3),
         }
@@ -272,6 +290,27 @@ class Cluster:
                 await asyncio.to_thread(lambda: (os.pwrite(pulse.fileno(), b".", 0), os.fsync(pulse.fileno())))
                 if time.time() - began > 0.4:
                     self.note("machine stalled", began=began)
+
+    async def status(self) -> dict | None:
+        return json.loads(await self.tool("status", "--json", seconds=5) or "null")
+
+    async def count_groups(self, end: float) -> None:
+        """Notes a lower bound on the frames that gateways have made in groups, since a restart clears the counters."""
+
+        def read(port: int) -> int:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=2)) as web:
+                    web.request("GET", "/metrics")
+                    text = web.getresponse().read().decode()
+                return sum(map(int, re.findall(r"^zonedb_gateway_frames_in_groups_total\S* (\d+)", text, re.M)))
+            return 0
+
+        most = collections.Counter()
+        while time.time() < end:
+            await asyncio.sleep(2)
+            for gateway in self.gateways:
+                most[gateway.process] = max(most[gateway.process], await asyncio.to_thread(read, gateway.port))
+        self.note("forms read", counts={"frames made in groups": most.total()})
 
     def note_panics(self):
         for server in self.nodes + self.gateways + self.edges:
@@ -328,10 +367,9 @@ async def hit(cluster, server, fault, seconds, after=0):
     if fault in ("kill", "term", "wipe", "power", "old folder"):
         copy = server.data.with_suffix(".old")
         if fault == "old folder":
-            server.process.send_signal(signal.SIGSTOP)
-            await asyncio.sleep(0.05)
-            await asyncio.to_thread(shutil.copytree, server.data, copy)
-            server.process.send_signal(signal.SIGCONT)
+            with frozen(server.process):
+                await asyncio.sleep(0.05)
+                await asyncio.to_thread(shutil.copytree, server.data, copy)
             await asyncio.sleep(2)
         if fault == "power":
             await server.lose_power()
@@ -352,15 +390,19 @@ async def hit(cluster, server, fault, seconds, after=0):
             path.unlink(missing_ok=True)
         await asyncio.sleep(2 + seconds / 2)
     elif fault == "pause":
-        server.process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(seconds)
-        server.process.send_signal(signal.SIGCONT)
+        with frozen(server.process):
+            await asyncio.sleep(seconds)
     elif fault == "starve":
         for _ in range(int(seconds / 0.3) + 1):
-            server.process.send_signal(signal.SIGSTOP)
-            await asyncio.sleep(0.3)
-            server.process.send_signal(signal.SIGCONT)
+            with frozen(server.process):
+                await asyncio.sleep(0.3)
             await asyncio.sleep(0.005)
+    elif fault.startswith("slow_cpu"):  # It runs for so many percent of every 250 ms, as under a CPU quota.
+        share = int(fault.split()[1]) / 100
+        for _ in range(int(seconds * 4)):
+            with frozen(server.process):
+                await asyncio.sleep((1 - share) / 4)
+            await asyncio.sleep(share / 4)
     elif fault == "flap":
         for _ in range(int(seconds * 2) + 1):
             server.switch("isolate both")
@@ -382,14 +424,13 @@ async def replace(cluster, server, seconds):
     nodes = json.loads(await cluster.tool("status", "--json") or '{"nodes": []}')["nodes"]
     if ids := [node["id"] for node in nodes if node["address"].endswith(f":{server.port}")]:
         old, server.port, server.data = server.process, cluster.ports.pop(0), server.data.with_suffix(".new")
-        old.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(3)
-        server.args[3], server.args[server.args.index("--data") + 1] = f"127.0.0.1:{server.port}", server.data
-        server.args += ["--id", ids[0]]
-        server.start()
-        cluster.env["ZONEDB_JOIN"] = ",".join(f"127.0.0.1:{node.port}" for node in cluster.nodes)
-        await asyncio.sleep(4 + seconds / 2)
-        old.send_signal(signal.SIGCONT)
+        with frozen(old):
+            await asyncio.sleep(3)
+            server.args[3], server.args[server.args.index("--data") + 1] = f"127.0.0.1:{server.port}", server.data
+            server.args += ["--id", ids[0]]
+            server.start()
+            cluster.env["ZONEDB_JOIN"] = ",".join(f"127.0.0.1:{node.port}" for node in cluster.nodes)
+            await asyncio.sleep(4 + seconds / 2)
 
 
 async def flaky(cluster, server, fault, seconds):

@@ -7,6 +7,9 @@ import {
 // IF migrations
 import { migrate } from "zonedb";
 // END
+// IF rooms
+import { onEvict, room } from "zonedb";
+// END
 
 const WARES = 200;
 const EDITION = 0; // Each publish sets these.
@@ -44,8 +47,20 @@ const fleece = {
 // END
 };
 
+// IF rooms
+// A room has the coordinates of the whole world, and both tables use the same keys, so only the walls keep rows apart.
+export const den = room({ id: t.key(), ver: t.u32().default(0) }).size(400, 200);
+export const hut = room({ id: t.key(), ver: t.u32().default(0) }).size(400, 200);
+// END
+const ROOMS = {
+// IF rooms
+  den, hut,
+// END
+};
+const anywhere = (place) => (ROOMS.den ? place.orIn(ROOMS.den, ROOMS.hut) : place);
+
 export const player = table({
-  id: t.key(), at: t.position(), ...trail, ver: t.u32().default(0), sent: t.u32().default(0), gold: t.u32().default(0),
+  id: t.key(), at: anywhere(t.position()), ...trail, ver: t.u32().default(0), sent: t.u32().default(0), gold: t.u32().default(0),
   score: t.int(0, 9).optional(), nick: t.string().default(""), guild: t.key().optional(),
   friends: t.list(t.key()).default([]), banned: t.string().optional(), born: t.float(),
   pal: t.key().optional(), favourites: t.list(t.key()).default([]),
@@ -53,14 +68,14 @@ export const player = table({
   mood: Mood.optional(), ...Object.fromEntries(editions.map((n) => [`column${n}`, t.u32().optional()])),
 // END
 }).visibleAcross(20);
-export const item = table({ id: t.key(), at: t.positionOrOwner(player), ver: t.u32().default(0), worth: t.int(0, 9), ...trail });
-export const guild = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), members: t.list(t.key()).default([]) });
+export const item = table({ id: t.key(), at: anywhere(t.positionOrOwner(player)), ver: t.u32().default(0), worth: t.int(0, 9), ...trail });
+export const guild = table({ id: t.key(), at: anywhere(t.position()), ver: t.u32().default(0), members: t.list(t.key()).default([]) });
 export const line = table({ id: t.key(), at: t.owner(guild), number: t.u32() });
 export const sheep = table({
   id: t.key(), at: t.position(), ver: t.u32().default(0), sent: t.u32().default(0), ...trail, ...fleece,
 }).visibleAcross(20);
-export const totem = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), born: t.float(), ...trail });
-export const rock = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), pad: t.string() });
+export const totem = table({ id: t.key(), at: anywhere(t.position()), ver: t.u32().default(0), born: t.float(), ...trail });
+export const rock = table({ id: t.key(), at: anywhere(t.position()), ver: t.u32().default(0), pad: t.string() });
 // IF loads
 export const stone = table({ id: t.key(), at: t.position(), number: t.u32() });
 export const chip = table({ id: t.key(), at: t.owner(stone), number: t.u32() });
@@ -97,7 +112,7 @@ function survey(ctx, what) {
 // END
 
 export const note = event({ at: t.position(), text: t.string() });
-export const shout = event({ at: t.position(), tag: t.string(), loud: t.u8() });
+export const shout = event({ at: anywhere(t.position()), tag: t.string(), loud: t.u8() });
 export const whisper = event({ to: t.owner(player), tag: t.string() });
 export const decree = event({ to: t.owner(guild), tag: t.string() });
 
@@ -125,9 +140,14 @@ function say(ctx, what, facts = {}) {
   ctx.emit(note, { at: ctx.zone.centre, text: JSON.stringify({ what, key: ctx.key, now: ctx.now, edition: EDITION, read, ...facts }) });
 }
 
+// The point `to`, on the same side of the walls as the place `at`.
+const beside = (at, to) => (at?.in === undefined || to.x === undefined ? to : { ...at, ...to });
+// A place as the logs have it.
+const spelt = (at) => (at.in === undefined ? at : { ...at, table: at.table === ROOMS.den ? "den" : "hut" });
+
 function touch(ctx, of, key, changes = {}) {
   const row = ctx.get(of, key) ?? ctx.reject("no row");
-  ctx.update(of, key, { ver: row.ver + 1, ...changes });
+  ctx.update(of, key, { ver: row.ver + 1, ...changes, ...(changes.at && { at: beside(row.at, changes.at) }) });
   return row.ver + 1;
 }
 
@@ -191,7 +211,7 @@ export const handle = call(player, { tag, how: t.string(), who: t.key(), to: t.p
   else if (!one) ctx.insert(item, { at: { owner: ctx.random() < 0.7 ? ctx.key : who }, worth: pick(ctx, 10) });
   else if (how === "burn" || bag.length > 5) ctx.delete(item, one.id);
   else if (how === "give") touch(ctx, item, one.id, { at: { owner: who } });
-  else if (how === "drop" && !found) touch(ctx, item, one.id, { at: to });
+  else if (how === "drop" && !found) touch(ctx, item, one.id, { at: beside(me(ctx).at, to) });
   else if (how === "forge") ctx.insert(item, { at: { owner: ctx.key }, worth: pick(ctx, 10) });
   else touch(ctx, item, one.id, { worth: pick(ctx, 10) });
   say(ctx, "call", { tag, ver });
@@ -199,7 +219,7 @@ export const handle = call(player, { tag, how: t.string(), who: t.key(), to: t.p
 });
 
 export const speak = call(player, { tag, how: t.string(), who: t.key(), at: t.point(), to: t.point().optional() }, (ctx, a) => {
-  if (a.how === "shout") ctx.emit(shout, { at: a.at, tag: a.tag, loud: pick(ctx, 4) });
+  if (a.how === "shout") ctx.emit(shout, { at: beside(me(ctx).at, a.at), tag: a.tag, loud: pick(ctx, 4) });
   if (a.how === "whisper") ctx.emit(whisper, { to: { owner: a.who }, tag: a.tag });
   if (a.how === "decree" && ctx.random() < 0.3) ctx.insert(line, { at: { owner: a.who }, number: pick(ctx, 50) });
   if (a.how === "decree") ctx.emit(decree, { to: { owner: a.who }, tag: a.tag });
@@ -257,6 +277,84 @@ export const carve = call(totem, { tag, totem: t.key(), to: t.point().optional()
   say(ctx, "call", { tag });
   return tag;
 }).addressedTo("totem");
+
+// IF rooms
+// ---- Rooms. Players are evicted. Items, rocks, totems and guilds have no hook, and go with their room.
+
+const way = { tag, kind: t.string(), room: t.key().optional(), to: t.point() };
+const inside = ({ kind, room: key, to }) => (key === null ? to : { in: key, table: ROOMS[kind], ...to });
+
+function carry(ctx, of, at) {
+  const ver = touch(ctx, of, ctx.key);
+  ctx.update(of, ctx.key, { at });
+  return ver;
+}
+
+// The room may not exist.
+export const enter = call(player, way, (ctx, a) => {
+  say(ctx, "call", { tag: a.tag, ver: carry(ctx, player, inside(a)) });
+  return a.tag;
+});
+const mover = (of, name) => call(of, { ...way, [name]: t.key() }, (ctx, a) => {
+  say(ctx, "call", { tag: a.tag, ver: carry(ctx, of, inside(a)) });
+  return a.tag;
+}).addressedTo(name);
+export const lodge = mover(guild, "guild");
+export const enshrine = mover(totem, "totem");
+
+export const collapse = handler({ kind: t.string() }, (ctx, { kind }) => ctx.delete(ROOMS[kind], ctx.key));
+
+// Many rocks make the room's end take several transactions.
+function furnish(ctx, kind, to, ms) {
+  ctx.insert(ROOMS[kind], { id: ctx.key });
+  const rocks = ctx.random() < 0.03 ? 600 : pick(ctx, 3);
+  for (let n = 0; n < rocks; n++) ctx.insert(rock, { at: inside({ kind, room: ctx.key, to: n < 3 ? to : { x: 399, y: 0 } }), pad: "" });
+  ctx.setTimer(ROOMS[kind], ctx.key, collapse, ms, { kind });
+}
+
+// It makes the room, or deletes it.
+const keeper = (kind) => call(ROOMS[kind], { tag, room: t.key(), to: t.point(), raze: t.bool() }, (ctx, a) => {
+  if (!ctx.get(ROOMS[kind], ctx.key)) furnish(ctx, kind, a.to, 20_000);
+  else if (a.raze) ctx.delete(ROOMS[kind], ctx.key);
+  say(ctx, "call", { tag: a.tag });
+  return a.tag;
+}).addressedTo("room");
+export const keepDen = keeper("den");
+export const keepHut = keeper("hut");
+
+// As in the guide, a request makes the room and its reply moves the player. A message asks, so the call need not wait.
+export const delve = call(player, way, (ctx, a) => {
+  say(ctx, "call", { tag: a.tag, delves: true, ver: touch(ctx, player, ctx.key) });
+  ctx.send(player, ctx.key, descend, a);
+  return a.tag;
+});
+export const descend = handler(way, (ctx, a) => {
+  say(ctx, "descended", { id: a.tag });
+  ctx.ask(ROOMS[a.kind], a.room ?? ctx.randomKey(), dig, a);
+}).returned((ctx, a) => say(ctx, "stayed", { id: a.tag }));
+export const dig = request(way, (ctx, a) => {
+  if (!ctx.get(ROOMS[a.kind], ctx.key)) furnish(ctx, a.kind, a.to, pick(ctx, 4000));
+  say(ctx, "dug", { id: a.tag });
+  return ctx.key;
+}).replied((ctx, a, key) => {
+  if (ctx.get(player, ctx.key)) carry(ctx, player, inside({ ...a, room: key }));
+  say(ctx, "entered", { id: a.tag });
+});
+
+// Some are sent on to a hut, which may be gone too.
+export const evicted = onEvict(player, (ctx) => {
+  const { at } = me(ctx), to = { x: at.x, y: at.y };
+  carry(ctx, player, at.table === den && ctx.random() < 0.3 ? inside({ kind: "hut", room: at.in, to }) : to);
+  say(ctx, "evicted");
+});
+
+export const look = call(player, { tag }, (ctx, { tag }) => {
+  const { at } = me(ctx), keys = (rows) => rows.map(({ id }) => id);
+  const housed = at.in === undefined ? null : keys(ctx.inRoom(player, at.table, at.in));
+  say(ctx, "call", { tag, looks: spelt(at), within: keys(ctx.within(player, at, 30)), housed, all: keys(ctx.all(player)) });
+  return tag;
+});
+// END
 
 // ---- Messages
 
@@ -349,7 +447,7 @@ export const wind = call(player, { tag, timer: t.string(), ms: t.u32(), to: t.po
 
 export const scan = call(player, { tag, table: t.string() }, (ctx, { tag, table }) => {
   const { at } = me(ctx), found = ctx.nearby(table === "sheep" ? sheep : player, at, 20).map(({ id, ver }) => [id, ver]);
-  say(ctx, "call", { tag, scan: table, at, found });
+  say(ctx, "call", { tag, scan: table, at: spelt(at), found });
   return tag;
 });
 
@@ -457,6 +555,12 @@ export const elders = query({ ...box, count: t.int(1, 9) }, (q, a) =>
 export const latest = query({ ...box, count: t.int(1, 9) }, (q, a) =>
   q.from(player.with("nick")).where("gold", "<", 3).inside(a.min, a.max).orderBy("nick", "desc").limit(a.count));
 export const quarry = query({ ...box, count: t.int(1, 99) }, (q, a) => q.from(rock).inside(a.min, a.max).orderBy("pad").limit(a.count));
+// IF stealth
+export const allies = query({}, (q) =>
+  q.from(player.with("at", "ver")).whereAny(["gold", "==", 1], ["guild", "==", mine(q).guild]).within(40).of(player, q.caller));
+export const spy = query({}, (q) =>
+  q.from(player.with("at")).where("guild", "!=", q.row(player, mine(q).pal).guild).within(30).of(player, mine(q).pal));
+// END
 export const catalogue = query({}, (q) => q.from(ware).all());
 export const dials = query({}, (q) => q.from(dial).all());
 export const shop = query({ count: t.int(1, 9) }, (q, a) => q.from(ware.with("v")).all().orderBy("v").limit(a.count));

@@ -31,12 +31,16 @@ def millimetres(place):
     return (round(place["x"] * 1000), round(place["y"] * 1000)) if place and "x" in place else None
 
 
-def zone_of(point):
-    return point[1] // ZONE * COLUMNS + point[0] // ZONE
+def room_of(place: dict | None) -> tuple[str, int] | None:
+    return (place["table"], place["in"]) if place and "in" in place else None
+
+
+def zone_of(point, room=None):
+    return home_zone(room[1], SHARED) if room else point[1] // ZONE * COLUMNS + point[0] // ZONE
 
 
 # Every check of these allows some time for a thing to happen, or compares the times of different shards.
-TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T5", "T1 (late pass)", "S8 (W9)"}
+TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T4", "T5", "T1 (late pass)", "S8 (W9)"}
 
 
 def present(columns):
@@ -85,9 +89,9 @@ class Record:
         self.faults, began = [], {}
         for fact in self.facts:
             if fact["what"] == "fault":
-                began[fact["server"]] = fact["t"]
+                began[fact["server"], fact["fault"]] = fact["t"]
             elif fact["what"] == "healed":
-                self.faults.append((fact["server"], began[fact["server"]], fact["t"], fact["fault"]))
+                self.faults.append((fact["server"], began[fact["server"], fact["fault"]], fact["t"], fact["fault"]))
 
     def stalls(self, start, end):
         """Says how slow the machine was in this period. That excuses nothing, but may explain it."""
@@ -103,7 +107,7 @@ class Record:
 class Step:
     """One change in a row's life, or one event."""
 
-    __slots__ = "shard position time op row value point owner to before after age".split()
+    __slots__ = "shard position time op row value point room owner to before after age".split()
 
     def __init__(self, entry, change, value):
         self.shard, self.position, self.time = entry["shard"], entry["position"], entry["time"] / 1e6
@@ -113,7 +117,7 @@ class Step:
             millimetres(place),
             (place["table"], place["key"]) if place and "key" in place else None,
         )
-        self.before = self.after = self.age = None
+        self.room, self.before, self.after, self.age = room_of(place), None, None, None
 
     def is_in(self, frontier):
         return frontier.get(self.shard, 0) >= self.position
@@ -222,7 +226,7 @@ class History:
                 leaving[row, change["to"], change["seq"]] = self.departures[row, step.shard, step.to, change["seq"]] = (
                     step
                 )
-            if step.point and zone_of(step.point) != (step.to if op == "depart" else step.shard):
+            if step.point and zone_of(step.point, step.room) != (step.to if op == "depart" else step.shard):
                 fail("G2", f"{step} puts the row in the wrong zone")
         for gone in (step for step in steps if step.op in ("delete", "depart") and step.row[0] in ("player", "guild")):
             if left := [

@@ -2,13 +2,14 @@
 
 import collections
 import itertools
+import math
 
 from cluster import COLUMNS, WARES
-from history import SHARED, millimetres, present, zone_of
+from history import SHARED, Findings, History, millimetres, present, room_of, zone_of
 
 
 def check(history, findings):
-    for each in servers, final_state, messages, events, timers, hooks, ticks, borders, shared_tables:
+    for each in servers, final_state, messages, events, timers, hooks, ticks, elapsed, borders, shared_tables:
         each(history, findings)
 
 
@@ -156,7 +157,8 @@ def events(history, findings):
         held, life = history.shards[step.shard].held, history.lives.get(step.owner)
         is_at_home = not life or (life[0].shard == step.shard and was_absent(history, step.owner, step.time, step.time))
         is_with_owner = step.owner in held[step.position] or step.owner in held[step.position - 1]
-        if (step.point and zone_of(step.point) != step.shard) or (step.owner and not is_with_owner and not is_at_home):
+        is_astray = step.point and zone_of(step.point, step.room) != step.shard
+        if is_astray or (step.owner and not is_with_owner and not is_at_home):
             findings.fail(
                 "S8", f"{step} is not in the shard of its place, {step.point or step.owner}", timed=not step.point
             )
@@ -291,6 +293,19 @@ def ticks(history, findings):
             )
 
 
+def elapsed(history: History, findings: Findings) -> None:
+    """`toll` and `shear` log every run, so each must stand for just the periods since the last. A starved run may fail."""
+    notes = (note for note in history.notes if note["what"] == "tick" and note["id"].startswith(("toll", "shear")))
+    lines = grouped(notes, lambda note: (note["id"], note["id"] == "toll" and note["entry"]["shard"]))
+    for line in () if history.record.skew else lines.values():
+        for one, other in itertools.pairwise(sorted(line, key=lambda note: note["now"])):
+            periods = other["now"] // other["ms"] - one["now"] // one["ms"]
+            findings.seen["ticks that stand for several periods"] += periods > 1
+            if other["elapsed"] != periods * other["ms"]:
+                story = f"{other['id']} at {place(other)} was told {other['elapsed']} ms"
+                findings.fail("T4", f"{story}, {periods} periods after its run at {place(one)}")
+
+
 def borders(history, findings):
     for note in history.notes:
         if "scan" not in note:
@@ -303,7 +318,8 @@ def borders(history, findings):
             findings.fail("T3", f"the search at {place(note)} read {read}, which was never committed")
             continue
         findings.seen["searches over borders"] += len(read) > 1
-        distance = lambda step: (step.point[0] - x) ** 2 + (step.point[1] - y) ** 2
+        room = room_of(note["at"])
+        distance = lambda step: (step.point[0] - x) ** 2 + (step.point[1] - y) ** 2 if step.room == room else math.inf
         steps = (
             s
             for n, at in read.items()

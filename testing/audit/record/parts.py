@@ -2,14 +2,18 @@
 
 import backups
 import calls
+import demotions
 import growth
 import guests
+import hosts
 import loads
 import logs
 import migrations
+import rooms
 from streams import Stream
 
-PARTS = {part.__name__: part for part in (calls, logs, backups, growth, guests, loads, migrations)}
+MODULES = calls, logs, backups, demotions, growth, guests, hosts, loads, migrations, rooms
+PARTS = {part.__name__: part for part in MODULES}
 
 
 def check_one(history, findings, part):

@@ -6,8 +6,11 @@ import json
 import multiprocessing
 from collections.abc import Iterator
 
+from demotions import TICKING
 from history import SHARED, Findings, History, Record
+from hosts import DISTANT
 from parts import check_one
+from rooms import ROOMS
 
 PLANTS = []
 
@@ -592,6 +595,141 @@ def a_column_shows_a_dropped_value(record: Record) -> str:
     note["fleeces"][0][2] = ["wool0_0"]
     save(note)
     return "migrations"
+
+
+@plant("T4")
+def a_tick_loses_a_period(record: Record) -> str | None:
+    note, _, save = next(notes(record, lambda note: note.get("id") == "toll"))
+    save(note | {"elapsed": note["elapsed"] - note["ms"]})
+    return None if record.skew else "logs"
+
+
+def changes(record: Record, kind: str, table: str) -> Iterator[tuple[dict, dict]]:
+    """Each change to a row of this table, in a transaction with this kind of cause, after its entry."""
+    entries = (entry for entry in record.log if entry["cause"]["kind"] == kind)
+    return ((entry, change) for entry in entries for change in entry["changes"] if change["table"] == table)
+
+
+@plant("W1")
+def a_row_is_evicted_twice(record: Record) -> str:
+    return repeat_note(record, lambda note: note["what"] == "evicted") or "rooms"
+
+
+@plant("W1")
+def a_row_is_evicted_from_a_room_that_exists(record: Record) -> str:
+    entry, change = next(changes(record, "evict", "player"))
+    room = {"op": "insert", "table": change["old"]["at"]["table"], "key": change["old"]["at"]["in"], "columns": {}}
+    earlier = (e for e in record.log if (e["shard"], e["position"]) == (entry["shard"], entry["position"] - 1))
+    return next(earlier)["changes"].append(room) or "rooms"
+
+
+@plant("W1")
+def a_player_is_deleted_with_its_room(record: Record) -> str:
+    entry, change = next(changes(record, "evict", "player"))
+    entry.update(cause={"kind": "stranded"}, changes=[change | {"op": "delete", "columns": change["old"]}])
+    return "rooms"
+
+
+@plant("W1")
+def a_row_outlives_its_room(record: Record) -> str:
+    rocks = changes(record, "stranded", "rock")
+    entry, change = next(pair for pair in rocks if pair[1]["columns"]["at"]["in"] not in ROOMS)
+    return entry["changes"].remove(change) or "rooms"
+
+
+@plant("W2")
+def a_new_room_has_the_old_ones_rows(record: Record) -> str:
+    entry, room = next(changes(record, "call", "den"))
+    earlier = (e for e in record.log if (e["shard"], e["position"]) == (entry["shard"], entry["position"] - 1))
+    rock = {"op": "insert", "table": "rock", "key": 9, "columns": {"at": dict(table="den", x=1, y=1)}}
+    rock["columns"]["at"]["in"] = room["key"]
+    return next(earlier)["changes"].append(rock) or "rooms"
+
+
+@plant("G2")
+def a_player_is_evicted_without_its_bag(record: Record) -> str:
+    entry, change = next(changes(record, "evict", "item"))
+    return entry["changes"].remove(change) or "rooms"
+
+
+@plant("G2")
+def a_guild_goes_with_its_room_and_leaves_its_lines(record: Record) -> str:
+    entry, change = next(changes(record, "stranded", "line"))
+    return entry["changes"].remove(change) or "rooms"
+
+
+@plant("W3")
+def a_search_finds_a_row_behind_a_wall(record: Record) -> str:
+    note, _, save = next(notes(record, lambda note: note.get("housed") and note["housed"] != note["all"]))
+    return save(note | {"within": sorted({*note["within"], *note["all"]} - {*note["housed"]} | {note["key"]})}) or "rooms"
+
+
+def put_next_door(record: Record, kind: str, table: str) -> str:
+    """Moves a row or an event that a view shows from a den to the hut with its key, both in the logs and in the view."""
+    found = ops(record, ["view"], kind)
+    client, _, op = next(each for each in found if each[2]["table"] == table and "in" in each[2]["row"]["at"])
+    next_door = {"den": "hut", "hut": "den"}[op["row"]["at"]["table"]]
+    for entry in record.log:
+        for change in entry["changes"]:
+            is_there = kind != "event" or (entry["shard"], entry["position"]) == (op["shard"], op["position"])
+            if is_there and (change["table"], change["key"]) == (table, op["key"]) and "at" in change["columns"]:
+                change["columns"]["at"]["table"] = next_door
+    op["row"]["at"]["table"] = next_door
+    return client
+
+
+@plant("S8")
+def an_event_is_heard_through_a_wall(record: Record) -> str:
+    return put_next_door(record, "event", "shout")
+
+
+@plant("R1")
+def a_view_shows_a_row_through_a_wall(record: Record) -> str:
+    return put_next_door(record, "enter", "rock")
+
+
+@plant("R7")
+def a_view_keeps_a_row_that_its_centres_column_now_hides(record: Record) -> str:
+    for client, all_ops, op in ops(record, ["spy"], "leave"):
+        if sum(other["key"] == op["key"] for other in all_ops) == 1:
+            return all_ops.remove(op) or client
+    raise StopIteration
+
+
+def keep_work(record: Record) -> str:
+    """A distant host is the only fault, and keeps its writers and zones."""
+    record.faults, record.setup["reshape"] = [], False
+    next(facts(record, "slow host")).update(faults=[DISTANT], samples=[[9, 9]] * 20)
+    return "hosts"
+
+
+@plant("H1")
+def a_slow_node_keeps_its_writers(record: Record) -> str:
+    return keep_work(record)
+
+
+@plant("H2")
+def a_lagging_gateway_keeps_its_zones(record: Record) -> str:
+    return keep_work(record)
+
+
+def stop_a_zone(record: Record, promise: str) -> str:
+    record.faults = []
+    fact = next(fact for fact in facts(record, "should heal") if fact["promise"] == promise)
+    for entry in record.log:
+        if entry["shard"] == TICKING[0] and fact["began"] < entry["time"] / 1e6 <= fact["t"]:
+            entry["time"] = round(fact["t"] * 1e6) + 1000
+    return "demotions"
+
+
+@plant("H3")
+def a_zone_waits_for_a_demoted_replica(record: Record) -> str:
+    return stop_a_zone(record, "H3")
+
+
+@plant("H4")
+def a_zone_waits_for_a_machine_that_was_given_up(record: Record) -> str:
+    return stop_a_zone(record, "H4")
 
 
 def count(promise, part):

@@ -11,8 +11,11 @@ import struct
 import time
 
 import backups
+import demotions
 import guests
+import hosts
 import loads
+import rooms
 from cluster import (
     COLUMNS,
     JUMP_SECONDS,
@@ -176,7 +179,8 @@ class Client:
             )
             began = time.time()
             try:
-                socket = await asyncio.wait_for(Socket().open(server.port, self.encoding), 1.5)
+                async with asyncio.timeout(1.5):  # Unlike `wait_for`, this never swallows a cancellation.
+                    socket = await Socket().open(server.port, self.encoding)
             except (OSError, EOFError, asyncio.TimeoutError):
                 self.failed[server.name] = time.time()
                 await asyncio.sleep(self.rng.uniform(0.02, 0.2))
@@ -323,7 +327,15 @@ class Client:
             elders=dict(count=count, **box),
             latest=dict(count=count, **box),
         )
-        name = rng.choice(list(queries))
+        extras = self.world.setup["extras"]
+        if "stealth" in extras:
+            queries |= dict(allies={}, spy={})
+        names = list(queries) + ["allies", "spy"] * 3 * ("stealth" in extras)
+        if "rooms" in extras:
+            names += ["view", "view", "view", "closest", "closest", "vigil", "bag"]
+        if "groups" in extras and self.key % 6:  # Only such queries let a gateway make neighbours' frames together.
+            names = [name for name in ("view", "view", "closest", "bag", "louder", "allies") if name in queries]
+        name = rng.choice(names)
         self.subscribe(name, **queries[name])
 
     def do_something(self):
@@ -336,6 +348,8 @@ class Client:
         to = self.step() if rng.random() < 0.4 else None
         if "growth" in self.world.setup["extras"] and rng.random() < 0.2:
             return self.call(rng.choice(["grow", "grow", "grow", "respawn"]), to=to or self.step())
+        if "rooms" in self.world.setup["extras"] and rng.random() < 0.2:
+            return rooms.do_something(self, GUILDS, TOTEMS)
         kind = rng.choices(
             "move act aim handle speak rule carve write deal wind scan respawn grant quit disband chisel fancy".split(),
             [8, 6, 2, 7, 7, 3, 2, 6, 5, 2, 3, 0.3, 0.5, 0.7 * (self.key in QUITTERS), 0.15, 2, 1.5],
@@ -559,8 +573,12 @@ class World:
             lanes = [
                 trouble(cluster, getattr(cluster, kind), random.Random(f"{self.seed} {kind}"), end)
                 for kind in self.setup["faults"].split()
+                if kind != "nodes" or "demotions" not in cluster.extras
             ]
             lanes += [reshape(cluster, random.Random(f"{self.seed} reshape"), end)] if self.setup["reshape"] else []
+            lanes += [hosts.slow_down(cluster, self.seed, end)] if "hosts" in cluster.extras else []
+            lanes += [demotions.run_sequences(cluster, self.seed, end)] if "demotions" in cluster.extras else []
+            lanes += [cluster.count_groups(end)] if "groups" in cluster.extras else []
             lanes += [guests.begin_rotation(self, seconds)] if "guests" in cluster.extras else []
             await asyncio.gather(asyncio.sleep(seconds), *lanes)
             for id in cluster.drained:

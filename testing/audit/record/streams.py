@@ -83,6 +83,9 @@ class Stream:
                 self.failed.add(message["id"])
                 is_right = self.lacks_role(message["id"]) and message["error"]["code"] == "unauthorized"
                 self.seen["queries refused for a role"] += is_right
+                if self.lacks_role(message["id"]) and message["error"]["code"] == "unavailable":
+                    # By M2, a gateway that no node has vouched for lately cannot say that a role is missing.
+                    is_right = bool(self.history.record.troubled(event["t"] - 3, event["t"]))
                 is_right or self.fail(
                     "P3",
                     f"an honest {self.asked[message['id']][0]} failed: {message}",
@@ -347,7 +350,8 @@ class Stream:
             )
             for event in history.events_by_time[first:last] if step.value else ():
                 if name == "view":
-                    is_due = event.row[0] == "shout" and math.dist(event.point, step.point) < args["radius"] * 1000
+                    is_shout = event.row[0] == "shout" and event.room == step.room
+                    is_due = is_shout and math.dist(event.point, step.point) < args["radius"] * 1000
                 else:
                     is_due = event.row[0] == "decree" and event.owner == ("guild", step.value.get("guild"))
                 is_passed = held.floors.get(event.shard, 0) < event.position <= end.get(event.shard, math.inf)
@@ -382,6 +386,9 @@ class Stream:
                 "S5",
                 f"the snapshot of {name} {id} at {frontier} is behind the answer at {behind[0]}:{answered[behind[0]]}",
             )
+        centre = isinstance(selects[0], queries.Area) and selects[0].middle(state)
+        self.seen["results in rooms"] += bool(centre and centre.room)
+        self.seen["results that read their centre's row"] += bool(result) and isinstance(selects[0], queries.Stealthy)
         self.seen["results"] += 1
         self.seen["results at their limit"] += len(result) == selects[0].limit
 

@@ -25,7 +25,7 @@ CODES = [
     "forbidden",
 ]
 PIECE, DEFLATED_PIECE = 9, 10
-FEATURES, PARTIAL_RESETS = 1 | 2, 4
+FEATURES, PARTIAL_RESETS = 1 | 2 | 16, 4
 NAMING_UPDATE, SKIP = 0x30, 0x38
 # A short update's tag, the bits of that tag, the bits of each half of its step, and whether cells follow.
 FORMS = [(0b1, 1, 6, False), (0b010, 3, 9, False), (0b110, 3, 13, False), (0b00100, 5, 0, True), (0b01100, 5, 12, True)]
@@ -265,7 +265,7 @@ class Binary:
         if bits:
             old, millimetres = self.points[subscription, id, key], {1: 1, 2: 10, 3: 100, 4: 1000}[unit]
             steps = {"x": signed(word >> 19, bits), "y": signed(word >> 19 + bits, bits)}
-            new = {axis: (round(old[axis] * 1000) + step * millimetres) / 1000 for axis, step in steps.items()}
+            new = old | {axis: (round(old[axis] * 1000) + step * millimetres) / 1000 for axis, step in steps.items()}
             row[table.columns[0].name] = self.points[subscription, id, key] = new
         op = {"op": "update", "shard": shard, "position": start + (word - start) % 64 + 64 * skipped}
         return op | {"table": table.name, "key": key, "row": row | (reader.cells(table.columns) if has_cells else {})}

@@ -145,6 +145,10 @@ class Reader:
             case 12:
                 self.uint()  # A mark of migrations.
                 return self.packed(type)
+            case 13:
+                table, key = self.row()
+                x, y = struct.unpack("<ii", self.read(8))
+                return {"table": self.schema.tables[table].name, "in": key, "x": x / 1000, "y": y / 1000}
         raise ValueError("a value has an unknown tag")
 
     def value(self, type: tuple = ()):
