@@ -193,7 +193,7 @@ class Cluster:
             self.nodes.append(Server(self, f"node{n}", self.ports.pop(0), *flags))
         await until(lambda: not any(is_free(node.port) for node in self.nodes), 20)
         grid = "--zones", f"{COLUMNS}x{ROWS}", "--zone-size", ZONE_METRES, "--retention", setup["retention"]
-        if await self.tool("found", *grid) is None or not await self.publish():
+        if await self.tool("found", *grid, "--replicas", setup["replicas"]) is None or not await self.publish():
             raise CannotRun(f"the cluster could not be founded: {(self.folder / 'tools.txt').read_text()[-600:]}")
         with open(self.folder / "log.jsonl", "wb") as log:
             self.follower = self.spawn("follower", "log", "--follow", stdout=log)

@@ -35,12 +35,16 @@ async def note_healing(cluster: Cluster, promise: str, sequence: str) -> None:
 
     async def has_healed() -> bool:
         zones = [zone for zone in (await cluster.status() or {"zones": []})["zones"] if zone["writer"]]
-        moved = {zone["shard"] for zone in zones if first.setdefault(zone["shard"], zone["position"]) < zone["position"]}
+        moved = {
+            zone["shard"] for zone in zones if first.setdefault(zone["shard"], zone["position"]) < zone["position"]
+        }
         return moved >= set(TICKING)
 
     status = None if await until(has_healed, PATIENCE, 0.5) else await cluster.tool("status", seconds=5)
     await asyncio.sleep(2)
-    cluster.note("should heal", promise=promise, sequence=sequence, since=cluster.away_since, began=began, status=status)
+    cluster.note(
+        "should heal", promise=promise, sequence=sequence, since=cluster.away_since, began=began, status=status
+    )
 
 
 async def another_crashes(cluster: Cluster, _rng: random.Random, others: list[Server]) -> None:
@@ -60,7 +64,9 @@ async def the_others_restart_in_order(cluster: Cluster, _rng: random.Random, oth
 
 
 async def beside_an_absent_node(cluster: Cluster, rng: random.Random, first: Server, others: list[Server]) -> None:
-    is_cut_off = rng.random() < 0.3
+    is_cut_off, more = rng.random() < 0.3, [others.pop() for _ in range(cluster.setup["replicas"] == 5)]
+    for second in more:  # Five replicas heal beside two dead machines.
+        await down(cluster, second, "kill")
     if is_cut_off:
         cluster.note("fault", fault="isolate both", server=first.name)
         first.switch("isolate both")
@@ -74,6 +80,8 @@ async def beside_an_absent_node(cluster: Cluster, rng: random.Random, first: Ser
         cluster.note("healed", fault="isolate both", server=first.name)
     else:
         up(cluster, first, "kill")
+    for second in more:
+        up(cluster, second, "kill")
 
 
 async def a_second_dies_for_good(cluster: Cluster, _rng: random.Random, first: Server, others: list[Server]) -> None:

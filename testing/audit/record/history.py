@@ -40,7 +40,7 @@ def zone_of(point, room=None):
 
 
 # Every check of these allows some time for a thing to happen, or compares the times of different shards.
-TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T4", "T5", "T1 (late pass)", "S8 (W9)"}
+TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T8", "T5", "T1 (late pass)", "S8 (W9)"}
 
 
 def present(columns):

@@ -303,7 +303,7 @@ def elapsed(history: History, findings: Findings) -> None:
             findings.seen["ticks that stand for several periods"] += periods > 1
             if other["elapsed"] != periods * other["ms"]:
                 story = f"{other['id']} at {place(other)} was told {other['elapsed']} ms"
-                findings.fail("T4", f"{story}, {periods} periods after its run at {place(one)}")
+                findings.fail("T8", f"{story}, {periods} periods after its run at {place(one)}")
 
 
 def borders(history, findings):

@@ -597,7 +597,7 @@ def a_column_shows_a_dropped_value(record: Record) -> str:
     return "migrations"
 
 
-@plant("T4")
+@plant("T8")
 def a_tick_loses_a_period(record: Record) -> str | None:
     note, _, save = next(notes(record, lambda note: note.get("id") == "toll"))
     save(note | {"elapsed": note["elapsed"] - note["ms"]})
@@ -610,12 +610,12 @@ def changes(record: Record, kind: str, table: str) -> Iterator[tuple[dict, dict]
     return ((entry, change) for entry in entries for change in entry["changes"] if change["table"] == table)
 
 
-@plant("W1")
+@plant("RM1")
 def a_row_is_evicted_twice(record: Record) -> str:
     return repeat_note(record, lambda note: note["what"] == "evicted") or "rooms"
 
 
-@plant("W1")
+@plant("RM1")
 def a_row_is_evicted_from_a_room_that_exists(record: Record) -> str:
     entry, change = next(changes(record, "evict", "player"))
     room = {"op": "insert", "table": change["old"]["at"]["table"], "key": change["old"]["at"]["in"], "columns": {}}
@@ -623,21 +623,21 @@ def a_row_is_evicted_from_a_room_that_exists(record: Record) -> str:
     return next(earlier)["changes"].append(room) or "rooms"
 
 
-@plant("W1")
+@plant("RM1")
 def a_player_is_deleted_with_its_room(record: Record) -> str:
     entry, change = next(changes(record, "evict", "player"))
     entry.update(cause={"kind": "stranded"}, changes=[change | {"op": "delete", "columns": change["old"]}])
     return "rooms"
 
 
-@plant("W1")
+@plant("RM1")
 def a_row_outlives_its_room(record: Record) -> str:
     rocks = changes(record, "stranded", "rock")
     entry, change = next(pair for pair in rocks if pair[1]["columns"]["at"]["in"] not in ROOMS)
     return entry["changes"].remove(change) or "rooms"
 
 
-@plant("W2")
+@plant("RM2")
 def a_new_room_has_the_old_ones_rows(record: Record) -> str:
     entry, room = next(changes(record, "call", "den"))
     earlier = (e for e in record.log if (e["shard"], e["position"]) == (entry["shard"], entry["position"] - 1))
@@ -658,10 +658,12 @@ def a_guild_goes_with_its_room_and_leaves_its_lines(record: Record) -> str:
     return entry["changes"].remove(change) or "rooms"
 
 
-@plant("W3")
+@plant("RM3")
 def a_search_finds_a_row_behind_a_wall(record: Record) -> str:
     note, _, save = next(notes(record, lambda note: note.get("housed") and note["housed"] != note["all"]))
-    return save(note | {"within": sorted({*note["within"], *note["all"]} - {*note["housed"]} | {note["key"]})}) or "rooms"
+    return (
+        save(note | {"within": sorted({*note["within"], *note["all"]} - {*note["housed"]} | {note["key"]})}) or "rooms"
+    )
 
 
 def put_next_door(record: Record, kind: str, table: str) -> str:

@@ -524,6 +524,7 @@ class World:
                 flip=rng.random() < 0.5,
                 bursts=rng.random() < 0.4,
                 outage=0,
+                replicas=3,
                 extras=[],
             )
             | overrides

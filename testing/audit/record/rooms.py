@@ -1,4 +1,4 @@
-"""The extra `rooms`: rows enter and leave rooms that come and go. This checks W1 to W3 in the logs.
+"""The extra `rooms`: rows enter and leave rooms that come and go. This checks RM1 to RM3 in the logs.
 
 The streams' check has the walls of queries and events, and the history's has the shard of a room's contents.
 """
@@ -15,7 +15,7 @@ STEPS_OF_DELVING = ["descended", "dug", "entered"]
 
 def do_something(client, guilds: Sequence[int], totems: Sequence[int]) -> None:
     rng = client.rng
-    way = dict(kind=rng.choice(["den", "hut"]), room=rng.choice([*ROOMS, None]), to=client.step())
+    way = {"kind": rng.choice(["den", "hut"]), "room": rng.choice([*ROOMS, None]), "to": client.step()}
     name = rng.choices(["enter", "delve", "keep", "lodge", "enshrine", "look"], [5, 2, 3, 0.3, 0.7, 3])[0]
     if name == "keep":
         client.call(f"keep{way['kind'].title()}", room=rng.choice(ROOMS), to=way["to"], raze=rng.random() < 0.15)
@@ -49,25 +49,27 @@ def check_transaction(shard: Shard, position: int, hooks: list, findings: Findin
     is_stranded = lambda row: row in before and before[row].room and before[row].room not in before
     evicted = [(entry["cause"]["row"]["table"], entry["cause"]["row"]["key"])] if kind == "evict" else []
     if hooks != evicted:
-        findings.fail("W1", f"{where} is a {kind} of {evicted}, and ran `onEvict` for {hooks}")
+        findings.fail("RM1", f"{where} is a {kind} of {evicted}, and ran `onEvict` for {hooks}")
     for row in evicted:
         seen["evictions"] += 1
         after = shard.held[position].get(row)
         if not is_stranded(row):
-            findings.fail("W1", f"{where} evicts {row}, whose room exists, or which has left it")
+            findings.fail("RM1", f"{where} evicts {row}, whose room exists, or which has left it")
         elif after and after.room == before[row].room:
-            findings.fail("W1", f"{where} evicts {row}, and leaves it in its room")
+            findings.fail("RM1", f"{where} evicts {row}, and leaves it in its room")
     for step in steps:
         if kind == "stranded":
             seen["rows deleted with their rooms"] += 1
             root = before[step.row].owner or step.row if step.row in before else step.row
             is_gone = root not in shard.held[position]
             if step.op != "delete" or root[0] == "player" or not is_stranded(root) or not is_gone:
-                findings.fail("W1", f"the {step} is not that of a row without a hook whose room is gone, or its owner's")
+                findings.fail(
+                    "RM1", f"the {step} is not that of a row without a hook whose room is gone, or its owner's"
+                )
         if step.row[0] in ("den", "hut") and step.op == "insert":
             seen["rooms made"] += 1
             if old := [other for other in before.values() if other.room == step.row]:
-                findings.fail("W2", f"the {step} makes a room that has the row of the {old[0]}")
+                findings.fail("RM2", f"the {step} makes a room that has the row of the {old[0]}")
         if step.value and step.row[0] == "player" and step.row in before and before[step.row].room != step.room:
             seen["players through walls"] += 1
             seen["owned rows through walls"] += sum(other.owner == step.row for other in before.values())
@@ -79,7 +81,7 @@ def check_emptied(history: History, number: int, findings: Findings) -> None:
     early, late = (shard.held[history.cut(times[moment])[number]] for moment in ("quiet", "picture"))
     for row, step in early.items():
         if step.room and step.room not in early and row in late and late[row].room == step.room:
-            findings.fail("W1", f"{row} stays in {step.room}, which does not exist, since the {step}", timed=True)
+            findings.fail("RM1", f"{row} stays in {step.room}, which does not exist, since the {step}", timed=True)
 
 
 def check_searches(history: History, findings: Findings) -> None:
@@ -88,14 +90,14 @@ def check_searches(history: History, findings: Findings) -> None:
         players: dict[int, Step] = {key: held[table, key] for table, key in sorted(held) if table == "player"}
         (x, y), room = millimetres(note["looks"]), room_of(note["looks"])
         beside = {key: step.point for key, step in players.items() if step.room == room}
-        true = dict(
-            within=[key for key, point in beside.items() if (point[0] - x) ** 2 + (point[1] - y) ** 2 <= 30_000**2],
-            housed=list(beside) if room else None,
-            all=list(players),
-        )
+        true = {
+            "within": [key for key, point in beside.items() if (point[0] - x) ** 2 + (point[1] - y) ** 2 <= 30_000**2],
+            "housed": list(beside) if room else None,
+            "all": list(players),
+        }
         findings.seen["searches in rooms"] += bool(room)
         if (found := {name: note[name] for name in true}) != true:
-            findings.fail("W3", f"the searches at {place(note)} found {found}, and not {true}")
+            findings.fail("RM3", f"the searches at {place(note)} found {found}, and not {true}")
 
 
 def check_delving(history: History, findings: Findings) -> None:

@@ -46,14 +46,17 @@ async function play(db) {
   db.on("stopped", (error) => assert.fail(error));
   db.on("resumed", () => (counts.resumes = (counts.resumes ?? 0) + 1));
   const [answers, me] = [[], db.me];
+  const step = (tag) =>
+    db
+      .call("step", { tag, to: { x: random(200), y: random(200) }, name: NAMES[random(NAMES.length)] })
+      .catch((error) => (assert(error instanceof CallError, "E3"), error.answer));
   for (let tag = 0; isPlaying; tag++) {
-    const args = { tag, to: { x: random(200), y: random(200) }, name: NAMES[random(NAMES.length)] };
-    answers.push(
-      db.call("step", args).catch((error) => (assert(error instanceof CallError, "E3"), error.answer)),
-    );
-    await sleep(random(100));
+    answers.push(step(tag));
+    await sleep(random(Number(process.env.LONGEST_PAUSE ?? 100)));
   }
   const told = await Promise.all(answers);
+  do told.push(await step(told.length));
+  while (told.at(-1).outcome !== "committed");
   await Promise.all([mine.ready, first.ready]);
   assert.equal(db.me, me, "E5: the player has changed");
   await sleep(3000);
