@@ -4,7 +4,6 @@
 //! has run the calls that the answer lets go. Other transactions go with those, or by a timer if no call is waiting.
 //! See `journal/one-wait-a-call.md`.
 
-use crate::time::Time;
 use std::time::Duration;
 use zonedb_model::Moment;
 
@@ -37,13 +36,13 @@ impl Beat {
 pub struct Rounds {
     length: Duration,
     proposed_at: Option<Moment>,
-    /// A round's echo has come since then.
-    is_echoed: bool,
+    /// When a round's echo came, if one has since then.
+    echoed_at: Option<Moment>,
 }
 
 impl Default for Rounds {
     fn default() -> Self {
-        Self { length: Duration::from_millis(1), proposed_at: None, is_echoed: false }
+        Self { length: Duration::from_millis(1), proposed_at: None, echoed_at: None }
     }
 }
 
@@ -63,25 +62,37 @@ impl Rounds {
         self.length = length;
     }
 
-    /// The calls that waited for a round's echo have had their slice of a turn.
-    pub fn on_echoed(&mut self) {
-        self.is_echoed = true;
+    /// The calls that waited for a round's echo have had their first slice.
+    pub fn on_echoed(&mut self, now: Moment) {
+        self.echoed_at.get_or_insert(now);
     }
 
     pub fn on_proposed(&mut self, now: Moment) {
-        (self.proposed_at, self.is_echoed) = (Some(now), false);
+        (self.proposed_at, self.echoed_at) = (Some(now), None);
     }
 
     /// The earliest time for the next proposals.
-    pub fn due_at(&self, time: &Time) -> Moment {
-        let pause = match self.is_echoed {
+    pub fn due_at(&self, awaits_round_echo: bool, has_backlog: bool) -> Moment {
+        let pause = match self.echoed_at {
             // Echoes are a round apart on average, but one may follow a late one closely.
-            true => self.length / 2,
-            false if time.awaits_round_echo() => self.length * 2,
-            false => self.length,
+            Some(_) => self.length / 2,
+            None if awaits_round_echo => self.length * 2,
+            None => self.length,
         };
-        self.proposed_at.map_or(Moment::default(), |at| at + pause)
+        let paused_until = self.proposed_at.map_or(Moment::default(), |at| at + pause);
+        // A call that one slice did not reach would wait a whole round more. In an overload some are always left.
+        let running_until = self.echoed_at.filter(|_| has_backlog).map(|at| at + self.length / 2);
+        paused_until.max(running_until.unwrap_or_default())
     }
+}
+
+#[test]
+fn proposals_wait_for_the_rest_of_a_rounds_calls_but_only_for_half_a_round() {
+    let mut rounds = Rounds::default();
+    rounds.set_length(Duration::from_millis(32));
+    rounds.on_proposed(Moment(0));
+    [30_000, 40_000].into_iter().for_each(|at| rounds.on_echoed(Moment(at)));
+    assert_eq!([true, false].map(|has_backlog| rounds.due_at(true, has_backlog).0), [46_000, 16_000]);
 }
 
 #[test]

@@ -172,6 +172,7 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     load.pace.peers = node.map().map_or(0, |map| map.nodes.len().saturating_sub(1));
     let round = load.pace.round();
     node.set_round(round);
+    node.has_backlog = !load.backlog.is_empty();
     node.is_full = load.pace.is_full();
     let next = node.poll(now, wall);
     // That may have found the last node silent that they waited for.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
 
-/// So many writes at once earn no pause, and this many more earn a whole round.
+/// So many writes at once earn no pause, unless rounds are long, which shows that the node has none to spare.
 const WRITES_FREE: u32 = 12;
-const WRITES_PER_ROUND: u32 = 24;
+/// A round's entries commit within a few milliseconds of each other. A longer pause would make most of them wait for it.
+const PAUSE_A_WRITE: Duration = Duration::from_micros(200);
 
 /// It is emptied once a round or more, so it holds no more than a round's effects.
 #[derive(Default)]
@@ -39,10 +40,8 @@ impl Outgoing {
 
     /// Delays the next messages, now that the last took this many socket writes.
     pub fn pause_after(&mut self, now: Moment, writes: u32, round: Duration) {
-        let excess = writes.saturating_sub(WRITES_FREE).min(WRITES_PER_ROUND);
-        // A node whose rounds are long has no writes to spare. Each then earns its pause, up to half a round.
-        let least = if round >= LONG_FROM { writes.min(WRITES_PER_ROUND / 2) } else { 0 };
-        self.release_at = now + round * excess.max(least) / WRITES_PER_ROUND;
+        let free = if round >= LONG_FROM { 0 } else { WRITES_FREE };
+        self.release_at = now + (PAUSE_A_WRITE * writes.saturating_sub(free)).min(round);
     }
 }
 
@@ -53,5 +52,5 @@ fn a_few_writes_earn_a_pause_only_if_rounds_are_long() {
         outgoing.pause_after(Moment(0), writes, Duration::from_millis(round));
         outgoing.release_at.0
     };
-    assert_eq!([(12, 3), (36, 3), (3, 16), (20, 16), (36, 16)].map(pause), [0, 3000, 2000, 8000, 16_000]);
+    assert_eq!([(12, 3), (36, 3), (3, 16), (20, 16), (90, 16)].map(pause), [0, 3000, 600, 4000, 16_000]);
 }

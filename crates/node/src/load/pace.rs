@@ -27,8 +27,9 @@ const MEMORY: Duration = Duration::from_millis(100);
 const FULL: f32 = 0.92;
 /// A node that hears from hundreds of peers must not wake for each.
 const TURNS_PER_ROUND: u32 = 8;
-/// A call meets this wait at five steps.
-const SPACING_MAX: Duration = Duration::from_millis(1);
+/// A call meets this wait at five steps. It doubles between these values of busyness, so that it costs a full node no capacity.
+const SPACING_MAX: Duration = Duration::from_micros(500);
+const NEARLY_FULL: Range<f32> = 0.82..FULL;
 /// Turns may run ahead of their spacing by this many: enough for a call and all that follows from it.
 const TURNS_AHEAD: u32 = 6;
 
@@ -62,7 +63,7 @@ impl Pace {
     /// As long as it takes the node to have been idle for a while. Longer rounds make a call cheaper, so this
     /// settles where the node has time to spare, if there is such a place.
     pub fn round(&self) -> Duration {
-        let crowding = ((self.busyness - CROWDED.start) / (CROWDED.end - CROWDED.start)).clamp(0.0, 1.0);
+        let crowding = self.way_through(CROWDED);
         let for_peers = IDLE_A_PEER * self.peers.min(PEERS_A_ROUND_MAX) as u32;
         let idle =
             USUAL_IDLE.mul_f32(crowding).max(for_peers.mul_f32(1.0 + crowding)).max(self.shortest_round);
@@ -71,10 +72,18 @@ impl Pace {
         if round < ALIGNED_FROM {
             return round;
         }
-        // The ends of longer rounds are then also those of shorter ones.
-        let longest = if self.peers <= SMALL_CLUSTER_PEERS { ROUND_MAX / 2 } else { ROUND_MAX };
-        let doublings = round.min(longest).div_duration_f32(ALIGNED_FROM).log2().round() as u32;
-        (ALIGNED_FROM * (1 << doublings)).max(self.shortest_round)
+        let steps = |longest| round.min(longest).div_duration_f32(ALIGNED_FROM);
+        let steps = match self.peers <= SMALL_CLUSTER_PEERS {
+            true => steps(ROUND_MAX / 2).round() as u32,
+            // Many nodes seldom choose alike. The ends of their longer rounds are then also those of shorter ones.
+            false => 1 << steps(ROUND_MAX).log2().round() as u32,
+        };
+        (ALIGNED_FROM * steps).max(self.shortest_round)
+    }
+
+    /// How far busyness has come through the range, from 0 to 1.
+    fn way_through(&self, range: Range<f32>) -> f32 {
+        ((self.busyness - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
     }
 
     pub fn is_full(&self) -> bool {
@@ -87,7 +96,8 @@ impl Pace {
         let before = self.busyness * kept(began - std::mem::replace(&mut self.last_turn_ended, now));
         self.busyness = 1.0 - (1.0 - before) * kept(now - began);
 
-        let spacing = (self.round() / TURNS_PER_ROUND).min(SPACING_MAX);
+        let spacing =
+            (self.round() / TURNS_PER_ROUND).min(SPACING_MAX.mul_f32(1.0 + self.way_through(NEARLY_FULL)));
         // The driver does not rest while it has work, and that must not run up a debt.
         self.earned_at = self.earned_at.clamp(began, began + spacing * TURNS_AHEAD) + spacing;
         Some((self.earned_at - now).saturating_sub(spacing * TURNS_AHEAD)).filter(|rest| !rest.is_zero())
@@ -117,6 +127,7 @@ mod tests {
         let mut pace = Pace::new(SHORTEST);
         assert!((2450..2550).contains(&second(&mut pace, 600, 400).1));
         assert_eq!(second(&mut pace, 750, 250).1, 8000);
+        assert_eq!(second(&mut pace, 875, 125).1, 12_000);
         assert_eq!(second(&mut pace, 5000, 0), (200, 16_000));
         assert!(second(&mut pace, 10, 5000).1 < 1010);
         pace.peers = 89;

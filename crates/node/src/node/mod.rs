@@ -84,6 +84,8 @@ pub struct Node {
     closings: Undated<Presence>,
     /// Whether it has no time for more players. Gateways are told, and keep newcomers waiting if most nodes say so.
     pub(crate) is_full: bool,
+    /// Whether this turn has left requests in the backlog.
+    pub(crate) has_backlog: bool,
     last_poll: Moment,
     last_tick: Moment,
     tick_at: Moment,
@@ -121,6 +123,7 @@ impl Node {
             audience: FastMap::default(),
             closings: Undated::default(),
             is_full: false,
+            has_backlog: false,
             last_poll: now,
             last_tick: now,
             tick_at: now,
@@ -374,9 +377,12 @@ impl Node {
 
         let entries = self.context.metrics.entries;
         if self.context.time.take_round_echo() {
-            self.context.rounds.on_echoed();
+            self.context.rounds.on_echoed(now);
         }
-        self.context.is_round_due = now >= self.context.rounds.due_at(&self.context.time);
+        let has_backlog = self.has_backlog;
+        let round_due_at =
+            |node: &NodeContext| node.rounds.due_at(node.time.awaits_round_echo(), has_backlog);
+        self.context.is_round_due = now >= round_due_at(&self.context);
         if self.context.is_round_due {
             self.replicas.begin_round();
         }
@@ -395,7 +401,7 @@ impl Node {
         self.context.game.iter_mut().for_each(|game| game.scheduler.end_poll());
         self.flush();
         let ask_at = self.context.time.ask_at();
-        let round_at = self.replicas.awaits_round().then(|| self.context.rounds.due_at(&self.context.time));
+        let round_at = self.replicas.awaits_round().then(|| round_due_at(&self.context));
         let alarms =
             [self.replicas.next_alarm(), backfill_at, extract_at, ask_at, round_at].into_iter().flatten();
         let due = alarms.fold(self.tick_at.min(watch_at), Moment::min);

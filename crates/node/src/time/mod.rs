@@ -216,7 +216,7 @@ impl Time {
     /// When [`Self::ask_for_echoes`] has something to do.
     pub fn ask_at(&self) -> Option<Moment> {
         let ask_at = self.echoes.ask_at(self.wanted).filter(|_| self.panel.gathered > 0);
-        let ask_at = ask_at.map(|at| at.max(self.panel.paused_until()));
+        let ask_at = ask_at.map(|at| at.max(self.panel.paused_until(self.now)));
         ask_at.into_iter().chain(self.panel.late_at()).min()
     }
 
@@ -233,7 +233,7 @@ impl Time {
             self.panel.gathered = 0;
             return;
         }
-        if self.panel.paused_until() <= self.now && self.echoes.ask(self.now, self.wanted) {
+        if self.panel.paused_until(self.now) <= self.now && self.echoes.ask(self.now, self.wanted) {
             self.panel.gathered = 0;
             match self.panel.ask(self.now, self.wanted) {
                 Some(members) => members.iter().copied().for_each(ask),

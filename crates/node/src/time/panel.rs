@@ -4,6 +4,7 @@
 //! A node with a large jury holds a *race* now and then, in which it asks all. The first quorum to answer is its *panel*,
 //! which alone is asked until the next race. A panel that answers late causes a race at once, and so loses its slow member.
 //! A node asks once a round, unless many requests gather sooner. If its rounds are long it adds *spares* from the other machines, so it waits for no straggler.
+//! An *early* ask, within a round, only spreads the running of calls. No proposal waits for it, so it gets no spares.
 //! `journal/echoes-from-a-quorum.md` has the measurements.
 
 use super::echoes::Serial;
@@ -73,9 +74,11 @@ impl Panel {
     }
 
     /// The earliest time for the next ask.
-    pub fn paused_until(&self) -> Moment {
-        let is_urgent =
-            matches!(self.state, State::Late) || self.gathered >= REQUESTS_A_MEMBER * self.quorum.max(1);
+    pub fn paused_until(&self, now: Moment) -> Moment {
+        // In a large jury an ask is too dear to be made just before the round's own.
+        let is_worth_early_ask = self.gathered >= REQUESTS_A_MEMBER * self.quorum.max(1)
+            && (self.quorum == 0 || self.round_ends - now > self.beat.length / 4);
+        let is_urgent = matches!(self.state, State::Late) || is_worth_early_ask;
         (self.asked_at + self.pause()).max(if is_urgent { self.asked_at } else { self.round_ends })
     }
 
@@ -139,7 +142,8 @@ impl Panel {
 
     /// Notes that the echo of this header is asked for now. Returns whom to ask, or `None` for the whole jury.
     pub fn ask(&mut self, now: Moment, serial: Serial) -> Option<&[NodeId]> {
-        if now >= self.round_ends {
+        let is_early = now < self.round_ends;
+        if !is_early {
             self.round_ends = self.beat.after(now);
             self.round_serials.push_back(serial);
         }
@@ -160,7 +164,10 @@ impl Panel {
         let count = affordable.max(self.quorum).min(members.len());
         // Spares cover for a member that has failed, and a race would seldom be quicker on a network that is only noisy.
         let grace = if count > self.quorum { self.beat.length } else { Duration::ZERO };
-        awaited.push_back((serial, now + *patience + grace));
+        // The round's ask covers for an early one. If no request comes to cause that, this one is late in its place.
+        let (count, since) =
+            if is_early && count > self.quorum { (self.quorum, self.round_ends) } else { (count, now) };
+        awaited.push_back((serial, since + *patience + grace));
         Some(&members[..count])
     }
 }

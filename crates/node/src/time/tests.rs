@@ -452,6 +452,34 @@ fn a_busy_node_among_stalling_machines_asks_seldom_and_waits_for_no_straggler() 
     }
 }
 
+fn asker_with_rounds_of(milliseconds: u64) -> Asker {
+    let mut asker = Asker::new(9, 3).with_sources(|node| 1 + node / 3);
+    asker.time.set_beat(Beat { length: Duration::from_millis(milliseconds), offset: 0 });
+    asker.take_requests(1500);
+    asker
+}
+
+#[test]
+fn an_ask_within_a_long_round_gets_no_spares_and_is_not_made_just_before_the_round_ends() {
+    // A round's own ask goes to eight nodes, and an early one to four. A race asks all 26.
+    for (round, asks_a_round) in [(16, 8), (32, 8 + 4)] {
+        let mut asker = asker_with_rounds_of(round);
+        asker.take_requests(round * 64);
+        let asks = asker.asks.iter().sum::<u32>();
+        assert!(asks <= 65 * asks_a_round + 3 * 26, "{asks} asks in 64 rounds of {round} ms");
+    }
+}
+
+#[test]
+fn requests_are_dated_although_no_other_follows_an_early_ask_of_a_dead_member() {
+    let mut asker = asker_with_rounds_of(32);
+    let (member, now) = (asker.most_asked(), asker.time.now);
+    asker.round_trips[member] = None;
+    (0..200).for_each(|_| asker.requests.push(&mut asker.time, now));
+    let waits = asker.take_requests(0);
+    assert!(waits.len() == 200 && (32_000..70_000).contains(&waits[199]), "{:?}", waits.last());
+}
+
 /// Only the first node of each machine is quick.
 #[test]
 fn one_node_answers_for_its_machine_only_if_most_of_the_machine_s_nodes_read_its_clock() {
