@@ -11,7 +11,8 @@
 //! been away gets its share back. A client that is behind has no quiet moment, and goes once it is overdue.
 //!
 //! A hand-over waits for the client's answers. An edge must assume that a call under way has run, and could then no
-//! longer pass on a refusal (C1, C8).
+//! longer pass on a refusal (C1, C8). It also waits for a verdict of `onAdmit` that is outstanding. The next gateway may
+//! need that verdict, and would then have to turn away a player whom this one can serve.
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
@@ -107,6 +108,9 @@ impl Connection {
 
     /// Where the client should be, if not here: by its region, or else by its edge's choice.
     fn destination(&self, cx: &Context) -> Option<Farewell> {
+        if self.row_to_be_judged().is_some() {
+            return None;
+        }
         if let Some(zone) = self.claimed_zone(cx) {
             return self.better_gateway(cx, zone);
         }
@@ -167,8 +171,9 @@ impl Connection {
         let (zone, is_astray) = (self.zone(), self.destination(cx).is_some());
         let claimed = self.claimed_zone(cx);
         self.name_standby(cx, claimed);
+        let belongs = zone.is_some() && !is_astray && self.row_to_be_judged().is_none();
         let steering = &mut self.steering;
-        if zone.is_some() && !is_astray {
+        if belongs {
             (steering.was_sent, steering.belonged_in) = (false, zone);
         }
         let patience = || match claimed {

@@ -563,6 +563,24 @@ fn a_call_to_another_row_outwaits_a_slow_verdict_unless_that_rows_zone_is_stoppe
     }
 }
 
+/// Bug x-handed-over-without-a-verdict. A young gateway would need the verdict, and would have to turn the player away.
+#[test]
+fn a_player_who_belongs_to_another_gateway_stays_until_its_verdict_has_come() {
+    for (delay, is_due_first) in [(Decline::NotRun, false), (Decline::Early, false), (Decline::NotRun, true)]
+    {
+        let mut rig = with_admitted_player();
+        rig.gateway.on_edge_input(rig.now, crate::rig::spread_to(2));
+        let leaves_within = |rig: &mut Rig, millis, verdict: Result<Answer, Decline>| {
+            let told = rig.pass(Duration::from_millis(millis), |_| verdict.clone());
+            told.iter().any(|it| matches!(it, ServerMessage::Redirect { .. }))
+        };
+        assert!(!leaves_within(&mut rig, if is_due_first { 1900 } else { 0 }, Ok(admitted())));
+        rig.publish(guarded(0));
+        assert!(!leaves_within(&mut rig, 8000, Err(delay.clone())), "{delay:?}");
+        assert!(leaves_within(&mut rig, 8000, Ok(admitted())), "{delay:?}");
+    }
+}
+
 /// A game with `onAdmit` is published for 600 players, and the last of them calls at once. An answer takes 30 ms.
 fn with_a_call_behind_a_crowd() -> Rig {
     let mut rig = with_admitted_player();
