@@ -265,10 +265,13 @@ async fn a_kick_that_no_gateway_has_heard_of_outlives_its_writer_and_a_move_of_i
 }
 
 /// The bug kits-5. The hook cannot read the player's row under the first new game, and bans it under the second.
+///
+/// In between, the player could neither connect again nor move to another gateway. So a stall must cause neither.
 #[tokio::test]
 async fn a_row_whose_migration_fails_puts_off_the_hooks_verdict_and_is_no_ban() {
-    let cluster = Cluster::start(shape()).await;
-    let player = Watched::connect(cluster.client_builder(Key(7))).await;
+    let cluster = Cluster::start(Shape { gateways: 1, ..shape() }).await;
+    let patient = cluster.client_builder(Key(7)).configure(|config| config.silence_limit = PATIENCE);
+    let player = Watched::connect(patient).await;
     player.client.call("whoami", json!({})).await.unwrap();
     let with_migration =
         |name| format!("{} export const shout = migrate(player, (old) => ({{ name: {name} }}));", source());
