@@ -36,10 +36,12 @@ impl Operator {
         }))
     }
 
+    /// A new writer of the directory has yet to hear the servers, so this waits for every gateway and running node.
     async fn outdated_servers(&self, version: ClusterVersion) -> Vec<String> {
         let unheard = |status: &Status| {
-            let mut urls = status.map.gateways.values().map(|gateway| &gateway.url);
-            urls.find(|url| releases(status).all(|(name, _)| !name.ends_with(*url))).cloned()
+            let nodes = status.reports.keys().filter_map(|node| Some(&status.map.nodes.get(node)?.address));
+            let mut addresses = status.map.gateways.values().map(|gateway| &gateway.url).chain(nodes);
+            addresses.find(|it| releases(status).all(|(name, _)| !name.ends_with(*it))).cloned()
         };
         let status = self.wait_until(PATIENCE, unheard).await;
         let refusal = |(name, release): &(String, Release)| {
