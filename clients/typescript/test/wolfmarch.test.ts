@@ -153,6 +153,8 @@ test("a party clears its lair in two tabs, and is returned to the town", async (
   ) {
     assert.ok(Date.now() - started < 120_000, "gave up waiting until the lair is cleared");
     for (const tab of [ada, bob]) {
+      // One who meets the pack alone may die and wake in the town. Its kills outside must not count.
+      if (!(await line(tab, "lair", "In the lair").isVisible())) continue;
       const { x, y } = await tab.evaluate(aimAtWolf);
       await tab.mouse.click(x, y);
     }
