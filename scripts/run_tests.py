@@ -36,8 +36,11 @@ QUICK_SEEDS = 32
 BEHIND_SERVERS = ["nice", "-n", "10"]
 WHEN_IDLE = ["chrt", "--idle", "0"]
 MEMORY_FOLDER, MEMORY_FOLDER_BYTES = Path("/dev/shm"), 8 << 30
-# A step that starts servers mostly waits for them, but needs cores at once when they wake up.
-CORES_A_STEP_WITH_SERVERS = 6
+# Priorities protect servers from the steps that only compute, but not from each other. The longest steps with servers
+# each take up to about this many cores. See journal/test-loop.md.
+CORES_A_STEP_WITH_SERVERS = 10
+# A commit's verdict must not depend on the cases that proptest happens to draw. Plain `cargo test` draws new ones.
+PROPTEST_SEED = "1"
 # The C# tests take ports from 8,000, the Rust tests from 9,700, and the TypeScript tests from 22,000.
 AUDIT_PORTS, SHORT_AUDIT_PORT, KNOWN_BUGS_PORT = "2000-3999", "4000", "4200"
 
@@ -218,6 +221,7 @@ def test_crate(crate: str, *names: str) -> int:
 
 
 def main() -> int:
+    os.environ.setdefault("PROPTEST_RNG_SEED", PROPTEST_SEED)
     match sys.argv[1:]:
         case []:
             return test_everything()
