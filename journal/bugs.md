@@ -982,6 +982,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-slow-own-gateway](bugs/x-slow-own-gateway.md) | An edge that left a slow gateway twice took it for broken | fixed |
 | [x-changing-writers](bugs/x-changing-writers.md) | Dead gateways counted as running while the directory kept changing writers | fixed |
 | [x-sent-away-for-a-verdict](bugs/x-sent-away-for-a-verdict.md) | In one seed, an edge sent a client away although a gateway was usable | fixed |
+| [x-handed-over-without-a-verdict](bugs/x-handed-over-without-a-verdict.md) | A hand-over disconnects a player whose verdict is outstanding | fixed |
 | [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md) | After a long outage, two simulated worlds take over 28 s to work off their backlog | open |
 | [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |
 | [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | fixed |
