@@ -127,7 +127,8 @@ impl Relays {
             let mut payload = vec![0; header as u32 as usize];
             from.read_exact(&mut payload).await?;
             let holds = self.holds.lock().unwrap().clone();
-            if !holds.is_empty() {
+            // All relays share the test's thread, so decoding a large frame silences every link.
+            if holds.iter().any(|hold| !matches!(hold, Hold::Slowly(_))) {
                 let passing =
                     codec::each(&payload).filter_map(|message| sift(&holds, ends, message.unwrap()));
                 payload = passing.flat_map(|message| codec::encode(&message)).collect();
