@@ -5,7 +5,7 @@
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::export_folder::ExportFolder;
 use super::export_holdings::Holdings;
-use super::{When, blocking, store};
+use super::{Input, blocking, store};
 use crate::operate::claims::{CLAIMS_FILE, Claims};
 use crate::operate::load::KEYS_FILE;
 use crate::operate::timers::SharedTimers;
@@ -73,37 +73,32 @@ pub struct Args {
     /// Delete the files that are in the way, whatever they are.
     #[arg(long)]
     replace: bool,
-    /// The tables to write, separated by commas [default: all]
-    #[arg(long, value_delimiter = ',', value_name = "NAME")]
-    tables: Vec<String>,
     /// Write only the rows, for analysis, whatever else the world holds. A world that loads them gets none of the rest.
     #[arg(long)]
     rows_only: bool,
-    /// Read the backup in this folder or s3:// URL, and not the running cluster.
-    #[arg(long, value_name = "LOCATION")]
-    from: Option<String>,
     #[command(flatten)]
-    when: When,
-    #[command(flatten)]
-    access: Access,
+    input: Input,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let (args, began) = (Arc::new(args), Instant::now());
     loop {
-        let store = match &args.from {
+        let store = match &args.input.from {
             Some(location) => store::open(location, false)?,
-            None => copy_present(&args.access).await?,
+            None => copy_present(&args.input.access).await?,
         };
         let shared_args = args.clone();
         let obstacles = blocking(move || export(&*store, &shared_args)).await?;
         if obstacles.is_empty() {
             return Ok(());
         }
-        let first =
-            if args.from.is_some() { " Restore that moment, and export the restored world." } else { "" };
+        let first = if args.input.from.is_some() {
+            " Restore that moment, and export the restored world."
+        } else {
+            ""
+        };
         ensure!(
-            args.from.is_none() && began.elapsed() < QUIET_WITHIN,
+            args.input.from.is_none() && began.elapsed() < QUIET_WITHIN,
             "nothing was exported, because another world could not take over all of this one's work.{first}{}\nTo \
              get only the rows, as for analysis, give --rows-only",
             list(&obstacles)
@@ -117,10 +112,10 @@ fn list(sentences: &[String]) -> String {
 
 /// Returns what keeps it from exporting the whole world at this moment, if anything does.
 fn export(store: &dyn Store, args: &Args) -> Result<Vec<String>> {
-    let backup = args.when.open(store)?;
-    let restored = backup.restore(args.when.target())?;
+    let backup = args.input.when.open(store)?;
+    let restored = backup.restore(args.input.when.target())?;
     let holdings = if args.rows_only { Holdings::default() } else { Holdings::of(&restored) };
-    if args.tables.is_empty() && !holdings.obstacles.is_empty() {
+    if args.input.tables.is_empty() && !holdings.obstacles.is_empty() {
         return Ok(holdings.obstacles);
     }
     restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -188,7 +183,7 @@ pub(crate) fn chosen_tables<'a>(schema: &'a Schema, names: &[String]) -> Result<
 
 /// Returns how many rows it wrote.
 fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: &Args) -> Result<usize> {
-    let (schema, names) = (&restored.game.schema, &args.tables);
+    let (schema, names) = (&restored.game.schema, &args.input.tables);
     let tables = chosen_tables(schema, names)?;
     let mut rows = vec![Vec::new(); schema.tables.len()];
     for row in zonedb_shard::rows_at_cut(&restored.shards) {

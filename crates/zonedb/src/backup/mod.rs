@@ -17,6 +17,7 @@ use std::time::UNIX_EPOCH;
 use zonedb_backup::{Location, Restored, Store, Target};
 use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
+use zonedb_server::access::Access;
 
 const LOCATIONS: &str = "\
 A LOCATION is a folder, or s3://BUCKET/PREFIX. S3 is set up by the usual variables: AWS_ACCESS_KEY_ID,
@@ -44,6 +45,21 @@ impl Verb {
             Self::Prune(args) => prune::run(args).await,
         }
     }
+}
+
+/// The flags that choose what `export` and `sql` read.
+#[derive(clap::Args)]
+pub(crate) struct Input {
+    /// The tables to write, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    pub tables: Vec<String>,
+    /// Read the backup in this folder or s3:// URL, and not the running cluster.
+    #[arg(long, value_name = "LOCATION")]
+    pub from: Option<String>,
+    #[command(flatten)]
+    pub when: When,
+    #[command(flatten)]
+    pub access: Access,
 }
 
 /// The flags that choose a moment in a backup.

@@ -4,7 +4,7 @@ mod database;
 mod file;
 mod output;
 
-use crate::backup::{When, export, stored_world};
+use crate::backup::{Input, export, stored_world};
 use crate::operate::{reach, unless_reader_left};
 use anyhow::{Context, Result, bail, ensure};
 use database::Database;
@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 use zonedb_backup::show_time;
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::{Grid, Row, TableId};
-use zonedb_server::access::Access;
 
 /// The tables are read again for this long, while each reading meets a later game than it began with.
 const SAME_GAME_WITHIN: Duration = Duration::from_secs(60);
@@ -45,19 +44,11 @@ pub struct Args {
     /// Write tables to this new SQLite file, and run no query. Only its owner can read it.
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
-    /// The tables to write, separated by commas [default: all]
-    #[arg(long, value_delimiter = ',', value_name = "NAME")]
-    tables: Vec<String>,
     /// Replace the file if it exists.
     #[arg(long)]
     replace: bool,
-    /// Read the backup in this folder or s3:// URL, and not the running cluster.
-    #[arg(long, value_name = "LOCATION")]
-    from: Option<String>,
     #[command(flatten)]
-    when: When,
-    #[command(flatten)]
-    access: Access,
+    input: Input,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -66,7 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
         .with_style(ProgressStyle::with_template("{msg} {spinner}")?)
         .with_finish(ProgressFinish::AndClear);
     let job = Job { args: &args, draft: draft.as_ref(), progress: &progress };
-    let (database, count) = match &args.from {
+    let (database, count) = match &args.input.from {
         Some(location) => job.read_backup(location).await?,
         None => job.read_present().await?,
     };
@@ -92,7 +83,7 @@ struct Job<'a> {
 
 impl Job<'_> {
     async fn read_present(&self) -> Result<(Database, usize)> {
-        let (operator, began) = (reach(&self.args.access).await?, Instant::now());
+        let (operator, began) = (reach(&self.args.input.access).await?, Instant::now());
         loop {
             let map = operator.map().await?;
             let tables = self.tables_wanted(&map.game.schema)?;
@@ -114,7 +105,7 @@ impl Job<'_> {
 
     async fn read_backup(&self, location: &str) -> Result<(Database, usize)> {
         self.show("Reading the backup");
-        let world = stored_world(location, self.args.when.clone()).await?;
+        let world = stored_world(location, self.args.input.when.clone()).await?;
         self.progress.suspend(|| {
             world.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             eprintln!("As of {}.", show_time(world.time));
@@ -134,7 +125,9 @@ impl Job<'_> {
     fn tables_wanted(&self, schema: &Schema) -> Result<Vec<TableId>> {
         match &self.args.statement {
             Some(statement) => Database::in_memory(schema)?.tables_named_by(statement),
-            None => Ok(export::chosen_tables(schema, &self.args.tables)?.iter().map(|it| it.id).collect()),
+            None => {
+                Ok(export::chosen_tables(schema, &self.args.input.tables)?.iter().map(|it| it.id).collect())
+            }
         }
     }
 
