@@ -30,8 +30,10 @@ const WRITES_QUEUED_MAX: usize = 4096;
 
 static OUTPUT: OnceLock<(SyncSender<String>, Sample)> = OnceLock::new();
 
-// Marks gain no speed. They are off because the file grows without bound, and only the bench reads it, which turns them on
-// by itself. See journal/tracing-views.md.
+// Marks show which stage a slow view has waited in, by following single transactions from call to frame. They gain no
+// speed, and their cost was not measured by itself. They are off because the file grows without bound, and only
+// `zonedb-bench` reads it. The bench turns them on for the servers that it starts, so set these flags only on servers
+// that you start yourself for a run of it. See journal/tracing-views.md.
 #[derive(clap::Args)]
 #[group(id = "marks")]
 pub struct Args {

@@ -42,6 +42,10 @@ pub struct Args {
     /// Require a PROXY header, version 1 or 2, and believe it. Only the load balancer may be able to reach --listen.
     #[arg(long, env = "ZONEDB_PROXY_PROTOCOL")]
     pub(super) proxy_protocol: bool,
+    // It lets the limits on addresses and guests see each client's own address, and whether it used TLS, behind a balancer
+    // that ends HTTP. It is empty because those headers are believed, and behind NAT every player has a private address
+    // and could claim any other. List only balancers that write them. It is not for speed, and its cost was not
+    // measured. See journal/reach.md.
     /// The addresses or networks of balancers that end HTTP. Their X-Forwarded-For and X-Forwarded-Proto are believed, and nobody else's.
     #[arg(long, env = "ZONEDB_TRUSTED_PROXY", value_delimiter = ',', value_name = "ADDRESS[/BITS]", value_parser = forwarding::network)]
     pub(super) trusted_proxy: Vec<IpNet>,
