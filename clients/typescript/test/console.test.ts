@@ -278,5 +278,23 @@ test("the console of a live world", async (t) => {
     assert.equal(await tab.locator("main img").count(), 0);
     await screenshot(tab, "console-troubles");
   });
+
+  await t.test("shows each function's runs and last error, and names a node that is silent", async () => {
+    const cellsOf = (name: string) => tab.locator(`#functions tr[data-key="${name}"] td`).allTextContents();
+    const counted = (name: string) =>
+      until(`${name} is counted`, async () => {
+        const [runs, rejected, failed, error] = (await cellsOf(name)).slice(5);
+        return Number(runs) > 0 ? { runs, rejected, failed, error } : undefined;
+      });
+    const haunt = await counted("haunt");
+    assert.ok(Number(haunt.failed) > 0 && haunt.error.includes(MARKUP), JSON.stringify(haunt));
+    const { runs, ...hex } = await counted("hex");
+    assert.deepEqual(hex, { rejected: "0", failed: "0", error: "–" }, `after ${runs} runs`);
+    assert.equal(await tab.locator("main img").count(), 0);
+    await screenshot(tab, "console-functions");
+    const pid = dev.pidOf("node-3")!;
+    process.kill(pid, "SIGSTOP");
+    await shows("#functions-lack", /INCOMPLETE.*node 3 at/).finally(() => process.kill(pid, "SIGCONT"));
+  });
   assert.deepEqual(dev.pageErrors, []);
 });

@@ -21,6 +21,7 @@ pub mod edge;
 pub mod feed;
 mod feed_filter;
 pub mod fencing;
+pub mod functions;
 pub mod handshake;
 pub mod incarnation_table;
 pub mod label;

@@ -7,6 +7,7 @@ pub use crate::weight::Weight;
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
 use crate::doubt::Doubt;
+use crate::functions::FunctionReport;
 use crate::map::{EdgeReport, Group, Map, Member};
 use crate::memory::Memory;
 use crate::shared::{Page, PageRequest};
@@ -50,6 +51,8 @@ pub enum Order {
     /// An `Override` for nodes that will never start on their folders again. A group that lacks a majority without them then
     /// counts its demoted voter.
     OverrideForGood { without: Vec<NodeId> },
+    /// Any node answers with its own `Functions`.
+    Functions,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +116,7 @@ pub enum Response {
     Shared(Option<Page>),
     /// The order cannot be carried out yet, for this reason, and has been dropped. Ask again if it is still wanted.
     Waiting(String),
+    Functions(FunctionReport),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -52,6 +52,15 @@ impl<T: Into<String>> From<T> for RunError {
     }
 }
 
+/// How a run has ended without effect, as operators are told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault<'a> {
+    /// The game has said no.
+    Rejected,
+    /// The run has thrown or has gone beyond a limit. The error is worded for the game's developer.
+    Failed(&'a str),
+}
+
 /// Whose runs of a function have to wait in a zone, because the function has often run away there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspended {
@@ -96,6 +105,10 @@ pub trait Logic {
     fn last_run_time(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Hears that the last run, which was of `entry`, has come to nothing. Only the shard knows that: it may refuse the
+    /// effects of a run that has returned, and it may put off a run that has failed through no fault of the game.
+    fn on_fault(&mut self, _entry: Entry, _fault: Fault) {}
 
     /// Whether `entry` has to wait, to leave the thread to other work. A shard asks before it begins a transaction
     /// that would run it, and if so leaves the call, message, timer or hook for later.

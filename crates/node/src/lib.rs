@@ -42,6 +42,6 @@ mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};
 pub use disk::{CheckpointJob, DiskOp, Recovered, RecoveredGroup, Write, WriteId};
-pub use node::{Fenced, Node};
+pub use node::{Fenced, Node, function_report};
 pub use offload::Job;
 pub use zonedb_consensus::LogView;

@@ -88,14 +88,17 @@ impl Operator {
     }
 }
 
+/// A shard's number, and its place in the world.
+pub fn shard_name(map: &Map, shard: ShardId) -> String {
+    if map.shared_shard() == Some(shard) {
+        return format!("shard {shard} (the shared tables)");
+    }
+    let (x, y) = map.world.grid.zone(shard);
+    format!("shard {shard} (zone {x}, {y})")
+}
+
 fn held_up(map: &Map, shards: &BTreeSet<ShardId>, trouble: &str) -> Error {
-    let name = |shard: &ShardId| {
-        if map.shared_shard() == Some(*shard) {
-            return format!("shard {shard} (the shared tables)");
-        }
-        let (x, y) = map.world.grid.zone(*shard);
-        format!("shard {shard} (zone {x}, {y})")
-    };
+    let name = |shard: &ShardId| shard_name(map, *shard);
     let mut names = Vec::from_iter(shards.iter().take(NAMED_MAX).map(name));
     names.extend((shards.len() > NAMED_MAX).then(|| format!("and {} more", shards.len() - NAMED_MAX)));
     Error::TimedOut(format!("{trouble} {}. `zonedb status` says why", names.join(", ")))

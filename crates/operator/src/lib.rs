@@ -7,6 +7,7 @@ mod clocks;
 mod cut;
 mod error;
 mod finalize;
+mod functions;
 mod hub;
 mod job_cuts;
 mod job_file;
@@ -27,8 +28,9 @@ mod troubles;
 mod writers;
 
 pub use clocks::Acceptance;
-pub use cut::Cut;
+pub use cut::{Cut, shard_name};
 pub use error::{Error, Result};
+pub use functions::{FunctionSums, Functions};
 pub use job_file::JobFile;
 pub use load_job::{CheckedLoad, FileRow, ParsedRow};
 pub use shared::Shared;

@@ -20,6 +20,11 @@ use zonedb_model::{FastMap, NodeId, Position, ShardId};
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const AND_FOR_EACH_NODE: Duration = Duration::from_millis(4);
 
+/// How long to wait when all the nodes are asked something.
+pub(crate) fn answer_limit(map: &Map) -> Duration {
+    ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32
+}
+
 #[derive(Clone, Debug)]
 pub struct Status {
     pub map: Arc<Map>,
@@ -289,7 +294,7 @@ impl Operator {
 
     async fn ask_for_status(&self, mut map: Arc<Map>, silent: &[NodeId]) -> Result<Status> {
         self.hub.greet_seeds().await;
-        let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
+        let limit = answer_limit(&map);
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
         let of_directory =
             map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));

@@ -30,6 +30,24 @@ export interface Status {
   heaviest: { kind: "player" | "zone"; id: number; server: string; cores: number; bytes_a_second: number }[];
 }
 
+export interface Top {
+  functions: {
+    name: string;
+    runs_a_second: number;
+    cores: number;
+    runs: number;
+    mean_ms: number;
+    longest_ms: number | null;
+    longest_shard: number | null;
+    rejected: number;
+    failed: number;
+    throttled_shards: number;
+    last_error: { text: string; shard: number; seconds_ago: number } | null;
+  }[];
+  /** Names the nodes and zones that the figures lack. */
+  warning: string | null;
+}
+
 export interface Rows {
   position: number;
   is_shared: boolean;

@@ -4,6 +4,7 @@ import type { Point } from "zonedb-client";
 import { api, setToken, type Status, Unauthorized } from "./api.js";
 import { fill, fillSelect, fillTable, find, make, pill } from "./dom.js";
 import { note } from "./events.js";
+import { askFunctions, clearFunctions } from "./functions.js";
 import { startGuest } from "./guest.js";
 import { drawMap, hueOf, zoneAt } from "./map.js";
 import { askRows, clearRows, turnTo } from "./rows.js";
@@ -182,6 +183,7 @@ keep(
   () => askRows(chosen),
   (error) => clearRows(error.message),
 );
+keep(askFunctions, (error) => clearFunctions(error.message));
 keep(askStatus, (error) => {
   showDoubt(error.message);
   if (!(error instanceof Unauthorized)) return;

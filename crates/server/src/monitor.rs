@@ -33,6 +33,7 @@ struct State {
     gauges: HashMap<&'static str, Gauge>,
     labelled_gauges: HashMap<&'static str, GaugeVec>,
     histograms: BTreeMap<&'static str, (&'static str, Spans)>,
+    on_demand: BTreeMap<&'static str, Arc<dyn Fn() -> Vec<proto::MetricFamily> + Send + Sync>>,
 }
 
 impl Monitor {
@@ -101,6 +102,15 @@ impl Monitor {
         self.state().histograms.insert(name, (help, *spans));
     }
 
+    /// Publishes the metrics that `make` gives each time that they are read, in place of the last with this key.
+    pub fn on_demand(
+        &self,
+        key: &'static str,
+        make: impl Fn() -> Vec<proto::MetricFamily> + Send + Sync + 'static,
+    ) {
+        self.state().on_demand.insert(key, Arc::new(make));
+    }
+
     pub fn routes(&self) -> Router {
         let (metrics, ready, health) = (self.clone(), self.clone(), self.clone());
         Router::new()
@@ -128,7 +138,10 @@ impl Monitor {
         state.metrics_read_at = Some(Instant::now());
         let mut families = self.registry.gather();
         families.extend(state.histograms.iter().map(|(name, (help, spans))| family(name, help, spans)));
+        let on_demand = Vec::from_iter(state.on_demand.values().cloned());
         drop(state);
+        // The encoder refuses a metric that has no series.
+        families.extend(on_demand.iter().flat_map(|make| make()).filter(|it| !it.get_metric().is_empty()));
         TextEncoder::new().encode_to_string(&families).expect("metrics can be written to memory")
     }
 

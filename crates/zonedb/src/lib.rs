@@ -58,6 +58,8 @@ enum Verb {
     Share(operate::share::Args),
     /// Show the machines, the gateways, the hottest zones and whatever is wrong.
     Status(operate::status::Args),
+    /// Show which of the game's functions are busy, slow or failing.
+    Top(operate::top::Args),
     /// Print committed transactions as JSON lines, from the running cluster or from a backup.
     Log(operate::log::Args),
     /// Print the messages that nobody would take, or clear them.
@@ -107,6 +109,7 @@ impl Verb {
             Self::Load(args) => operate::load::run(args).await,
             Self::Share(args) => operate::share::run(args).await,
             Self::Status(args) => operate::status::run(args).await,
+            Self::Top(args) => operate::top::run(args).await,
             Self::Log(args) => operate::log::run(args).await,
             Self::DeadLetters(args) => operate::dead_letters::run(args).await,
             Self::Backup(verb) => verb.run().await,

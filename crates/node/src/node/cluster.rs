@@ -374,6 +374,7 @@ impl Node {
                     Box::new(shards.filter_map(|it| Some((it.id(), it.migration_progress()?))).collect());
                 Response::Report(Box::new(NodeReport { trimmed, migrations, ..self.report() }))
             }
+            Order::Functions => Response::Functions(super::function_report(self)),
             Order::ReadShared(wanted) => Response::Shared(self.context.shared_page(wanted)),
             Order::Introduce if self.context.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),
             Order::Introduce => Response::Introduced {

@@ -4,6 +4,7 @@ mod addresses;
 mod backup;
 mod cluster;
 mod disk_judge;
+mod functions;
 mod games;
 mod grey;
 mod identity;
@@ -13,6 +14,7 @@ mod routing;
 mod searching;
 mod staging;
 
+pub use functions::function_report;
 pub use identity::Fenced;
 
 use crate::api::{Config, Effect, Metrics};

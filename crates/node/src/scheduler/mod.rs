@@ -14,15 +14,18 @@
 //!
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
 
+mod counts;
 mod debts;
 mod ticks;
 
+use counts::FunctionCounts;
 use debts::{Class, Debts, Terms};
 use std::time::Duration;
 use ticks::TickShares;
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, Suspended};
+use zonedb_format::functions::FunctionStats;
+use zonedb_model::logic::{Entry, Fault, HandlerName, Host, Logic, RunError, Suspended};
 use zonedb_model::usage::{Usage, WINDOW};
-use zonedb_model::{Cells, FastSet, Moment, ShardId, Value, rare};
+use zonedb_model::{Cells, FastMap, FastSet, Moment, ShardId, Value, rare};
 
 /// How long one turn may spend on scripts that no request asked for.
 const SLICE: Duration = Duration::from_millis(5);
@@ -66,6 +69,7 @@ pub struct Scheduler {
     /// What is owed for the slow first tries of start hooks.
     first_tries: Duration,
     paid_at: Moment,
+    counts: FunctionCounts,
 }
 
 impl Scheduler {
@@ -84,6 +88,7 @@ impl Scheduler {
             runaway: Debts::new(RUNAWAY),
             first_tries,
             paid_at: now,
+            counts: FunctionCounts::new(now),
         }
     }
 
@@ -111,6 +116,7 @@ impl Scheduler {
     pub fn begin_poll(&mut self, now: Moment) {
         self.is_catching_up = self.is_slice_used();
         let elapsed = now - std::mem::replace(&mut self.paid_at, now);
+        self.counts.advance(now);
         self.slow.pay(elapsed);
         self.runaway.pay(elapsed);
         self.first_tries = self.first_tries.saturating_sub(elapsed.mul_f64(SLOW.total_share));
@@ -136,7 +142,19 @@ impl Scheduler {
 
     /// How many functions have to wait, each counted once for every zone in which it does.
     pub fn throttled_count(&self) -> usize {
-        FastSet::from_iter(self.slow.debtors().chain(self.runaway.debtors())).len()
+        self.throttled().len()
+    }
+
+    fn throttled(&self) -> FastSet<(ShardId, &str)> {
+        self.slow.debtors().chain(self.runaway.debtors()).collect()
+    }
+
+    /// The figures of each function that has run, and the time that their recent counts cover.
+    pub fn function_stats(&self, now: Moment) -> (Vec<FunctionStats>, Duration) {
+        let mut throttled = FastMap::<&str, u32>::default();
+        self.throttled().into_iter().for_each(|(_, function)| *throttled.entry(function).or_default() += 1);
+        let stats = self.counts.stats(now, |function| throttled.get(function).copied().unwrap_or(0));
+        (stats, self.counts.recent_span(now))
     }
 
     #[cold]
@@ -179,6 +197,7 @@ impl Logic for Scheduler {
         let result = self.logic.run(entry, args, host);
         let ((shard, work), took) = (self.current, self.logic.last_run_time());
         self.run_time += took;
+        self.counts.count_run(function_of(entry), shard, took);
         if took >= SLOW_RUN {
             let has_used_budget = result.as_ref().is_err_and(RunError::has_run_away);
             self.charge_slow_run(shard, entry, took, has_used_budget, host.has_migrated());
@@ -199,6 +218,10 @@ impl Logic for Scheduler {
 
     fn last_run_time(&self) -> Duration {
         self.logic.last_run_time()
+    }
+
+    fn on_fault(&mut self, entry: Entry, fault: Fault) {
+        self.counts.count_fault(function_of(entry), self.current.0, fault, self.paid_at);
     }
 
     fn must_wait(&self, entry: Entry) -> bool {

@@ -9,6 +9,7 @@ mod doubts;
 mod failover;
 mod feeds;
 mod fencing;
+mod functions;
 mod grey;
 mod healing;
 mod isolation;

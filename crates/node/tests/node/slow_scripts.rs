@@ -57,7 +57,7 @@ impl World {
     }
 
     /// Replaces the first game with one that has `more` in place of its hooks.
-    fn publish(&mut self, more: &str) {
+    pub fn publish(&mut self, more: &str) {
         let map = self.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
         let sources = Sources::single(&format!("{DRIFTMERE}{EXTRAS}{more}"));
         let game = Arc::new(zonedb_script::compile(&sources, Some(&map.game)).unwrap());
@@ -113,7 +113,7 @@ impl World {
     }
 
     /// Sends all that are unanswered every 40 ms, as a gateway does while they are `Early`.
-    fn ask_until_answered(&mut self, writer: usize, mut requests: Vec<Request>) -> Vec<Answer> {
+    pub fn ask_until_answered(&mut self, writer: usize, mut requests: Vec<Request>) -> Vec<Answer> {
         let (mut answers, began) = (Vec::new(), self.rig.now);
         while !requests.is_empty() {
             assert!(self.rig.now - began < ms(60_000), "{} requests are never answered", requests.len());

@@ -513,6 +513,7 @@ impl Driver {
         let help = "Heartbeats that the watchdog sent because a turn of the loop took over 55 ms";
         self.monitor.counter("watchdog_heartbeats_total", help, self.net.heartbeats());
         self.timings.publish(&self.monitor, &self.load);
+        super::function_metrics::publish(&self.monitor, zonedb_node::function_report(&self.node).functions);
         self.monitor.gauge(
             "round_seconds",
             "How long calls now gather before they are proposed",

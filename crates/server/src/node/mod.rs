@@ -3,6 +3,7 @@
 mod checks;
 mod driver;
 pub mod fence;
+mod function_metrics;
 mod metrics;
 mod stopwatch;
 mod watchdog;

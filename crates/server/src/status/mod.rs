@@ -1,6 +1,7 @@
 //! The summary of a cluster that `zonedb status` and the console show.
 
 pub mod backup;
+pub mod functions;
 mod memory;
 mod migrations;
 mod versions;

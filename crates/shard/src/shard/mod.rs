@@ -343,6 +343,7 @@ impl Shard {
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
+            run_details: None,
         }));
     }
 

@@ -782,5 +782,6 @@ impl Host for Draft<'_> {
 
     fn log_details(&mut self, details: &str) {
         self.writer.log_details(self.wall, details);
+        self.writer.run_details = Some(details.into());
     }
 }

@@ -18,7 +18,7 @@ use crate::writer::Writer;
 use std::time::Duration;
 use zonedb_format::log::Cause;
 use zonedb_format::shard::mail::DeferredTask;
-use zonedb_model::logic::{Entry, Logic};
+use zonedb_model::logic::{Entry, Fault, Logic};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Row, RowId, Timestamp, Value, rare};
@@ -33,8 +33,8 @@ pub fn migrated(
 ) -> Result<Cells, String> {
     let mut draft =
         Draft::new(state, writer, schema, Timestamp(0), Scene { row: row.id, ..Scene::default() });
-    let result =
-        logic.run(Entry::Migration, &row.cells, &mut draft).map_err(|error| shorten(error.reason))?;
+    let result = logic.run(Entry::Migration, &row.cells, &mut draft).map_err(|error| shorten(error.reason));
+    let result = result.inspect_err(|why| logic.on_fault(Entry::Migration, Fault::Failed(why)))?;
     let Value::Struct(cells) = result else { return Err("the game's runtime cannot migrate rows".into()) };
     Ok(cells)
 }

@@ -14,7 +14,7 @@ use crate::writer::move_budgets::Mover;
 use std::time::Duration;
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::sessions::value_bytes;
-use zonedb_model::logic::{Entry, RunError, RunErrorKind, without_numbers};
+use zonedb_model::logic::{Entry, Fault, RunError, RunErrorKind, without_numbers};
 use zonedb_model::usage::Cost;
 use zonedb_model::{Cells, RowId, ShardId, Value, rare};
 
@@ -34,6 +34,21 @@ type Met = Option<(Obstacle, String)>;
 fn stop_at<T>(met: &mut Met, obstacle: Obstacle, reason: String) -> Result<T, String> {
     *met = Some((obstacle, reason.clone()));
     Err(reason)
+}
+
+/// What operators are told of a run that has no plan. A run that is only put off has no fault.
+fn fault_of<'a>(
+    error: &'a RunError,
+    obstacle: Option<Obstacle>,
+    details: Option<&'a str>,
+    entry: Entry,
+    scene: &Scene,
+) -> Option<Fault<'a>> {
+    match (obstacle, details) {
+        (Some(obstacle), _) if obstacle > Obstacle::Limit && obstacle.holds_up(entry, scene) => None,
+        (None, None) if error.kind == RunErrorKind::Rejected => Some(Fault::Rejected),
+        _ => Some(Fault::Failed(details.unwrap_or(&error.reason))),
+    }
 }
 
 impl<'a> Transaction<'a> {
@@ -64,6 +79,7 @@ impl<'a> Transaction<'a> {
                 self.writer.payers.charge(payer, Cost { time: took, bytes: 0 }, self.wall);
             }
             let obstacle = met.as_ref().map(|(obstacle, _)| *obstacle);
+            let details = if result.is_err() { self.writer.run_details.take() } else { None };
             match &result {
                 _ if !self.to_migrate.is_empty() => {
                     self.writer.lines.truncate(lines);
@@ -99,6 +115,11 @@ impl<'a> Transaction<'a> {
                     self.writer.payers.blame(payer.unwrap_or(Payer::Row(scene.row)), self.wall);
                 }
                 _ => {}
+            }
+            if let Err(error) = &result
+                && let Some(fault) = fault_of(error, obstacle, details.as_deref(), entry, &scene)
+            {
+                context.logic.on_fault(entry, fault);
             }
             return match met.filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
                 Some((obstacle, reason)) => Err(Failure::NotNow(Hindrance { obstacle, reason, took })),
@@ -264,6 +285,7 @@ impl<'a> Transaction<'a> {
 
     /// A call's rejection goes to its caller, so the sizes and keys in it go to the log instead.
     fn rejection_for(&mut self, entry: Entry, details: String) -> String {
+        self.writer.run_details = Some(details.clone());
         let Some(name) = entry.answering() else { return details };
         let public = without_numbers(&details);
         if public != details {
@@ -287,4 +309,16 @@ impl<'a> Transaction<'a> {
         });
         sized.filter(|it| it.bytes >= LARGE_MOVE_BYTES).collect()
     }
+}
+
+#[test]
+fn a_run_that_is_put_off_has_no_fault_unless_it_waits_for_a_correction() {
+    let (error, scene) = (RunError::from("why"), Scene::default());
+    let fault = |obstacle, entry| fault_of(&error, Some(obstacle), None, entry, &scene);
+    let (call, timer) = (Entry::Call("buy"), Entry::Handler("ring"));
+    assert_eq!([fault(Obstacle::Unindexed, call), fault(Obstacle::Quota, timer)], [None; 2]);
+    assert_eq!(
+        [fault(Obstacle::Quota, call), fault(Obstacle::Threw, timer)],
+        [Some(Fault::Failed("why")); 2]
+    );
 }

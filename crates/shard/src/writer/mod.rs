@@ -107,6 +107,8 @@ pub struct Writer {
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
     pub details_logged: (u64, usize),
+    /// The full error of the run that is just failing, if its own reason leaves something out.
+    pub run_details: Option<String>,
 }
 
 impl Writer {

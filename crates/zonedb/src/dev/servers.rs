@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::{Instant, sleep, timeout};
 use zonedb_server::dev_processes::{node_name, pid_file};
+use zonedb_server::printing::one_line;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Long enough to see the world carry on without it.
@@ -152,9 +153,19 @@ async fn relay(name: String, log: ChildStderr) {
         let message = event["message"].as_str().unwrap_or(&line);
         match event["shard"].as_str() {
             Some(shard) if event["target"] == "game" => println!("[zone {shard}] {message}"),
-            _ => eprintln!("[{name}] {message}"),
+            _ => eprintln!("[{name}] {message}{}", particulars(&event)),
         }
     }
+}
+
+/// The fields that say what a server's message is about, such as the function that it throttles.
+fn particulars(event: &serde_json::Value) -> String {
+    let fields = event.as_object().into_iter().flatten();
+    let fields =
+        fields.filter(|(name, _)| !["timestamp", "level", "target", "message"].contains(&name.as_str()));
+    let spell = |value: &serde_json::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+    let fields = Vec::from_iter(fields.map(|(name, value)| format!("{name}: {}", spell(value))));
+    if fields.is_empty() { String::new() } else { format!(" ({})", one_line(&fields.join(", "))) }
 }
 
 pub async fn wait_for_gateways(settings: &Settings, limit: Duration) -> Result<()> {

@@ -22,6 +22,7 @@ pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;
 pub mod timers;
+pub mod top;
 mod word;
 
 use anyhow::{Result, bail, ensure};

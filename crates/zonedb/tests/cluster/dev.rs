@@ -401,3 +401,21 @@ async fn it_overwrites_no_file_of_its_developers_and_empties_no_shared_table() {
     assert!(dev.run(&["share", "--discard", "price"]).contains("1 deleted"));
     dev.interrupt().await;
 }
+
+#[tokio::test]
+async fn it_names_a_function_that_it_throttles() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
+    let endless = "export const spin = call(player, {}, () => { for (;;); });";
+    fs::write(folder.path().join("index.ts"), format!("{GAME}{endless}")).unwrap();
+    let dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    let guest = Client::builder([&dev.url]).connect().await.unwrap();
+    // Calls that come together run up a debt, however slowly their answers come back.
+    let warning = eventually("the warning", async || {
+        let spin = || guest.call("spin", json!({}));
+        _ = tokio::join!(spin(), spin(), spin(), spin(), spin(), spin());
+        dev.output().lines().find(|line| line.contains("more than its share of time")).map(String::from)
+    });
+    let warning = warning.await;
+    assert!(warning.contains("function: spin") && warning.contains("shard: "), "{warning}");
+    dev.interrupt().await;
+}

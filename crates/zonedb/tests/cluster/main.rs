@@ -56,6 +56,7 @@ mod stealth;
 mod syncs;
 mod threads;
 mod ticks;
+mod top;
 mod trade;
 mod types;
 mod upgrades;

@@ -4,6 +4,7 @@ mod rows;
 
 use crate::access::Access;
 use crate::status::Summary;
+use crate::status::functions::{SortBy, Top};
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -65,6 +66,7 @@ pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
     });
     Router::new()
         .route("/status", get(status))
+        .route("/functions", get(functions))
         .route("/zones/{shard}/tables/{table}", get(rows::page))
         .route("/tables/{table}/rows/{key}", get(rows::find))
         .route("/zones/{shard}/kill-writer", post(kill_writer))
@@ -105,6 +107,12 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     reply["knows_gateways"] = json!(status.overview.is_some());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
+}
+
+async fn functions(State(console): State<Arc<Console>>) -> Reply {
+    console.map().await?;
+    let sums = console.operator().functions().await.map_err(unavailable)?;
+    Ok(Json(json!(Top::of(sums, SortBy::Cpu))))
 }
 
 async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
