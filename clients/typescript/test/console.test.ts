@@ -100,10 +100,12 @@ const LORE = `${MARKUP}  ${"long ".repeat(60)}${"x".repeat(300)}`;
 const WORLD = `
 import { call, everyRow, handler, onConnect, shared, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position() });
+export const hero = table({ id: t.key(), at: t.position(), name: t.string().indexed(), level: t.u32().indexed() });
+export const relic = table({ id: t.key(), at: t.owner(hero), name: t.string() });
 export const stone = table({ id: t.key(), at: t.position() });
 export const item = table({ id: t.key(), at: t.owner(player), name: t.string() });
 export const curse = table({ id: t.key(), at: t.position() });
-export const ware = shared({ id: t.key(), lore: t.string() });
+export const ware = shared({ id: t.key(), lore: t.string().indexed() });
 const at = { x: 1, y: 1 };
 export const arrive = onConnect(player, (ctx) => {
   if (!ctx.get(player, ctx.caller)) ctx.insert(player, { id: ctx.caller, at });
@@ -114,6 +116,11 @@ export const pave = call(player, {}, (ctx) => {
 export const travel = call(player, { to: t.point(), name: t.string() }, (ctx, { to, name }) => {
   ctx.insert(item, { at: { owner: ctx.caller }, name });
   ctx.update(player, ctx.caller, { at: to });
+});
+export const enrol = call(hero, { name: t.string(), to: t.point(), holds: t.string() }, (ctx, { name, to, holds }) => {
+  ctx.insert(hero, { id: ctx.caller, at, name, level: 7 });
+  ctx.insert(relic, { at: { owner: ctx.caller }, name: holds });
+  ctx.update(hero, ctx.caller, { at: to });
 });
 export const hex = call(player, {}, (ctx) => {
   ctx.insert(curse, { at });
@@ -216,6 +223,42 @@ test("the console of a live world", async (t) => {
       await search("player", 2 ** 53, "a key is a whole number");
     },
   );
+
+  await t.test("finds players by an indexed column, and opens one with its items", async () => {
+    const answer = (ask: () => Promise<void>) =>
+      until("the search is answered", async () => {
+        await ask();
+        await tab.locator("#found", { hasNotText: "Looking" }).waitFor();
+        const text = (await tab.textContent("#found"))!;
+        return /answer|gave up/.test(text) ? undefined : text;
+      });
+    const submit = async (table: string, column: string, value: string) => {
+      await tab.selectOption("#search-table", table);
+      await tab.selectOption("#search-column", column);
+      await tab.fill("#search input", value);
+      await tab.click("#search .row button");
+    };
+    const search = (table: string, column: string, value: string) =>
+      answer(() => submit(table, column, value));
+    const [cyd, dee, name] = [await dev.player(), await dev.player(), `${MARKUP} & "a+b" 100%/é?#`];
+    await cyd.call("enrol", { name, to: { x: 250, y: 1 }, holds: "lute" });
+    await dee.call("enrol", { name: "7", to: { x: 1, y: 250 }, holds: "drum" });
+
+    assert.match(await search("hero", "name", name), /^In zone 3 at.*It owns 1 of relic.*"lute"$/);
+    assert.deepEqual(await tab.locator("#search-column option").allTextContents(), ["id", "name", "level"]);
+    assert.equal(await tab.locator("main img").count(), 0);
+    assert.match(await search("hero", "name", "7"), /"drum"$/);
+    assert.match(await search("hero", "name", "Nobody"), /^No rows of hero have the name "Nobody"$/);
+    assert.match(await search("hero", "level", "seven"), /`level` is not valid/);
+    assert.match(await search("ware", "lore", LORE), /^4 rows of ware/);
+    assert.match(await search("hero", "level", "7"), /^2 rows of hero/);
+    await screenshot(tab, "console-matches");
+    const opened = await answer(async () => {
+      await search("hero", "level", "7");
+      await tab.locator("#found button", { hasText: String(dee.me) }).click();
+    });
+    assert.match(opened, /^In zone 12 at.*"drum"$/);
+  });
 
   await t.test("keeps a selected key while the rows around it change", async () => {
     // Fixed answers, since one that came late would rightly clear the rows.

@@ -27,6 +27,7 @@ pub mod incarnation_table;
 pub mod label;
 pub mod leg;
 pub mod log;
+pub mod lookup;
 pub mod map;
 pub mod members;
 pub mod memory;

@@ -68,6 +68,7 @@ impl Request {
             | Ask::Load(_)
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
+            | Ask::Lookup(_)
             | Ask::DeadLetters { .. } => None,
         }
     }
@@ -103,6 +104,8 @@ pub enum Ask {
     /// Closes a zone's time up to this stamp, so that all its further transactions are later. Unless its log has reached
     /// the stamp, it commits a transaction that has exactly that stamp and changes nothing.
     Close(ShardId, Stamp),
+    /// Answered by a transaction that changes nothing, with encoded `Matches` in the outcome's bytes.
+    Lookup(crate::lookup::Lookup),
 }
 
 impl Ask {

@@ -13,7 +13,7 @@ use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::{Change, Transit, Txn};
 use zonedb_format::map::Map;
-use zonedb_format::request::Ask;
+use zonedb_format::request::{Ask, Outcome};
 use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, ShardId, Stamp, TableId};
 
 /// A shard whose writer does not answer for this long counts as stopped. A failover takes far less.
@@ -33,11 +33,7 @@ impl Operator {
     /// Reads these tables of the map's game, or names the shards that keep it from that. `on_rows` is told how many rows
     /// each shard has sent.
     pub async fn cut(&self, map: &Map, tables: &[TableId], on_rows: impl Fn(usize)) -> Result<Cut> {
-        let has_table = |shard: &ShardId| {
-            let is_shared = map.shared_shard() == Some(*shard);
-            tables.iter().any(|table| map.game.schema.is_shared(*table) == is_shared)
-        };
-        let shards = Vec::from_iter(map.shards().filter(has_table));
+        let shards = shards_with(map, tables);
         // A stopped shard is found before any other has been put to work.
         self.ask_writers(map, &shards, Ask::Head).await?;
         let starts = shards.iter().map(|shard| (*shard, TailFrom::FeedSnapshot));
@@ -71,6 +67,18 @@ impl Operator {
         shards: &[ShardId],
         ask: impl Fn(ShardId) -> Ask,
     ) -> Result<BTreeMap<ShardId, Position>> {
+        self.ask_writers_until(map, shards, ask, Instant::now() + STOPPED_AFTER, |_, _| Ok(())).await
+    }
+
+    /// The same, and gives `take` each outcome as it comes.
+    pub(crate) async fn ask_writers_until(
+        &self,
+        map: &Map,
+        shards: &[ShardId],
+        ask: impl Fn(ShardId) -> Ask,
+        deadline: Instant,
+        mut take: impl FnMut(ShardId, Outcome) -> Result<()>,
+    ) -> Result<BTreeMap<ShardId, Position>> {
         let (mut asking, mut positions) = (JoinSet::new(), BTreeMap::new());
         for &shard in shards {
             let (operator, ask, mut writer) = (self.clone(), ask(shard), map.placement(shard).writer);
@@ -78,14 +86,24 @@ impl Operator {
                 async move { (shard, operator.ask_writer_for_position(shard, ask, &mut writer).await) },
             );
         }
-        let deadline = Instant::now() + STOPPED_AFTER;
         while let Ok(Some(answer)) = timeout_at(deadline, asking.join_next()).await {
             let (shard, answer) = answer.expect("asking does not panic");
-            positions.insert(shard, answer?.1);
+            let (outcome, position) = answer?;
+            take(shard, outcome)?;
+            positions.insert(shard, position);
         }
         let silent = BTreeSet::from_iter(shards.iter().copied().filter(|it| !positions.contains_key(it)));
         if silent.is_empty() { Ok(positions) } else { Err(held_up(map, &silent, "no writer answers for")) }
     }
+}
+
+/// The shards that may have rows of these tables.
+pub(crate) fn shards_with(map: &Map, tables: &[TableId]) -> Vec<ShardId> {
+    let has_table = |shard: &ShardId| {
+        let is_shared = map.shared_shard() == Some(*shard);
+        tables.iter().any(|table| map.game.schema.is_shared(*table) == is_shared)
+    };
+    map.shards().filter(has_table).collect()
 }
 
 /// A shard's number, and its place in the world.
@@ -97,7 +115,7 @@ pub fn shard_name(map: &Map, shard: ShardId) -> String {
     format!("shard {shard} (zone {x}, {y})")
 }
 
-fn held_up(map: &Map, shards: &BTreeSet<ShardId>, trouble: &str) -> Error {
+pub(crate) fn held_up(map: &Map, shards: &BTreeSet<ShardId>, trouble: &str) -> Error {
     let name = |shard: &ShardId| shard_name(map, *shard);
     let mut names = Vec::from_iter(shards.iter().take(NAMED_MAX).map(name));
     names.extend((shards.len() > NAMED_MAX).then(|| format!("and {} more", shards.len() - NAMED_MAX)));
@@ -153,7 +171,7 @@ impl Reading<'_> {
     }
 }
 
-fn garbled(shard: ShardId) -> Error {
+pub(crate) fn garbled(shard: ShardId) -> Error {
     Error::Failed(format!("shard {shard}'s log does not fit its rows"))
 }
 

@@ -15,6 +15,7 @@ mod keys;
 mod load;
 mod load_job;
 mod load_rooms;
+mod lookup;
 mod migrations;
 mod moving;
 mod orders;

@@ -6,6 +6,8 @@ export interface Status {
   zone_size: number;
   game_version: number;
   tables: string[];
+  /** For each table, the name of its key, and then those of its indexed columns. */
+  searchable: Record<string, string[]>;
   /** The first check of the servers that fails. */
   trouble: string | null;
   /** How the game's own code is failing. */
@@ -67,6 +69,12 @@ export interface Found {
   zone: number | null;
   position: number;
   tables: (Pick<Rows, "columns" | "rows"> & { name: string })[];
+}
+
+/** Rows that have a value in an indexed column. */
+export interface Matches extends Pick<Rows, "columns" | "rows"> {
+  has_more: boolean;
+  is_migrating: boolean;
 }
 
 export class Unauthorized extends Error {}

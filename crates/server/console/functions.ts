@@ -13,7 +13,7 @@ export async function askFunctions(): Promise<void> {
     it.runs_a_second.toFixed(1),
     `${(it.cores * 100).toFixed(1)}%${it.throttled_shards ? ", throttled" : ""}`,
     `${it.mean_ms.toFixed(3)} ms`,
-    it.longest_ms === null ? null : `${it.longest_ms.toFixed(3)} ms in zone ${it.longest_shard}`,
+    it.longest_ms === null ? null : `${it.longest_ms.toFixed(3)} ms in shard ${it.longest_shard}`,
     it.runs,
     it.rejected,
     it.failed,
@@ -21,7 +21,7 @@ export async function askFunctions(): Promise<void> {
     it.last_error &&
       make(
         "span",
-        `${it.last_error.seconds_ago} s ago in zone ${it.last_error.shard}: `,
+        `${it.last_error.seconds_ago} s ago in shard ${it.last_error.shard}: `,
         make("span", it.last_error.text),
       ),
   ];

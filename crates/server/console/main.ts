@@ -8,6 +8,7 @@ import { askFunctions, clearFunctions } from "./functions.js";
 import { startGuest } from "./guest.js";
 import { drawMap, hueOf, zoneAt } from "./map.js";
 import { askRows, clearRows, turnTo } from "./rows.js";
+import { offerSearches } from "./search.js";
 
 const ASK_EVERY_MS = 400;
 const PAUSE_MAX_MS = 1500;
@@ -107,7 +108,8 @@ function showStatus(status: Status): void {
     ["Heaviest", "Server", "CPU", "Bytes"],
     ["player", "zone"].flatMap(top).map(heavyRow),
   );
-  for (const select of ["#table", "#search select"]) fillSelect(find(select), status.tables);
+  fillSelect(find("#table"), status.tables);
+  offerSearches(status);
   showZone(status);
 }
 

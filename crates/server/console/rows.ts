@@ -1,7 +1,7 @@
-// The rows of one table in one zone, a page at a time, and the search for a row by its key.
+// The rows of one table in one zone, a page at a time.
 
-import { api, type Found, type Rows } from "./api.js";
-import { fill, find, make, makeTable } from "./dom.js";
+import { api, type Rows } from "./api.js";
+import { fill, find, makeTable } from "./dom.js";
 
 const table = find<HTMLSelectElement>("#table");
 const buttons = { previous: find<HTMLButtonElement>("#previous"), next: find<HTMLButtonElement>("#next") };
@@ -10,10 +10,7 @@ let from = 0;
 /** Counts the user's choices. An answer to an earlier one is not shown. */
 let choice = 0;
 
-/** Counts the searches in the same way. */
-let searches = 0;
-
-const tableOf = ({ columns, rows }: Pick<Rows, "columns" | "rows">): HTMLElement =>
+export const tableOf = ({ columns, rows }: Pick<Rows, "columns" | "rows">): HTMLElement =>
   makeTable(
     columns,
     rows.map((row) => columns.map((column) => JSON.stringify(row[column]))),
@@ -52,29 +49,5 @@ export function clearRows(why: string): void {
   fill("#rows");
   find("#pages").hidden = true;
 }
-
-async function search(name: string, key: string): Promise<HTMLElement[]> {
-  const { zone, position, tables } = await api<Found>(
-    `tables/${encodeURIComponent(name)}/rows/${encodeURIComponent(key)}`,
-  );
-  const [row, ...owned] = tables;
-  const place = zone === null ? "Shared by all zones" : `In zone ${zone}`;
-  return [
-    make("p", `${place} at position ${position}, as of ${new Date().toLocaleTimeString()}`),
-    tableOf(row),
-    ...owned.flatMap((part) => [make("p", `It owns ${part.rows.length} of ${part.name}`), tableOf(part)]),
-  ];
-}
-
-find("#search").onsubmit = async (event) => {
-  event.preventDefault();
-  const askedFor = ++searches;
-  fill("#found", make("p", "Looking…"));
-  const [name, key] = ["select", "input"].map((field) =>
-    find<HTMLInputElement>(`#search ${field}`).value.trim(),
-  );
-  const found = await search(name, key).catch((error) => [make("p", error.message)]);
-  if (askedFor === searches) fill("#found", ...found);
-};
 
 table.onchange = () => turnTo(0);

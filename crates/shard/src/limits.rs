@@ -185,6 +185,9 @@ const RUNAWAY_QUEUE_FACTOR: usize = 64;
 /// fill this many times as much.
 pub const WAITING_ROOM_FACTOR: usize = 2;
 
+/// An operator's search is given a shard's rows until there are this many bytes of them. Every shard answers at once.
+pub const MATCHES_BYTES: usize = 32 << 10;
+
 /// An operator is given dead letters until there are this many bytes of them.
 pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
 

@@ -240,6 +240,7 @@ impl Connection {
                 | Ask::AroundLoad(_)
                 | Ask::Registry(_)
                 | Ask::Close(..)
+                | Ask::Lookup(_)
                 | Ask::DeadLetters { .. },
                 _,
             ) => {}

@@ -336,6 +336,7 @@ pub fn size(request: &Request) -> usize {
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
             | Ask::Presence(_)
+            | Ask::Lookup(_)
             | Ask::DeadLetters { .. } => 0,
         }
 }

@@ -105,8 +105,10 @@ impl Node {
     /// Returns what the request cost, which has been charged to its zone and its caller.
     pub(super) fn on_request(&mut self, from: Peer, request: &Request) -> Cost {
         let Some(group) = group_of(request.shard) else { return Cost::default() };
-        if matches!(request.ask, Ask::Load(_) | Ask::Upload(_) | Ask::AroundLoad(_) | Ask::DeadLetters { .. })
-            && !matches!(from, Peer::Operator(_))
+        if matches!(
+            request.ask,
+            Ask::Load(_) | Ask::Upload(_) | Ask::AroundLoad(_) | Ask::DeadLetters { .. } | Ask::Lookup(_)
+        ) && !matches!(from, Peer::Operator(_))
         {
             return Cost::default();
         }

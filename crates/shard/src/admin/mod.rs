@@ -1,6 +1,7 @@
-//! The requests that change a shard without running the game's logic.
+//! The requests that read or change a shard without running the game's logic.
 
 mod jobs;
 pub mod loads;
+pub mod lookups;
 pub mod registry;
 pub mod uploads;

@@ -3,7 +3,7 @@
 //! A request runs now or is declined. Every answer is a transaction's, rejections too, so a writer that has
 //! been deposed without knowing it answers nothing new.
 
-use crate::admin::{loads, registry, uploads};
+use crate::admin::{loads, lookups, registry, uploads};
 use crate::dedup::{outcomes, screening, searches};
 use crate::limits::{OVERTAKEN_TIMER_DELAY_MAX, STAMP_MAX, shorten};
 use crate::messaging::{dead_letters, exchanges};
@@ -42,6 +42,7 @@ pub fn serve(mut tx: Transaction, context: &mut Context, request: &Request) -> H
         Ask::Registry(request) => return registry::serve_registry(tx, context.schema, request),
         Ask::Upload(upload) => return uploads::serve_upload(tx, context.schema, upload),
         Ask::DeadLetters { after, clear } => return dead_letters::serve_page(tx, *after, *clear),
+        Ask::Lookup(lookup) => return lookups::serve_lookup(tx, context.schema, lookup),
         Ask::SearchArchives(search) => return searches::serve_search(tx, search),
         Ask::Await { site, .. } => return exchanges::serve_await(tx, site.position),
         Ask::Head(_) => return tx.answer(Cause::Upkeep, Outcome::Committed(Value::Null)),
@@ -77,6 +78,7 @@ pub fn serve(mut tx: Transaction, context: &mut Context, request: &Request) -> H
         | Ask::Load(_)
         | Ask::Upload(_)
         | Ask::AroundLoad(_)
+        | Ask::Lookup(_)
         | Ask::DeadLetters { .. } => {
             let exists = tx.state.rows.contains_key(&row);
             tx.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))

@@ -28,6 +28,7 @@ impl Context<'_> {
             Ask::Presence(news) if news.online => {
                 self.may_lack_claims(news.game_version) || self.misses_admit_hook(news)
             }
+            Ask::Lookup(lookup) => self.is_behind(lookup.game_version),
             _ => false,
         }
     }
@@ -54,7 +55,7 @@ impl Context<'_> {
     }
 }
 
-/// Whether serving it may run the game's logic, or change rows by the game's schema.
+/// Whether serving it may run the game's logic, or search or change rows by the game's schema.
 #[inline]
 pub fn needs_game(ask: &Ask) -> bool {
     !matches!(

@@ -16,6 +16,7 @@ mod hostile;
 mod large_zones;
 mod leases;
 mod loads;
+mod lookups;
 mod migrations;
 mod moves;
 mod paging;

@@ -26,6 +26,7 @@ mod http_calls;
 mod identities;
 mod large_rows;
 mod loading;
+mod lookups;
 mod lost_files;
 mod many_zones;
 mod metrics;

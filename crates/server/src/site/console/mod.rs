@@ -69,6 +69,7 @@ pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
         .route("/functions", get(functions))
         .route("/zones/{shard}/tables/{table}", get(rows::page))
         .route("/tables/{table}/rows/{key}", get(rows::find))
+        .route("/tables/{table}/matches", get(rows::matches))
         .route("/zones/{shard}/kill-writer", post(kill_writer))
         .layer(middleware::from_fn_with_state(console.clone(), admit))
         .with_state(console)
@@ -99,6 +100,8 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     let mut reply = json!(summary);
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
     reply["tables"] = status.map.game.schema.declared_tables().map(|table| table.name.as_str()).collect();
+    reply["searchable"] =
+        status.map.game.schema.declared_tables().map(|it| (&it.name, rows::searchable(it))).collect();
     reply["trouble"] = json!(status.trouble());
     reply["game_trouble"] = json!(summary.game_trouble());
     reply["warnings"] = json!(summary.warnings());

@@ -1,4 +1,4 @@
-//! The rows that the console shows: a page of a table, or one row with all that it owns.
+//! The rows that the console shows: a page of a table, those that have a value, or one row with all that it owns.
 
 use super::{Console, Failure, Reply, unavailable};
 use axum::Json;
@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use zonedb_format::map::Map;
-use zonedb_model::schema::{Schema, Table};
+use zonedb_model::schema::{Field, Schema, Table, Type};
 use zonedb_model::{ColumnSet, Key, Place, Position, Row, RowId, ShardId};
 use zonedb_operator::{TailFrom, Tailed};
-use zonedb_protocol::json::row_to_json;
+use zonedb_protocol::json::{arguments, row_to_json};
 
 const PAGE_ROWS: usize = 100;
 const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
@@ -96,6 +96,46 @@ pub(super) async fn find(
     })))
 }
 
+#[derive(Deserialize)]
+pub struct Wanted {
+    column: String,
+    /// A string column's text as it is, or else JSON, in which a string needs no quotes.
+    value: String,
+}
+
+/// The first few rows, in any zone, that have a value in an indexed column.
+pub(super) async fn matches(
+    State(console): State<Arc<Console>>,
+    Path(table): Path<String>,
+    Query(Wanted { column, value }): Query<Wanted>,
+) -> Reply {
+    let map = console.map().await?;
+    let (schema, table) = (&map.game.schema, table_named(&map, &table)?);
+    let unindexed = (StatusCode::NOT_FOUND, "that column has no index: search it with `zonedb sql`".into());
+    let field = indexed(table).find(|field| field.name == column).ok_or(unindexed)?;
+    let parsed = serde_json::from_str(&value).ok().filter(|_| field.kind != Type::Text);
+    let given = json!({ column: parsed.unwrap_or(Value::String(value)) });
+    let cells = arguments(schema, std::slice::from_ref(field), &given)
+        .map_err(|why| (StatusCode::BAD_REQUEST, why))?;
+    let found = console.operator().look_up(&map, (table.id, field), field.read(&cells), FOUND_WITHIN).await;
+    let found = found.map_err(unavailable)?;
+    Ok(Json(json!({
+        "columns": columns(table),
+        "rows": shown(schema, found.rows.iter()),
+        "has_more": found.has_more,
+        "is_migrating": found.is_migrating,
+    })))
+}
+
+/// The names of a table's key, and then of its indexed columns.
+pub(super) fn searchable(table: &Table) -> Value {
+    std::iter::once(&*table.key_name).chain(indexed(table).map(|column| &*column.name)).collect()
+}
+
+fn indexed(table: &Table) -> impl Iterator<Item = &Field> {
+    table.columns.iter().filter(|column| table.indexes.contains(&column.id))
+}
+
 /// The rows of a zone while it has this one, or `None` if this one does not exist.
 async fn read_zone_of(
     console: &Console,
@@ -103,9 +143,14 @@ async fn read_zone_of(
     id: RowId,
 ) -> Result<Option<(ShardId, Position, Vec<Row>)>, Failure> {
     while let Some((zone, seen_at)) = console.operator().locate(id).await.map_err(unavailable)? {
-        let (position, rows) = read(console, map, zone).await?;
-        // The replica may lag, or the row may have moved on.
-        if position >= seen_at && rows.iter().any(|row| row.id == id) {
+        let (mut position, mut rows) = read(console, map, zone).await?;
+        // To locate the row again would make another transaction, behind which a follower would lag in turn.
+        while position < seen_at {
+            sleep(LOOK_AGAIN_AFTER).await;
+            (position, rows) = read(console, map, zone).await?;
+        }
+        // The row may have moved on.
+        if rows.iter().any(|row| row.id == id) {
             return Ok(Some((zone, position, rows)));
         }
         sleep(LOOK_AGAIN_AFTER).await;
