@@ -43,6 +43,7 @@ mod planted;
 mod players_text;
 mod presence;
 mod publishing;
+mod purchase;
 mod reshaping;
 mod resuming;
 mod rotating;
