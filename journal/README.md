@@ -74,7 +74,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 |---|---|---|
 | Backup | [Backup and restore](backup.md), [who deletes](pruning.md), [gaps](gaps.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md) | [Timelines](timelines.md) (who expires them) |
 | Restore and files | [Salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md), [moving a world](moving-a-world.md), [resuming a load](resuming-loads.md), [spreadsheets](spreadsheets.md), [commands that destroy](commands-that-destroy.md) | |
-| Looking at a world | [SQL](sql.md), [reading the log](log-from-a-backup.md), [the console](console.md) | |
+| Looking at a world | [SQL](sql.md), [reading the log](log-from-a-backup.md), [the console](console.md), [functions' counts](top.md) | |
 
 ## Checking
 
