@@ -1,6 +1,6 @@
 # edges-3000: An edge on a slow host keeps all its clients
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,9 +12,8 @@ An edge moves clients only to one that has a quarter fewer clients and is a quar
 
 ## Fix
 
-There is none yet. Give edges spare cores, or stop the slow one.
-By reasoning, edges should compare how long their frames wait, which was 76 ms on the worst and 5 on the median. A least-connections balancer would send the moved clients straight back, so it must be told too, as by a weight.
+Edges report how often they are too slow for their frames, and one that stays so moves clients to those that are not. That needs `--rebalance-to` and a URL for each edge. See [slow edges](../slow-edges.md).
 
 ## Test
 
-`an_edge_on_a_slow_host_gives_up_clients`, in `crates/edge/src/edge/rebalancing.rs`, is expected to fail.
+`an_edge_on_a_slow_host_gives_up_clients`, in `crates/edge/src/edge/rebalancing.rs`, and the tests in `crates/edge/src/edge/tests/slow.rs`.

@@ -56,6 +56,8 @@ pub enum Input {
     },
     /// Says whether the window of this edge's channel is full. While it is, its clients' turns must wait.
     Congested(EdgeId, bool),
+    /// The window of this edge's channel now holds so many frames. No more clients' postponed turns should be taken at once.
+    FrameWindow(EdgeId, u32),
     /// Says whether many long frames are waiting for this edge's channel. While they are, further long ones must wait.
     Laden(EdgeId, bool),
     /// This edge could move a client to these gateways, which are in the order of their ids.
@@ -453,10 +455,14 @@ impl EdgeLinks {
             }
             Up::Open(route, open) => self.open(edge, route, *open),
             Up::Close { route, has_left } => self.release_route(edge, route, has_left),
-            Up::Load { window, busy_percent, wait_millis } => {
+            Up::Load { window, frame_window, busy_percent, wait_millis } => {
                 link.wait = Some(Duration::from_millis(wait_millis.into()));
                 let window = window.min(self.limits.edge_window).max(self.limits.least_window);
                 (link.channel.sender.window, link.busy_percent) = (window, busy_percent);
+                let frames = frame_window.clamp(1, window);
+                if std::mem::replace(&mut link.channel.sender.frame_window, frames) != frames {
+                    self.inputs.push_back(Input::FrameWindow(edge, frames));
+                }
                 link.note_congestion(&mut self.inputs);
             }
             Up::Laden(is_laden) => {

@@ -4,7 +4,7 @@ mod patience;
 mod standing;
 
 use crate::MoveReason;
-use crate::edge::Effect;
+use crate::edge::{Effect, FrameShare};
 use crate::limits::{
     BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, Limits,
     PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS,
@@ -60,6 +60,8 @@ pub struct Gateway {
     /// Its weight for the clients that no region claims, as it has read that from the map.
     pub weight: u16,
     pub clients: usize,
+    /// The fraction of a frame that its last window for frames has left out.
+    carried_window: f32,
     pub standing: standing::Standing,
     pub history: Option<HistoryId>,
     pub game_version: u64,
@@ -272,6 +274,7 @@ impl Gateways {
             told_waiting: Waiting::default(),
             weight: Share::WHOLE,
             clients: 0,
+            carried_window: 0.0,
             standing: Default::default(),
             history: None,
             game_version: 0,
@@ -324,7 +327,7 @@ impl Gateways {
     }
 
     /// Call it every `CHECK_EVERY`, with the share of its time for which the edge has lately been at work.
-    pub fn check(&mut self, busy_percent: u8, effects: &mut Vec<Effect>) {
+    pub fn check(&mut self, busy_percent: u8, frames: FrameShare, effects: &mut Vec<Effect>) {
         self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || gateway.answers());
         let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>();
         let period = if all_clients == 0 { self.idle_period() } else { 1 };
@@ -335,16 +338,31 @@ impl Gateways {
             place * period as usize / count != turn && gateway.channel.is_confirmed()
         };
         self.check_silences(is_left_out, effects);
+        let Limits { edge_window, least_window, .. } = self.limits;
+        let window_for =
+            |clients| least_window.max((edge_window as usize * clients / all_clients.max(1)) as u32);
+        let all_windows =
+            self.all.values().filter(|it| it.clients > 0).map(|it| window_for(it.clients)).sum();
         for (place, gateway) in self.all.values_mut().enumerate() {
             gateway.checks_until_steady = gateway.checks_until_steady.saturating_sub(1);
             gateway.is_flapping &= gateway.checks_until_steady > 0;
             if is_left_out(place, gateway) {
                 continue;
             }
-            let window = (self.limits.edge_window as usize * gateway.clients / all_clients.max(1)) as u32;
-            let window = window.max(self.limits.least_window);
+            let window = window_for(gateway.clients);
+            let frame_window = frames.window(
+                gateway.clients as f32 / all_clients.max(1) as f32,
+                window,
+                all_windows,
+                &mut gateway.carried_window,
+            );
             let wait_millis = gateway.standing.wait().as_millis().try_into().unwrap_or(u16::MAX);
-            gateway.channel.sender.send_control(&Up::Load { window, busy_percent, wait_millis });
+            gateway.channel.sender.send_control(&Up::Load {
+                window,
+                frame_window,
+                busy_percent,
+                wait_millis,
+            });
         }
         self.announce_usable();
         self.announce_whether_others_are_full();
@@ -468,15 +486,11 @@ impl Gateways {
         }
     }
 
-    /// See [`Channel::holds_acknowledgements`].
-    pub fn hold_acknowledgements(&mut self, holds: bool) {
-        self.all.values_mut().for_each(|gateway| gateway.channel.holds_acknowledgements = holds);
-    }
-
-    /// Sends a packet on each channel that has a reason for one.
-    pub fn flush(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+    /// Sends a packet on each channel that has a reason for one. The frames that were read before `written` have been written.
+    pub fn flush(&mut self, now: Moment, written: Moment, effects: &mut Vec<Effect>) {
         self.announce_game(effects);
         for (id, gateway) in &mut self.all {
+            gateway.channel.release_acknowledgements(written);
             if let Some(packet) = gateway.channel.take_packet(&mut self.arena) {
                 gateway.note_sent(now, packet.sequence);
                 effects.push(Effect::Send(Peer::Gateway(id.process()), EdgeMessage::Up(packet)));
@@ -496,7 +510,7 @@ mod tests {
         let outlasts_refusals = |gateways: &mut Gateways| {
             for _ in 0..100 {
                 gateways.restart(id, false);
-                gateways.check(0, &mut Vec::new());
+                gateways.check(0, FrameShare::WHOLE, &mut Vec::new());
             }
             gateways.get(id).is_some()
         };
@@ -548,12 +562,12 @@ mod tests {
         });
         let told = |gateways: &mut Gateways, schema: &Arc<Schema>| {
             let mut effects = Vec::new();
-            gateways.flush(Moment(0), &mut effects);
+            gateways.flush(Moment(0), Moment(0), &mut effects);
             effects.iter().any(|effect| matches!(effect, Effect::Schema(told) if Arc::ptr_eq(told, schema)))
         };
         gateways.get(GatewayId(2)).unwrap().is_flapping = true;
         assert!(told(&mut gateways, &stale));
-        gateways.check(0, &mut Vec::new());
+        gateways.check(0, FrameShare::WHOLE, &mut Vec::new());
         assert!(told(&mut gateways, &fresh));
         assert!(!told(&mut gateways, &fresh), "the driver is told once");
     }

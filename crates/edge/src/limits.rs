@@ -114,10 +114,14 @@ pub const RETURNS_MAX: u32 = 2;
 /// A record costs one unit of a channel's window, and one more for each time that it has this many bytes.
 pub const BYTES_A_UNIT: usize = 4096;
 /// The units that all gateways together may have in flight to one edge thread. A frame can wait behind this many
-/// others and half as many again, which take a busy thread 10 to 15 ms to write. Answers go past them.
+/// others, which take a busy thread about 10 ms to write. Answers go past them.
 const EDGE_WINDOW: u32 = 1024;
 /// Each gateway gets at least this much of that window.
 const LEAST_WINDOW: u32 = 64;
+/// A slower thread, or one with many gateways, shrinks their windows for frames while every frame waits longer than this.
+pub const FRAME_WAIT_TARGET: Duration = Duration::from_millis(15);
+/// Frames count as piling up once one has waited for this long.
+pub const FRAMES_PILE_UP_AFTER: Duration = Duration::from_millis(10);
 /// The units that one edge thread may have in flight to one gateway thread.
 const GATEWAY_WINDOW: u32 = 2048;
 /// An edge passes on about this many units before it lets its driver write to clients and read from them. It is many
@@ -210,7 +214,15 @@ pub const REPORT_LOAD_CHECKS: u32 = 20;
 pub const EDGE_URL_BYTES_MAX: usize = 1024;
 /// An edge moves clients to another only while it is at work for this share of its time.
 pub const REBALANCE_BUSY_PERCENT: u8 = 70;
-/// The other must have at least this many fewer clients on each thread.
+/// An edge's lateness is an average over about this many checks, so that a pause or a burst moves nobody.
+pub const LATENESS_CHECKS: f32 = 64.0;
+/// An edge that has been too slow for its frames in this share of them moves clients even to an edge that has more.
+pub const REBALANCE_LATE_PERCENT: u8 = 60;
+/// No client is moved to an edge with a thread that has been so in a larger share than this.
+pub const REBALANCE_PROMPT_PERCENT: u8 = 10;
+/// A late edge moves no more than one in this many of its clients after each report.
+pub const REBALANCE_LATE_ONE_IN: u32 = 16;
+/// Unless an edge is late, the other must have at least this many fewer clients on each thread.
 pub const REBALANCE_GAP_MIN: u32 = 100;
 /// How many clients one thread moves after each report.
 pub const REBALANCE_CLIENTS: std::ops::RangeInclusive<u32> = 4..=128;

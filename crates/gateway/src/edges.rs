@@ -43,6 +43,8 @@ pub struct Edges {
 struct Room {
     /// Its window is full.
     is_congested: bool,
+    /// How many frames that holds, once the edge has changed it.
+    frame_window: Option<usize>,
     /// It has gone unheard for a while.
     is_silent: bool,
     /// The clients whose turns came while it was, in that order.
@@ -145,6 +147,10 @@ impl Edges {
         self.note_whether_overdue(edge);
     }
 
+    pub fn set_frame_window(&mut self, edge: EdgeId, frames: u32) {
+        self.rooms.entry(edge).or_default().frame_window = Some(frames as usize);
+    }
+
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
@@ -183,16 +189,45 @@ impl Edges {
         room.is_congested.then_some(&mut room.waiting)
     }
 
-    /// The next client that has waited for an edge which now has room.
-    pub fn next_overdue(&mut self) -> Option<ClientId> {
-        let room = self.rooms.get_mut(self.with_overdue.front()?).expect("a forgotten edge is not listed");
-        let client = room.waiting.pop_front();
-        room.passes = PASSES_MAX.min(room.passes + 1);
-        self.with_overdue.pop_front_if(|_| room.waiting.is_empty());
-        client
+    /// Adds up to `most` clients that have waited for edges which now have room.
+    ///
+    /// Nothing says that a window is full again until they have all had their turns. So each edge gives no more than its
+    /// window holds, or one that is slow would get a frame for every client whenever it made any room.
+    pub fn take_overdue(&mut self, mut most: usize, clients: &mut Vec<ClientId>) {
+        self.with_overdue.retain(|edge| {
+            let room = self.rooms.get_mut(edge).expect("a forgotten edge is not listed");
+            let count = room.waiting.len().min(most).min(room.frame_window.unwrap_or(usize::MAX));
+            clients.extend(room.waiting.drain(..count));
+            room.passes = PASSES_MAX.min(room.passes + count as u32);
+            most -= count;
+            !room.waiting.is_empty()
+        });
     }
 
     pub fn has_overdue(&self) -> bool {
         !self.with_overdue.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_that_makes_room_gets_no_more_frames_at_once_than_its_window_holds() {
+        let (mut edges, slow, fast) = (Edges::default(), EdgeId(1), EdgeId(2));
+        edges.set_frame_window(slow, 3);
+        for (edge, slots) in [(slow, 0..30), (fast, 100..130)] {
+            edges.set_congested(edge, true);
+            let clients = slots.map(|slot| ClientId { slot, serial: 0 });
+            edges.waiting_list(edge, false, false).unwrap().extend(clients);
+            edges.set_congested(edge, false);
+        }
+        let mut take = || {
+            let mut clients = Vec::new();
+            edges.take_overdue(5, &mut clients);
+            Vec::from_iter(clients.iter().map(|it| it.slot))
+        };
+        assert_eq!([take(), take()], [[0, 1, 2, 100, 101], [3, 4, 5, 102, 103]]);
     }
 }

@@ -542,6 +542,7 @@ impl Gateway {
                 self.forget(id);
             }
             Input::Released { id, has_left } => self.presences.release(now, id, has_left),
+            Input::FrameWindow(edge, frames) => self.cx.edges.set_frame_window(edge, frames),
             Input::Congested(edge, is_congested) => self.cx.edges.set_congested(edge, is_congested),
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),

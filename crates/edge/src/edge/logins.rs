@@ -228,6 +228,7 @@ impl Edge {
     /// Call it at each check, with the time since the last.
     pub(super) fn check_logins(&mut self, period: Duration) {
         let is_late = self.logins.frames.take_verdict();
+        self.rebalancer.note_check(is_late);
         self.logins.own.sample(self.now, self.sessions.len() - self.logins.len(), is_late);
         self.logins.earn(period, granted(&self.gateways));
         while !self.logins.queue.is_empty()

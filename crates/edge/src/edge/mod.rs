@@ -1,23 +1,26 @@
 //! The edge's inputs, and the order in which it does its work.
 
+mod backlog;
 mod logins;
 mod move_reason;
 mod moves;
 mod rebalancing;
 mod table;
 
+pub(crate) use backlog::FrameShare;
 pub use move_reason::MoveReason;
 
 use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
-    DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
-    IDLE_CHECKS, Limits, POLLS_A_SCAN_ROUND_MAX, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
-    STRANDED_STAY, TRANSCODING_BYTES_MAX, UNITS_A_TURN,
+    DISCOVER_CHECKS, FRAMES_PILE_UP_AFTER, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER,
+    HELD_REFUSALS_CHECKS, IDLE_AFTER, IDLE_CHECKS, Limits, POLLS_A_SCAN_ROUND_MAX, REPORT_LOAD_CHECKS,
+    SHUTDOWN_GRACE, SHUTDOWN_SPREAD, STRANDED_STAY, TRANSCODING_BYTES_MAX, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::memory::{Holding, choose_to_drop};
 use crate::session::{Output, Session};
+use backlog::Backlog;
 use bytes::Bytes;
 use logins::Logins;
 pub use logins::Ticket;
@@ -109,7 +112,7 @@ pub struct Metrics {
 /// The core of one thread of an edge. After any input call `poll`, and carry out `effects`.
 ///
 /// Before it polls again, the driver must offer the sockets what they were told, and report those that blocked. It may
-/// keep short frames waiting if it reports them with `set_frame_backlog`.
+/// keep short frames waiting if it reports them with `set_frame_wait`.
 pub struct Edge {
     config: Config,
     now: Moment,
@@ -131,6 +134,7 @@ pub struct Edge {
     /// The sessions whose credentials are stale. Some may have closed.
     renewing: FastSet<Slot>,
     logins: Logins,
+    backlog: Backlog,
     is_storm: bool,
     rebalancer: Rebalancer,
     unanswered_bytes: usize,
@@ -172,6 +176,7 @@ impl Edge {
             last_tries: Vec::new(),
             holding_refusals: Vec::new(),
             renewing: FastSet::default(),
+            backlog: Backlog::default(),
             is_storm: false,
             rebalancer: Rebalancer::default(),
             unanswered_bytes: 0,
@@ -306,14 +311,13 @@ impl Edge {
         self.is_storm = is_storm;
     }
 
-    /// The driver has yet to write so many clients' frames.
+    /// The oldest frame that the driver has yet to write has waited this long. Unless that is zero, it must say so again soon.
     ///
-    /// The edge reads its gateways' packets as they come, so that it finds the answers in them. While many frames wait it
-    /// acknowledges none, so the windows bound that queue, and the gateways make fewer and longer frames.
-    pub fn set_frame_backlog(&mut self, frames: usize) {
-        let has_backlog = frames > self.config.limits.edge_window as usize / 2;
-        self.gateways.hold_acknowledgements(has_backlog);
-        if has_backlog {
+    /// The edge reads its gateways' packets as they come, so that it finds the answers in them. It acknowledges them only
+    /// as their frames are written, so the windows bound that queue, and the gateways make fewer and longer frames.
+    pub fn set_frame_wait(&mut self, wait: Duration) {
+        self.backlog.set_wait(wait);
+        if wait > FRAMES_PILE_UP_AFTER {
             self.logins.note_backlog();
         }
     }
@@ -341,7 +345,7 @@ impl Edge {
                 self.scan_clients();
             }
         }
-        self.gateways.flush(now, &mut self.effects);
+        self.gateways.flush(now, self.backlog.written_until(now), &mut self.effects);
         if !self.turns.is_empty() || !self.to_credit.is_empty() {
             return now;
         }
@@ -354,6 +358,7 @@ impl Edge {
             && let Some(id) = self.turns.next()
         {
             let Some(gateway) = self.gateways.get(id) else { continue };
+            gateway.channel.hold_acknowledgements(self.now);
             let (turn_ends, mut is_malformed) = (spent + UNITS_A_TURN, false);
             while spent < turn_ends
                 && let Some(received) = gateway.channel.receiver.next()
@@ -548,7 +553,7 @@ impl Edge {
         let busy_percent = (self.busy * 100.0) as u8;
         self.gateways.judge(self.now, busy_percent);
         self.stranded_since = self.gateways.is_stranded().then(|| self.stranded_since.unwrap_or(self.now));
-        self.gateways.check(busy_percent, &mut self.effects);
+        self.gateways.check(busy_percent, self.backlog.check(), &mut self.effects);
         self.check_logins(period);
         self.shed_memory();
         self.move_unwelcomed();

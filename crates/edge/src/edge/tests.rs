@@ -4,6 +4,7 @@ mod grey;
 mod idle;
 mod logins;
 mod recovery;
+mod slow;
 mod storms;
 mod worlds;
 

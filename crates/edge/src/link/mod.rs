@@ -25,6 +25,7 @@ pub use sender::{Deferral, Sender};
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
 use std::collections::{BTreeSet, VecDeque};
 use zonedb_format::edge::{ChannelId, Packet};
+use zonedb_model::Moment;
 
 /// The first byte of each item in a packet.
 mod tag {
@@ -88,8 +89,9 @@ pub struct Channel {
     pub silent_checks: u32,
     /// The last packet that the other end has confirmed.
     pub confirmed: u64,
-    /// Packets that have been read are not acknowledged for now, which keeps the other end's windows closed.
-    pub holds_acknowledgements: bool,
+    /// The readings whose packets are not acknowledged for now, which keeps the other end's windows closed. Each has its
+    /// time, and the last packet that had been read before it.
+    held: VecDeque<(Moment, u64)>,
     /// The next `take_packet` gives one, even if it is empty.
     owes_packet: bool,
     /// The last packet of the other end that this one has confirmed.
@@ -107,7 +109,7 @@ impl Channel {
             receiver: Receiver::default(),
             silent_checks: 0,
             confirmed: 0,
-            holds_acknowledgements: false,
+            held: VecDeque::new(),
             owes_packet: true,
             answered: 0,
         }
@@ -128,6 +130,18 @@ impl Channel {
         }
         self.sender.on_acknowledged(packet.acknowledged);
         self.receiver.push(packet)
+    }
+
+    /// What is read from now on is not acknowledged until `release_acknowledgements` has passed this moment.
+    pub fn hold_acknowledgements(&mut self, now: Moment) {
+        if self.held.back().is_none_or(|(since, _)| *since < now) {
+            self.held.push_back((now, self.receiver.processed));
+        }
+    }
+
+    /// Lets all that was read before `until` be acknowledged.
+    pub fn release_acknowledgements(&mut self, until: Moment) {
+        while self.held.pop_front_if(|(since, _)| *since < until).is_some() {}
     }
 
     /// Whether the other end has lately confirmed no packet.
@@ -157,7 +171,7 @@ impl Channel {
     /// The next packet to send, if there is a reason for one. Its records may be put in `arena`.
     pub fn take_packet(&mut self, arena: &mut bytes::BytesMut) -> Option<Packet> {
         self.sender.release();
-        let is_asked_for = !self.holds_acknowledgements && self.receiver.acknowledge();
+        let is_asked_for = self.receiver.acknowledge(self.held.front().map(|(_, last)| *last));
         let is_owed = std::mem::take(&mut self.owes_packet) || is_asked_for;
         if !is_owed && self.sender.is_empty() {
             return None;

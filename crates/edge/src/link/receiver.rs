@@ -15,7 +15,7 @@ pub struct Receiver {
     /// The sequence number of the last packet that came.
     pub arrived: u64,
     /// The sequence number of the last packet that has been read to its end.
-    processed: u64,
+    pub(super) processed: u64,
     /// What that was at the last `acknowledge`.
     pub acknowledged: u64,
     is_acknowledgement_wanted: bool,
@@ -121,10 +121,13 @@ impl Receiver {
         }
     }
 
-    /// Lets the next packet acknowledge all that has been read. Returns whether the other end has asked for that.
-    pub fn acknowledge(&mut self) -> bool {
-        self.acknowledged = self.processed;
-        std::mem::take(&mut self.is_acknowledgement_wanted)
+    /// Lets the next packet acknowledge all that has been read, or only up to `last`. Returns whether the other end has
+    /// asked for that.
+    pub fn acknowledge(&mut self, last: Option<u64>) -> bool {
+        let before = std::mem::replace(&mut self.acknowledged, last.unwrap_or(self.processed));
+        let is_asked_for = self.is_acknowledgement_wanted && self.acknowledged > before;
+        self.is_acknowledgement_wanted &= self.acknowledged < self.processed;
+        is_asked_for
     }
 
     /// The memory held for packets that have not been read to their ends.

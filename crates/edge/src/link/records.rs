@@ -53,6 +53,8 @@ pub enum Up {
     /// The gateway's share of the edge's window, and how much of its time the edge's thread is at work.
     Load {
         window: u32,
+        /// The part of that which frames may fill.
+        frame_window: u32,
         busy_percent: u8,
         /// How long the edge typically waits for this gateway.
         wait_millis: u16,
@@ -112,6 +114,8 @@ impl Up {
 pub struct EdgeLoad {
     pub clients: u32,
     pub busy_percent: u8,
+    /// The share of the last few seconds in which it was too slow for its clients' frames.
+    pub late_percent: u8,
     /// Where it says that clients reach it.
     pub url: String,
 }
@@ -119,7 +123,12 @@ pub struct EdgeLoad {
 impl EdgeLoad {
     /// Whether the edge should move clients to another that has room.
     pub fn is_busy(&self) -> bool {
-        self.busy_percent >= crate::limits::REBALANCE_BUSY_PERCENT
+        self.busy_percent >= crate::limits::REBALANCE_BUSY_PERCENT || self.is_late()
+    }
+
+    /// Whether it should do so even if the other has more clients.
+    pub fn is_late(&self) -> bool {
+        self.late_percent >= crate::limits::REBALANCE_LATE_PERCENT
     }
 }
 

@@ -31,8 +31,9 @@ fn copy_into(arena: &mut BytesMut, packet: &[u8]) -> Bytes {
 
 /// Puts records into packets. Each route's records keep their order, and routes that have to wait take turns.
 pub struct Sender {
-    /// The units of frames that may be in flight. Other records have a second window of this size, so that neither
-    /// kind can keep the other out.
+    /// The units of frames that may be in flight.
+    pub frame_window: u32,
+    /// Other records have a second window, so that neither kind can keep the other out.
     pub window: u32,
     /// The units of short records that a route which has had to wait may send at its turn.
     pub units_a_turn: u32,
@@ -102,6 +103,7 @@ impl Queue {
 impl Sender {
     pub fn new(window: u32, limits: Limits) -> Self {
         Self {
+            frame_window: window,
             window,
             units_a_turn: 1,
             limits,
@@ -124,7 +126,7 @@ impl Sender {
 
     /// Whether frames must wait.
     pub fn is_full(&self) -> bool {
-        self.in_flight.frame_units >= self.window
+        self.in_flight.frame_units >= self.frame_window
     }
 
     /// Whether other records may go.
@@ -395,7 +397,8 @@ impl Sender {
         self.packet.shrink_to(self.limits.chunk_window as usize * self.limits.chunk_bytes);
         let is_filling = self.in_flight.chunks > 0
             || self.in_flight.deferred >= DEFERRED_IN_FLIGHT / 4
-            || self.in_flight.units.max(self.in_flight.frame_units) >= self.window / 4;
+            || self.in_flight.units >= self.window / 4
+            || self.in_flight.frame_units >= self.frame_window.div_ceil(4);
         Packet {
             channel,
             sequence: self.sequence,

@@ -218,12 +218,12 @@ proptest! {
 fn held_acknowledgements_keep_the_window_closed_and_the_channel_alive() {
     let mut pair = Pair::new(4);
     (0..4).for_each(|slot| pair.send(slot, frame(Bytes::new())));
-    pair.edge.holds_acknowledgements = true;
+    pair.edge.hold_acknowledgements(Moment(0));
     pair.gateway.check();
     assert_eq!(pair.round_trip().1.len(), 4);
     assert!(pair.gateway.sender.is_full());
     assert_eq!(pair.gateway.silent_checks, 0);
-    pair.edge.holds_acknowledgements = false;
+    pair.edge.release_acknowledgements(Moment(1));
     let acknowledgement =
         pair.edge.take_packet(&mut Default::default()).expect("it does not wait for the next check");
     assert!(pair.gateway.on_packet(acknowledgement).is_ok());

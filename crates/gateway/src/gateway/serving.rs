@@ -29,7 +29,7 @@ impl Gateway {
         // The room that an edge has made goes to those who have waited for it.
         if self.cx.edges.has_overdue() {
             let (mut clients, most) = (std::mem::take(&mut self.lane), self.cx.config.lane_connections);
-            clients.extend(std::iter::from_fn(|| self.cx.edges.next_overdue()).take(most));
+            self.cx.edges.take_overdue(most, &mut clients);
             spent += self.serve_in_order(&clients, Occasion::RoomAtEdge, Duration::MAX).1;
             clients.clear();
             self.lane = clients;

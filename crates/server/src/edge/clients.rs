@@ -69,7 +69,7 @@ impl Clients {
             self.on_input(now, input);
         }
         self.core.set_storm(self.storm.is_storm(now));
-        self.core.set_frame_backlog(self.sockets.frame_backlog());
+        self.core.set_frame_wait(self.sockets.frame_wait(now));
         self.core.set_transcoding_backlog(self.sockets.transcoding_backlog());
         self.packets.set_length(now, self.core.unread_packets());
         let due = self.core.poll(now);

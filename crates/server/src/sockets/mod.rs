@@ -11,6 +11,7 @@
 
 mod args;
 pub mod forwarding;
+mod frame_line;
 mod health_checks;
 mod http;
 mod inlet;
@@ -40,6 +41,7 @@ pub use request::is_loopback;
 pub use tls::crypto_provider;
 
 use crate::monitor::Monitor;
+use frame_line::{FrameLine, Place};
 use inlet::{Arrival, Load};
 use mio::{Events, Interest, Poll, Token};
 use outbox::{Outbox, Pool};
@@ -141,7 +143,7 @@ pub struct Sockets {
     to_read: VecDeque<ConnectionId>,
     to_write: Vec<ConnectionId>,
     /// Those that have been told a short frame. They are written after `to_write`, a few at each flush.
-    frames_to_write: VecDeque<ConnectionId>,
+    frames_to_write: FrameLine,
     to_transcode: Transcoding,
     checks: u32,
     /// The deadlines of those that are opening or closing, in order. Some have since been lifted.
@@ -171,7 +173,7 @@ struct Connection {
     idle_since: Option<Moment>,
     pulse: pulse::Pulse,
     in_to_write: bool,
-    in_frames_to_write: bool,
+    in_frames_to_write: Option<Place>,
     in_to_transcode: bool,
     /// Its next write may transcode a slice.
     has_turn: bool,
@@ -221,7 +223,7 @@ impl Sockets {
             connections: ConnectionTable::default(),
             to_read: VecDeque::new(),
             to_write: Vec::new(),
-            frames_to_write: VecDeque::new(),
+            frames_to_write: FrameLine::default(),
             to_transcode: Transcoding::default(),
             checks: 0,
             deadlines: VecDeque::new(),
@@ -270,7 +272,7 @@ impl Sockets {
             || !self.to_read.is_empty()
             || !self.inputs.is_empty()
             || !self.to_transcode.is_empty()
-            || !self.frames_to_write.is_empty()
+            || self.frames_to_write.len() > 0
     }
 
     pub fn next_input(&mut self) -> Option<Input> {
@@ -285,6 +287,7 @@ impl Sockets {
 
     /// Takes new connections and reads one turn's share.
     pub fn read(&mut self, now: Moment, wall: Timestamp) -> io::Result<()> {
+        self.frames_to_write.now = now;
         self.take_events()?;
         self.more_arrivals = (0..ARRIVALS_A_TURN).all(|_| {
             self.arrivals.try_recv().map(|(arrival, load)| self.adopt(now, wall, arrival, load)).is_ok()
@@ -447,7 +450,7 @@ impl Connection {
             idle_since: None,
             pulse: pulse::Pulse::default(),
             in_to_write: false,
-            in_frames_to_write: false,
+            in_frames_to_write: None,
             in_to_transcode: false,
             has_turn: false,
             reading_checks: 0,
@@ -488,12 +491,12 @@ impl Connection {
         &mut self,
         id: ConnectionId,
         to_write: &mut Vec<ConnectionId>,
-        frames_to_write: &mut VecDeque<ConnectionId>,
+        frames_to_write: &mut FrameLine,
     ) {
         if self.outbox.held_bytes() > outbox::POOLED_BYTES_MAX {
             self.list(id, to_write);
-        } else if !self.in_to_write && !std::mem::replace(&mut self.in_frames_to_write, true) {
-            frames_to_write.push_back(id);
+        } else if !self.in_to_write && self.in_frames_to_write.is_none() {
+            self.in_frames_to_write = Some(frames_to_write.join(id));
         }
     }
 }

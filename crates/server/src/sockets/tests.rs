@@ -141,6 +141,28 @@ async fn an_answer_goes_past_the_frames_of_others_and_shares_a_write_with_its_ow
     assert_eq!((sockets.counts().writes as usize, sockets.frame_backlog()), (CLIENTS, 0));
 }
 
+#[tokio::test]
+async fn a_client_whose_frame_has_gone_with_an_answer_loses_its_place_in_line() {
+    const CLIENTS: usize = 3 * writing::FRAMES_A_FLUSH;
+    let (door, mut sockets) = Door::new(CLIENTS);
+    let hello = |input| if let Input::Hello(id, ..) = input { Some(id) } else { None };
+    let connect = |_| (door.greet(&[], None), run_until(&mut sockets, || {}, hello));
+    let clients: Vec<_> = (0..CLIENTS).map(connect).collect();
+    let frame = ServerMessage::Frame(Frame::default());
+    clients.iter().for_each(|(_, id)| sockets.tell(*id, &frame));
+    let (_, caller) = clients[writing::FRAMES_A_FLUSH];
+    sockets.tell(caller, &ServerMessage::Answer { number: 1, answer: Answer::Unknown });
+    sockets.flush();
+    assert_eq!(sockets.unwritten_frames(), 2 * writing::FRAMES_A_FLUSH - 1);
+    sockets.read(Moment(7000), Timestamp(0)).unwrap();
+    sockets.tell(caller, &frame);
+    assert_eq!(sockets.frame_wait(Moment(9000)), Duration::from_millis(9));
+    sockets.flush();
+    assert_eq!(sockets.frame_wait(Moment(9000)), Duration::ZERO, "the next flush takes the rest");
+    sockets.flush();
+    assert_eq!((sockets.counts().writes as usize, sockets.unwritten_frames()), (CLIENTS + 1, 0));
+}
+
 /// The bug stress-8.
 #[tokio::test]
 async fn a_client_that_reads_nothing_is_dropped_before_one_for_which_the_thread_holds_more() {

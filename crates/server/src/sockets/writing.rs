@@ -3,6 +3,7 @@
 use super::outbox::LongFrame;
 use super::{Input, PATIENCE, READING_CHECKS, Reading, Sockets, Stage, preload_batch};
 use bytes::Bytes;
+use std::time::Duration;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Moment, PREFETCH_BATCH};
@@ -98,6 +99,12 @@ impl Sockets {
         self.frames_to_write.len().saturating_sub(FRAMES_A_FLUSH)
     }
 
+    /// How long the oldest frame has waited, if some will still be waiting after the next `flush`.
+    pub fn frame_wait(&self, now: Moment) -> Duration {
+        let oldest = self.frames_to_write.oldest().filter(|_| self.frame_backlog() > 0);
+        oldest.map_or(Duration::ZERO, |since| now - since)
+    }
+
     /// The size of the long frames that wait to be transcoded, and not for their sockets.
     pub fn transcoding_backlog(&self) -> usize {
         self.to_transcode.bytes()
@@ -147,9 +154,9 @@ impl Sockets {
             }
         });
         let frames = self.frames_to_write.len().min(FRAMES_A_FLUSH.max(self.to_write.len()));
-        for id in self.frames_to_write.drain(..frames) {
+        for id in std::iter::from_fn(|| self.frames_to_write.pop()).take(frames) {
             if let Some(connection) = self.connections.get(id) {
-                connection.in_frames_to_write = false;
+                connection.in_frames_to_write = None;
                 connection.list(id, &mut self.to_write);
             }
         }
@@ -197,6 +204,10 @@ impl Sockets {
     fn write(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get(id) else { return };
         connection.in_to_write = false;
+        // Its frames go with this write, so the next ones wait behind those of clients that have had none.
+        if let Some(place) = connection.in_frames_to_write.take() {
+            self.frames_to_write.leave(place);
+        }
         if connection.binary.holds_answers() {
             connection.binary.flush(connection.outbox.buffer(&mut self.pool));
         }

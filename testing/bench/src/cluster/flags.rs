@@ -104,7 +104,7 @@ impl<'a> Flags<'a> {
                 ("edge-secret", secrets.edge.clone()),
             ]),
         }
-        if instance.trade == Trade::Edge && self.has_rebalancing {
+        if instance.trade == Trade::Edge && self.has_rebalancing && !self.topology.has_bots_beside_edges {
             flags.extend(self.topology.of(Trade::Edge).map(|edge| ("rebalance-to", edge.address())));
         }
         if instance.trade != Trade::Edge {

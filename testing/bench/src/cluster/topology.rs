@@ -66,6 +66,8 @@ impl Instance {
 #[derive(Clone, Debug, Default)]
 pub struct Topology {
     pub instances: Vec<Instance>,
+    /// Some bots run on their edge's machine, and must stay with that edge.
+    pub has_bots_beside_edges: bool,
 }
 
 impl Topology {
@@ -125,7 +127,7 @@ impl Topology {
                 });
             }
         }
-        Ok(Self { instances })
+        Ok(Self { instances, has_bots_beside_edges: false })
     }
 
     pub fn of(&self, trade: Trade) -> impl Iterator<Item = &Instance> {

@@ -109,11 +109,13 @@ impl Hosts {
     }
 
     pub fn topology(&self, plan: &Plan) -> Result<Topology> {
-        Topology::new(plan, &self.servers().collect::<Vec<_>>(), |host, index| {
+        let topology = Topology::new(plan, &self.servers().collect::<Vec<_>>(), |host, index| {
             let port = usize::from(self.port) + (index + 1) * usize::from(PORTS_PER_SERVER);
             ensure!(port < usize::from(u16::MAX), "--port leaves too few ports above it");
             Ok((host.name.clone(), port as u16))
-        })
+        })?;
+        let has_bots_beside_edges = self.machines.iter().any(|it| it.has_bots && it.servers.is_some());
+        Ok(Topology { has_bots_beside_edges, ..topology })
     }
 
     fn servers(&self) -> impl Iterator<Item = Host> {

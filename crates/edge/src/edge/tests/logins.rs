@@ -325,8 +325,8 @@ fn an_edge_that_is_too_slow_for_its_frames_keeps_newcomers_waiting() {
                 world.links[0].tell(id, ServerMessage::Frame(Frame::default()));
             }
             for _ in 0..frames_apart / 10 {
-                world.edge.set_frame_backlog(usize::MAX);
-                world.edge.set_frame_backlog(0);
+                world.edge.set_frame_wait(SECOND);
+                world.edge.set_frame_wait(Duration::ZERO);
                 world.run(Duration::from_millis(10));
             }
             if round == 8 {
