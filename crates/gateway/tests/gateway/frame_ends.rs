@@ -566,7 +566,7 @@ fn a_frame_that_needs_other_rows_once_a_zone_has_joined_it_does_not_search_for_e
     assert!(world.frames().all(|frame| frame.reset.is_none()));
 }
 
-/// Bug queries-2640. The middle zone's history no longer shows where the sign came from, and a floor used to hide that.
+/// Bug queries-2640. The middle zone's history no longer shows where the sign came from, which a floor must not hide.
 #[test]
 fn a_named_row_that_cannot_be_traced_back_is_not_passed_over_in_silence() {
     let game = GAME.to_owned()

@@ -362,7 +362,7 @@ fn refill_behind_newer_rows(count: usize) -> Duration {
     scene.world.work() - before
 }
 
-/// edges-911. The index has many newer rows to pass over, and each batch of them used to be merged with all old values.
+/// edges-911. The index has many newer rows to pass over, so merging each batch of them with all old values would be quadratic.
 #[test]
 fn the_cost_of_filling_a_limit_is_linear_in_the_changes_since() {
     let [near, far] = [4000, 32_000].map(refill_behind_newer_rows);

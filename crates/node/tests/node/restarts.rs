@@ -177,8 +177,8 @@ fn a_damaged_replica_is_mended_from_the_others() {
     }
 }
 
-/// A crash between storing a snapshot and clearing the log leaves a follower so. It used to refuse the writer's
-/// cached snapshot and ask again, which kept that in the cache.
+/// A crash between storing a snapshot and clearing the log leaves a follower so. It would refuse the writer's
+/// cached snapshot and ask again, which would keep that in the cache.
 #[test]
 fn a_follower_is_not_sent_a_snapshot_that_is_older_than_its_checkpoint() {
     let mut rig = short_retention();
