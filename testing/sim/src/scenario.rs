@@ -339,7 +339,8 @@ impl Scenario {
             Focus::Demotions => {
                 self.faults.push((Kind::LongAbsence, all_faults * 2));
                 (self.stormy_for, self.fault_gap) = (millis(24_000), millis(dice.pick(&[2_000, 7_000])));
-                self.repair_after = millis(dice.pick(&[6_000, 8_000, 30_000]));
+                // The last outlasts every absence, and still leaves time to repair a destroyed machine before the run ends.
+                self.repair_after = millis(dice.pick(&[6_000, 8_000, 15_000]));
                 self.ambushes = dice.pick(&[0.0, 0.0, 0.02]);
                 let is_wide = self.machines[..self.founders].contains(&4) && !self.has_keeper;
                 self.replicas = if is_wide && dice.chance(0.6) { 5 } else { 3 };
