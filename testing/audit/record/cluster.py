@@ -443,9 +443,11 @@ async def flaky(cluster, server, fault, seconds):
         server.start()
     await asyncio.sleep(0.5 + seconds)
     cluster.note("flaky", server=server.name, calls=server.fail_calls(0))
-    if when == "start":
-        await asyncio.sleep(1)
-        if server.process.poll() in (1, 2):
+    await asyncio.sleep(1)
+    if server.process.poll() in (1, 2):
+        # On a busy machine, the node may still have been starting after an earlier fault.
+        last_lines = (cluster.folder / f"{server.name}.txt").read_text(errors="replace").splitlines()[-2:]
+        if when == "start" or "zonedb_server::node: starting" in last_lines[0]:
             server.start()
 
 

@@ -10,7 +10,7 @@ from demotions import TICKING
 from history import SHARED, Findings, History, Record
 from hosts import DISTANT
 from parts import check_one
-from rooms import ROOMS
+from rooms import BEING_EMPTIED, ROOMS
 
 PLANTS = []
 
@@ -644,6 +644,13 @@ def a_new_room_has_the_old_ones_rows(record: Record) -> str:
     rock = {"op": "insert", "table": "rock", "key": 9, "columns": {"at": dict(table="den", x=1, y=1)}}
     rock["columns"]["at"]["in"] = room["key"]
     return next(earlier)["changes"].append(rock) or "rooms"
+
+
+@plant("RM2")
+def an_empty_rooms_key_is_not_free(record: Record) -> str:
+    entry, _ = next(changes(record, "call", "den"))
+    entry["cause"]["rejected"] = BEING_EMPTIED
+    return "rooms"
 
 
 @plant("G2")

@@ -10,6 +10,7 @@ from history import SHARED, Findings, History, Shard, Step, millimetres, room_of
 from logs import place
 
 ROOMS = 301, 302  # Few, so that players meet. Each is the key of a den and of a hut.
+BEING_EMPTIED = "is still being emptied"
 STEPS_OF_DELVING = ["descended", "dug", "entered"]
 
 
@@ -50,6 +51,10 @@ def check_transaction(shard: Shard, position: int, hooks: list, findings: Findin
     evicted = [(entry["cause"]["row"]["table"], entry["cause"]["row"]["key"])] if kind == "evict" else []
     if hooks != evicted:
         findings.fail("RM1", f"{where} is a {kind} of {evicted}, and ran `onEvict` for {hooks}")
+    if kind == "call" and entry["cause"].get("rejected", "").endswith(BEING_EMPTIED):
+        room = entry["cause"]["row"]["table"], entry["cause"]["row"]["key"]
+        if not any(step.room == room for step in before.values()):
+            findings.fail("RM2", f"{where} rejects a new {room}, though the earlier one is empty")
     for row in evicted:
         seen["evictions"] += 1
         after = shard.held[position].get(row)

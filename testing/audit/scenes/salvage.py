@@ -110,7 +110,7 @@ def a_file_is_read_in_one_way_or_not_at_all(stage):
         ("0.5 1 1,250 2", None),
         ("0.5 1 0,5 2", None),
         ("1 1.000 2 2", None),
-        ("0,5 1.000 2 2", None),
+        ("0,5 1.000 2 2", [0.5, 1000, 2, 2]),
         ("1 1 2 2.5", None),
         ("1 1 2 1.2E+15", None),
         ("1 1 NaN 2", None),

@@ -36,7 +36,7 @@ def folders_of_earlier_releases_open_and_migrate(stage):
         world.binary = binary
         gateway = world.found(FIRST_GAME).serve("gateway", stage.ports.pop(0), ("secret", "admin-token", "jwt-secret"))
         require(eventually(lambda port=gateway: is_ready(port), 30), stage.said(gateway))
-        with world.player(gateway, subprotocol="zonedb.v1.json").walk(100).walking() as player:
+        with world.player(gateway, subprotocol="zonedb.v2.json, zonedb.v1.json").walk(100).walking() as player:
             time.sleep(0.5)
             world.kill(*world.nodes, gateway)
         copy = World(stage, f"copy{n}-").restore("--from-folders", *map(world.data, world.nodes))
