@@ -963,6 +963,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | fixed |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [edges-3000](bugs/edges-3000-slow-edge-keeps-its-clients.md) | An edge on a slow host keeps all its clients | fixed |
+| [regions-2](bugs/regions-2-new-writer-forgets-a-share.md) | The directory's next writer forgets a share that has just been lowered | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | fixed |
 | [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |

@@ -67,3 +67,46 @@ Each old binary ran four nodes with its own Driftmere. It loaded 60,800 rows, en
 With a preloaded clock, `zonedb dev` committed a call within 4 s, and had lost none, after a week away, a crash, suspensions of 30 s to a week, and a renamed or copied folder. Two of the first five runs seemed to lack the last call, though both worlds had it. In the one whose output was kept, the check had ignored the transaction that `log --picture` prints after a follower's picture.
 
 `smoke.toml` passed. `faults.toml` ran once, unpinned, at a load average of up to 95, and broke L1 and S5: thousands of bots were still owed frames at its end. Its 15 servers got 2.5 cores in all. That points to starvation, and [on a quiet machine](final-runs.md) `d9ae5b76` kept every promise and met all eight bounds.
+
+## Auditing release 0.5
+
+A model that wrote none of the product's code did this, from the documents. Unless a line says otherwise, the results are of an optimized build of 1621423a, on 32 cores at a load of 100 to 140. [The verdicts](../testing/audit/verdicts.md) are of the final commit.
+
+### Where the new checks went
+
+The audit proper replays Driftmere by its own copy of the rules, so rooms would have needed a second game and a second copy. The record check needs no rules, because each run logs what it did. So rooms, views that read their centre's row, slow hosts and demotions became [its extras](../testing/audit/record/README.md#extras), and every older check applies to them. The short run in `./test` has none of them.
+
+- Rooms have the world's own coordinates, and two tables of rooms share their keys. A wall that leaks then shows at once, where small rooms far apart would hide it.
+- The record's clients had random queries, so gateways seldom made their frames together. The extra `groups` gives most of them only eligible queries, and requires the gateways' counters to show such frames. About one frame in six is then made in a group.
+- Nothing outside a node says that a replica is demoted. The check infers it: a shard that heals beside a dead node after a restart must have demoted that node.
+- The queue of logins needs over 100 clients on a full thread, which the record's 29 cannot give. It has a scene instead.
+
+Each of the 17 new planted faults was found.
+
+### What the first runs showed
+
+| Finding | Cause | What was done |
+|---|---|---|
+| After the runbook for going back, the whole world waited | Release 0.4 doubts folders that are copies, and the runbook left out its `adopt` | The runbook has that step, and a scene follows it |
+| A lagging gateway was emptied, and got 18 of 32 zones a second later | [regions-2](bugs/regions-2-new-writer-forgets-a-share.md) | It is listed, with a test |
+| Two zones of 20 did not heal from a power cut 7 s after a node was cut off (seed 102) | A second node was on a quarter of a processor, and its peers lost touch with it from 5.2 to 5.8 s, just when the demotions were due. The zones went on once the first node was back | H3 is not judged if a host was slow during the demotion. Seven later sequences healed |
+| 190 calls ended as *unknown* with no fault about (seed 107) | Starvation. In one such call's 14.8 s the machine stalled for 13.5 s, and rows took up to 2 s to cross a border. No call ran twice, and no frame was wrong | Nothing |
+| Two nodes exited under failing reads (seed 110) | They were still starting after the last fault, and a starting node may exit | The check tells that from the node's log |
+| A subscription without its role failed as `Unavailable` (seed 102) | M2 allows that at a gateway which is not sure of its game | It is accepted within 3 s of a fault |
+| "Is still being emptied" counted as a rejection of an honest call (seed 106) | The guide to rooms has that rejection | The check of rooms requires the old room to have contents then |
+| Half of the calls in the upgrade's scene were refused or *unknown* | Our wrong guess was a slow upgrade. The world was whole after 4 to 9 s. Each step carried all its player's receipts over a border, which overloaded the zones | The players call a sixth as often, and all their calls commit |
+| The whole audit had done 10 of its trials after ten minutes | One trial makes 4,200 connections, which the starved machine took over five minutes for | It was stopped. Twenty other trials then held, with their bounds on waits |
+
+### The scripts of earlier bugs
+
+Of the 139 scripts that show the bugs of ff2859ff and b3fac761, 133 hold as they are, given the binaries of releases 0.1 and 0.2. The others are these:
+
+| Script | Why it does not hold | Result |
+|---|---|---|
+| studio-8 | Its fix took another form, and it failed at b3fac761 too | It still fails |
+| stress-6 | Starvation. Its 80 scouts caught up after 14 s, and it allows 10 | With priority over the machine's other work it holds, after 4 s. Beside it, b3fac761 took 5 s |
+| disks-9, leads-6 | `stop-waiting` and `adopt` need `--no-disk-was-restored` | A copy with that flag holds |
+| trades-9 | A `.returned()` that throws now waits, so its call ends after the script's 30 s, and an export of all tables is refused meanwhile | A copy that waits longer and gives `--rows-only` holds, as before because the manual states the limit |
+| upgrades-5 | `export` does not overwrite another world's files | A copy with `--replace` holds |
+
+Three scripts that hold as they are also run `stop-waiting` or `adopt`, and might hold only because it is refused. Copies of them with the flag hold too: disks-1, disks-8 and leads-2.
