@@ -278,8 +278,7 @@ impl Connection {
             // In a flood most answers are these, and a write for each would take the time that frames need. Other
             // refusals have a deadline (C8).
             Answer::Refused(why) => why.code == ErrorCode::Overloaded,
-            // A write for the answer alone would take a quarter of a slow edge's time from the frames.
-            _ => self.pace.rhythm.answers_wait || self.standing.is_postponed,
+            _ => self.pace.rhythm.answers_wait,
         };
         if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
             self.calls.answers.push((number, answer));
