@@ -9,6 +9,7 @@ use crate::feeds::Feeds;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
+use crate::rejoiners::Rejoiners;
 use crate::reroutings::Reroutings;
 use crate::router::Router;
 use crate::scheduler::{Scheduler, Standing};
@@ -52,6 +53,7 @@ pub struct Context {
     /// The frames of the effects `TellEncoded`.
     pub frames: Vec<u8>,
     pub reroutings: Reroutings,
+    pub rejoiners: Rejoiners,
 }
 
 impl Context {
@@ -79,6 +81,7 @@ impl Context {
             section_buffers: SectionBuffers::default(),
             frames: Vec::new(),
             reroutings: Reroutings::default(),
+            rejoiners: Rejoiners::default(),
         }
     }
 

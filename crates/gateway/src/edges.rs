@@ -2,10 +2,11 @@
 
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
+use crate::scheduler::Standing;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::{EdgeReport, Share};
-use zonedb_model::{EdgeId, FastMap, FastSet, GatewayId, Moment, SessionId};
+use zonedb_model::{EdgeId, FastMap, FastSet, GatewayId, Moment, SessionId, rare};
 
 /// The most queued turns that pass an edge's full window in a row.
 const PASSES_MAX: u32 = 8;
@@ -187,6 +188,26 @@ impl Edges {
             return None;
         }
         room.is_congested.then_some(&mut room.waiting)
+    }
+
+    /// If there is such a list, it puts this client on it, unless it has a place there.
+    #[inline]
+    pub fn postpones(
+        &mut self,
+        edge: EdgeId,
+        (client, standing): (ClientId, &mut Standing),
+        may_be_long: bool,
+        may_pass: bool,
+    ) -> bool {
+        let Some(waiting) = self.waiting_list(edge, may_be_long, may_pass) else { return false };
+        rare!("gateway: a turn waits for room on an edge's link");
+        waiting.extend((!std::mem::replace(&mut standing.is_postponed, true)).then_some(client));
+        true
+    }
+
+    /// Whether this edge has room, or has so little waiting for it that a few frames may pass its window.
+    pub fn may_be_passed(&self, edge: EdgeId) -> bool {
+        self.rooms.get(&edge).is_none_or(|room| !room.is_congested || room.waiting_with_long.is_none())
     }
 
     /// Adds up to `most` clients that have waited for edges which now have room.

@@ -1,5 +1,6 @@
 //! The gateway's inputs, and the order in which it does its work.
 
+mod catching_up;
 mod groups;
 mod prefetching;
 mod serving;
@@ -8,7 +9,7 @@ mod starvation;
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
 use crate::clients::Clients;
-use crate::connection::{Connection, Farewell};
+use crate::connection::{Connection, Farewell, rejoining};
 use crate::context::{Context, Services};
 use crate::door::Door;
 use crate::effects::{Admitted, ConnectionId, Effect};
@@ -782,6 +783,7 @@ impl Gateway {
     fn forget(&mut self, id: ConnectionId) {
         let Some(mut connection) = self.clients.remove(id) else { return };
         self.note_draft(connection.client, None);
+        rejoining::stop_waiting(&mut connection, &mut self.cx);
         self.cx.metrics.stalled_connections -= u64::from(connection.is_stalled());
         self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
         connection.note_interrupted(&self.cx);

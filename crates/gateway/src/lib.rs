@@ -31,6 +31,7 @@ pub mod marks;
 mod metrics;
 mod presences;
 mod rates;
+mod rejoiners;
 mod reroutings;
 mod router;
 mod scheduler;

@@ -1,5 +1,6 @@
 //! A connection's turn: its next frame if there can be one, and otherwise whatever would make one possible.
 
+use super::rejoining::{self, Rejoining};
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
 use crate::feeds::{ASKER, Awaited, Feeds, STALLED_AFTER};
@@ -48,7 +49,7 @@ const SCOUTINGS_MAX: usize = 8;
 pub const LONG_FRAME_BYTES: usize = 128 << 10;
 /// A group gives up on a frame of about this many bytes of short updates, and only after all its work. So a stream that
 /// has just had one is not parked.
-const GROUP_OP_BYTES_MAX: usize = 8 << 10;
+const GROUP_OP_BYTES_MAX: usize = 28 << 10;
 /// A turn makes no further frame after this much, since the socket may not take it.
 const BYTES_A_TURN: u64 = 16 << 10;
 
@@ -110,8 +111,7 @@ pub struct Pace {
     is_catching_up: bool,
     /// Its last frame had more than [`GROUP_OP_BYTES_MAX`] of changes.
     has_many_changes: bool,
-    /// Its next frame ends where it begins, and the rest is [left to a group](super::rejoining).
-    pub is_rejoining: bool,
+    pub rejoining: Rejoining,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -133,14 +133,14 @@ impl Pace {
             obstructed_since: None,
             is_catching_up: false,
             has_many_changes: false,
-            is_rejoining: false,
+            rejoining: Rejoining::No,
             stalled: Vec::new(),
         }
     }
 
     /// Whether the stream is neither waiting for anything nor catching up, and its frames are short.
     pub fn is_plain(&self, now: Moment) -> bool {
-        !(self.is_catching_up || self.has_many_changes)
+        !(self.is_catching_up || self.has_many_changes || matches!(self.rejoining, Rejoining::Waiting(_)))
             && self.waiting.is_none()
             && self.obstructed_since.is_none()
             && self.asked.is_empty()
@@ -294,16 +294,13 @@ impl Connection {
         slice: Duration,
         may_pass: bool,
     ) -> Result<(), Farewell> {
-        if self.state.is_blocked() {
+        if self.state.is_blocked() || rejoining::waiting(self).is_some() {
             self.state.want_turn();
             return Ok(());
         }
         let may_be_long =
             self.stream.starting.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
-        if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long, may_pass) {
-            rare!("gateway: a turn waits for room on an edge's link");
-            waiting
-                .extend((!std::mem::replace(&mut self.standing.is_postponed, true)).then_some(self.client));
+        if cx.edges.postpones(self.edge, (self.client, &mut self.standing), may_be_long, may_pass) {
             return Ok(());
         }
         self.pace.catch_up_mirrors(&self.stream, cx, &mut services.feeds);
@@ -355,7 +352,17 @@ impl Connection {
         let request = self.request(cx, &services.feeds, slice, even_if_empty);
         let (waits, progress) = match self.stream.advance(&request, &mut services.workbench) {
             Outcome::Frame(mut progress) => {
-                progress.is_cut_short &= !std::mem::take(&mut self.pace.is_rejoining);
+                if self.pace.rejoining == Rejoining::Proving {
+                    // It goes behind those who have yet to prove their tokens, which may be its neighbours.
+                    self.standing.promptness.note_served(cx.now, &cx.config);
+                    rejoining::wait(self, cx);
+                    progress.is_cut_short = false;
+                } else if !(progress.is_cut_short
+                    || self.stream.is_starting()
+                    || self.stream.frontier().is_empty())
+                {
+                    self.standing.is_arriving = false;
+                }
                 (std::mem::take(&mut progress.waits), Some(progress))
             }
             Outcome::Wait(waits) => (waits, None),

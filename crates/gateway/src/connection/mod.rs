@@ -8,7 +8,7 @@ mod greeting;
 mod lateness;
 mod parking;
 mod player;
-mod rejoining;
+pub mod rejoining;
 mod starvation;
 mod steering;
 mod subscriptions;
@@ -63,7 +63,7 @@ pub struct Connection {
     pub calls: calls::Calls,
     pub id: ConnectionId,
     pub client: ClientId,
-    edge: EdgeId,
+    pub edge: EdgeId,
     /// It is set while the `Welcome` is held back.
     greeting: Option<Box<greeting::Greeting>>,
     unfit: Option<Box<unfit::Unfit>>,
@@ -101,13 +101,14 @@ impl Connection {
     }
 
     pub fn new(cx: &mut Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
-        let standing = cx.scheduler.join(
+        let mut standing = cx.scheduler.join(
             cx.now,
             ids.1,
             admitted.caller,
             admitted.is_guest,
             hello.token.as_ref().map(|token| &token.frontier),
         );
+        standing.is_arriving = !hello.redirected;
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {

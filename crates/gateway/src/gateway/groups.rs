@@ -19,6 +19,8 @@ use zonedb_views::{Mirrors, Want};
 
 /// A record is fetched this many turns ahead.
 const FETCHED_AHEAD: usize = 4;
+/// A member's backlog may take so many slices.
+const SLICES_A_BACKLOG: u32 = 12;
 
 /// Why clients are getting their turns.
 #[derive(Clone, Copy)]
@@ -28,6 +30,8 @@ pub enum Occasion {
     },
     /// They missed their last while their edge's window was full.
     RoomAtEdge,
+    /// They have resumed, and one of them has come to the front of its queue.
+    Backlog,
 }
 
 /// What is left to do for the present group. The memory is used again for the next.
@@ -74,9 +78,21 @@ impl Gateway {
     }
 
     fn serve_alone(&mut self, client: ClientId, occasion: Occasion) -> Duration {
-        self.with_then_park(client, true, |connection, cx, services| match occasion {
-            Occasion::Sweep { calls_often } => connection.on_sweep(cx, services, calls_often),
-            Occasion::RoomAtEdge => Connection::on_room_at_edge(connection, cx, services),
+        match occasion {
+            Occasion::Sweep { calls_often } => {
+                self.with_then_park(client, true, |it, cx, services| it.on_sweep(cx, services, calls_often))
+            }
+            Occasion::RoomAtEdge => self.with_then_park(client, true, Connection::on_room_at_edge),
+            Occasion::Backlog => self.queue(client, occasion),
+        }
+    }
+
+    /// Leaves a client's turn to its queue.
+    fn queue(&mut self, client: ClientId, occasion: Occasion) -> Duration {
+        self.with(client, |connection, _, _| {
+            connection.standing.is_postponed &= !matches!(occasion, Occasion::RoomAtEdge);
+            connection.state.want_turn();
+            Ok(())
         })
     }
 
@@ -88,14 +104,22 @@ impl Gateway {
         let (roster, mut served) = agenda.enrol(cx, clients, run, occasion);
         let (mut spent, mut closing) = (Duration::ZERO, None);
         if let Some(roster) = roster {
+            // The zone pays the window's shares of those who get no frame from it.
+            let mut unshared = Duration::ZERO;
             roster.shards().for_each(|shard| feeds.catch_up(cx, shard));
             let is_troubled = roster.shards().any(|it| feeds.is_late(it) || feeds.is_lagging(cx.now, it));
             let is_guest = clients.parked(agenda.members[0].1).expect("it is enrolled").standing.is_guest;
             let limits = cx.config.limits_of(is_guest).of_views();
             if let Some(mut group) = groups.begin(&roster, feeds, limits) {
-                let stopped_at = agenda.advance(cx, clients, feeds, &mut group, most);
+                let (window, members) = (feeds.work.take().time, agenda.members.len());
+                // The next group needs another window, so this one goes on for at least as long as its own took.
+                let most = most.max(window);
+                let (stopped_at, wasted) = agenda.advance(cx, clients, feeds, &mut group, occasion, most);
                 served = stopped_at.unwrap_or(served);
-                spent = agenda.write(cx, clients, feeds, &group, occasion, is_troubled);
+                let share = window / members as u32;
+                unshared = window - share * agenda.advanced.len() as u32;
+                agenda.advanced.iter_mut().for_each(|(_, advance)| advance.cost.time += share);
+                spent = wasted + agenda.write(cx, clients, feeds, &group, occasion, is_troubled);
                 closing = group.closing(passed_before(cx.now));
                 cx.metrics.groups += 1;
                 if agenda.members.len() >= 8 {
@@ -112,17 +136,19 @@ impl Gateway {
                 &roster,
                 closing.as_ref().filter(|it| agenda.take_closing(cx, clients, it)),
             );
-            let cost = feeds.work.take();
+            let mut cost = feeds.work.take();
+            cost.time += unshared;
             cx.metrics.work_nanos += cost.time.as_nanos() as u64;
             cx.scheduler.charge_zone(cx.now, roster.shards().next().expect("it has a zone"), cost);
             spent += cost.total();
         }
         agenda.send(cx, clients);
-        (served, spent + self.serve_the_rest(occasion, closing))
+        (served, spent + self.serve_the_rest(occasion, closing, most))
     }
 
-    /// Does what takes members' connections.
-    fn serve_the_rest(&mut self, occasion: Occasion, closing: Option<Closing>) -> Duration {
+    /// Does what takes members' connections. Those that the group has refused have their turns alone for about `most`
+    /// work, and the others of them are queued. To end the group for them would take another window.
+    fn serve_the_rest(&mut self, occasion: Occasion, closing: Option<Closing>, most: Duration) -> Duration {
         let (mut spent, unclosed) = (Duration::ZERO, closing.map(|it| it.zones).unwrap_or_default());
         let mut visits = std::mem::take(&mut self.agenda.visits);
         visits.iter().for_each(|(client, _)| self.clients.prefetch_queries(*client));
@@ -132,7 +158,8 @@ impl Gateway {
         }
         self.agenda.visits = visits;
         while let Some(client) = self.agenda.refused.pop() {
-            spent += self.serve_alone(client, occasion);
+            spent +=
+                if spent <= most { self.serve_alone(client, occasion) } else { self.queue(client, occasion) };
         }
         spent
     }
@@ -161,7 +188,8 @@ impl Agenda {
         run: &[ClientId],
         occasion: Occasion,
     ) -> (Option<Roster>, usize) {
-        let (mut roster, may_wait) = (None::<Roster>, cx.edges.is_any_congested());
+        let may_wait = cx.edges.is_any_congested() && !matches!(occasion, Occasion::Backlog);
+        let mut roster = None::<Roster>;
         self.members.clear();
         for (place, &client) in run.iter().enumerate() {
             run.get(place + FETCHED_AHEAD).inspect(|client| clients.prefetch_turn(**client));
@@ -197,7 +225,8 @@ impl Agenda {
         (roster, run.len())
     }
 
-    /// Moves the members to the group's cut. Returns the place of the first that it has no time for, if there is one.
+    /// Moves the members to the group's cut. Returns the place of the first that it has no time for, if there is one,
+    /// and the work on those that it has refused.
     #[inline]
     fn advance(
         &mut self,
@@ -205,42 +234,41 @@ impl Agenda {
         clients: &mut Clients,
         feeds: &Feeds,
         group: &mut Group,
+        occasion: Occasion,
         most: Duration,
-    ) -> Option<usize> {
+    ) -> (Option<usize>, Duration) {
         let limits = [false, true].map(|is_guest| cx.config.limits_of(is_guest).of_views());
-        let (shared, mut spent) = (feeds.work.take(), Duration::ZERO);
-        let share = Cost { time: shared.time / self.members.len() as u32, bytes: 0 };
+        let (mut spent, mut wasted) = (Duration::ZERO, Duration::ZERO);
         for (index, &(place, client)) in self.members.iter().enumerate() {
             if spent > most {
                 rare!("gateway: a group is interrupted");
-                return Some(place);
+                return (Some(place), wasted);
             }
             let next = self.members.get(index + 1).and_then(|(_, client)| clients.parked(*client));
             next.inspect(|next| next.member.prefetch_rims());
             let Some(parked) = clients.parked(client) else {
                 // It has closed, or has been unparked since the last sort. It must not split the group.
-                if let Some(connection) = clients.peek(client) {
-                    spent += connection.standing.promptness.budget(cx.now, &cx.config);
-                    self.refused.push(client);
-                }
+                self.refused.extend(clients.peek(client).map(|_| client));
                 continue;
             };
-            let budget = parked.standing.promptness.budget(cx.now, &cx.config).max(cx.config.slice);
+            let budget = match occasion {
+                Occasion::Backlog => SLICES_A_BACKLOG * cx.config.slice,
+                _ => parked.standing.promptness.budget(cx.now, &cx.config).max(cx.config.slice),
+            };
             match group.advance(&mut parked.member, &limits[usize::from(parked.standing.is_guest)], budget) {
-                Some(mut advance) => {
-                    advance.cost += share;
+                Some(advance) => {
                     spent += advance.cost.time + Step::Frame.times(usize::from(advance.is_news));
                     self.advanced.push((client, advance));
                 }
                 None => {
                     let cost = feeds.work.take();
                     parked.charge(cx, cost);
-                    spent += cost.time + budget;
+                    (spent, wasted) = (spent + cost.time, wasted + cost.time);
                     self.refused.push(client);
                 }
             }
         }
-        None
+        (None, wasted)
     }
 
     /// Writes the frames of those that have been advanced, and bills them. Returns the cost.
@@ -290,6 +318,10 @@ impl Agenda {
             parked.charge(cx, cost);
             all += cost;
             parked.standing.is_postponed &= !matches!(occasion, Occasion::RoomAtEdge);
+            if std::mem::take(&mut parked.standing.is_arriving) {
+                // It may still have a place among the arrivals, for which its next turn in a queue must not wait.
+                parked.standing.is_queued = false;
+            }
             if !parked.standing.is_postponed {
                 parked.standing.promptness.note_served(cx.now, &cx.config);
             }

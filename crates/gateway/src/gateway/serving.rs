@@ -14,10 +14,15 @@ use zonedb_views::work::Step;
 
 /// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
 const LANE_WORK_MAX: Duration = Duration::from_millis(8);
-/// A crowd's lane is interrupted sooner, since its bystanders' lanes wait for it.
-const CROWDS_LANE_WORK_MAX: Duration = Duration::from_millis(2);
+/// A crowd's lane is interrupted sooner, since its bystanders' lanes wait for it. Either may take as long again for those
+/// that its last group has refused.
+const CROWDS_LANE_WORK_MAX: Duration = Duration::from_millis(1);
 /// Each upkeep tends one of this many parts of the clients.
 const TENDED_PARTS: usize = (TENDED_EVERY.as_millis() / UPKEEP_EVERY.as_millis()) as usize;
+
+fn work_max(line: Line) -> Duration {
+    if line.is_crowds() { CROWDS_LANE_WORK_MAX } else { LANE_WORK_MAX }
+}
 
 impl Gateway {
     /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
@@ -53,7 +58,7 @@ impl Gateway {
                     Task::Lane(lane) => self.serve_lane(line, &lane),
                     Task::Slice(client) => {
                         unfinished.push(client);
-                        self.serve_slice(client)
+                        self.serve_slice(line, client)
                     }
                 };
             if self.cx.scheduler.finish(line, work) {
@@ -115,8 +120,7 @@ impl Gateway {
             }
         }
         let occasion = Occasion::Sweep { calls_often: line.is_fast_sweep() };
-        let work_max = if line.is_crowds() { CROWDS_LANE_WORK_MAX } else { LANE_WORK_MAX };
-        let (served, spent) = self.serve_in_order(&clients, occasion, work_max);
+        let (served, spent) = self.serve_in_order(&clients, occasion, work_max(line));
         self.cx.scheduler.end_lane(self.cx.now, line, lane, served);
         if lane.is_surveyed {
             self.survey(line, lane.places.start, &clients[..served]);
@@ -144,7 +148,10 @@ impl Gateway {
         }
     }
 
-    fn serve_slice(&mut self, client: ClientId) -> Duration {
+    fn serve_slice(&mut self, line: Line, client: ClientId) -> Duration {
+        if let Some(spent) = self.catch_up_with_neighbours(client, work_max(line)) {
+            return spent;
+        }
         let served = self.draft_to_finish_first(client).unwrap_or(client);
         self.with_then_park(served, true, Connection::on_queued_turn)
     }

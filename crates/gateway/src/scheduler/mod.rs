@@ -1,10 +1,11 @@
 //! Decides what a gateway's thread works on next, and which calls it takes.
 //!
-//! Work waits in *lines*. Signed-in players have four, and so have guests, and so has each [crowd](crowds) of either:
+//! Work waits in *lines*. Signed-in players have five, and so have guests, and so has each [crowd](crowds) of either:
 //!
 //! - Two sweeps give each connection a short turn once a tick. Players who call often are in the faster one.
 //! - A queue has the work that does not fit in such a turn or should not wait for one, such as a snapshot.
 //! - A second queue has all the work of *heavy* identities, which have lately taken far more than their share.
+//! - A third has that of *arrivals*, until each is first up to date. So no storm of them holds up those who are served.
 //!
 //! The lines that have work share the thread by fair queuing, between players and guests, then between crowds, of which the
 //! latest weighs most, and then within each. A sweep that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
@@ -46,8 +47,12 @@ const LATENESS_AN_ENTITLEMENT: Duration = Duration::from_millis(8);
 const SLICES_A_TURN_MAX: u32 = 12;
 /// Heavy identities' work counts this many times, so that it gets an eighth of a thread whose sweep never rests.
 const HEAVY_WEIGHT: u32 = 7;
-/// The other queue gets a quarter of such a thread, and half once it is late.
+/// Either of the other queues gets a quarter of such a thread, and half once it is late.
 const PROMPT_QUEUE_WEIGHT: u32 = 3;
+/// Late arrivals get this many times the share of their own class's sweep, until that waits this long. Their backlogs grow
+/// while they wait, whereas a longer round makes fewer frames.
+const HURRY: u32 = 3;
+const HURRIED_UNTIL: Duration = Duration::from_millis(400);
 /// In a queue, an identity is put back by this much for each doubling of its usage beyond a sixteenth of what is heavy.
 /// Ordinary neighbours so keep the order of their sweep.
 const HANDICAP_A_DOUBLING: Duration = Duration::from_millis(250);
@@ -75,6 +80,8 @@ pub struct Standing {
     unbilled: Cost,
     /// Its identity was heavy when it was last charged.
     pub is_heavy: bool,
+    /// It has logged in or resumed, and has yet to be up to date. A hand-over is no arrival.
+    pub is_arriving: bool,
     /// It has a place in one of the queues.
     pub is_queued: bool,
     /// Its turn came while its edge's window was full, and it has a place among those who wait for room there.
@@ -157,6 +164,8 @@ pub struct Line {
     kind: LineKind,
     /// How many times the present task's work counts against the line.
     weight: u32,
+    /// See [`HURRY`].
+    is_hurried: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -165,6 +174,14 @@ enum LineKind {
     FastSweep,
     Queue,
     HeavyQueue,
+    Arrivals,
+}
+
+impl LineKind {
+    /// Its place among a class's queues.
+    fn queue(self) -> usize {
+        self as usize - Self::Queue as usize
+    }
 }
 
 impl Line {
@@ -195,8 +212,8 @@ struct Class {
     ahead: Duration,
     sweeps: [Sweep; 2],
     /// Each has the earliest deadline first.
-    queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 2],
-    shares: Shares<4>,
+    queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 3],
+    shares: Shares<5>,
     appetite: Appetite,
     /// How many times its work counts against it. See [`Classes::weigh`].
     price: f64,
@@ -207,9 +224,14 @@ impl Class {
         self.sweeps.iter().map(Sweep::len).sum()
     }
 
-    /// How long the first in the ordinary queue has waited, beyond its handicap.
+    /// How long the first in one queue has waited, beyond its handicap.
+    fn wait_in(&self, queue: LineKind, now: Moment) -> Duration {
+        self.queues[queue.queue()].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
+    }
+
+    /// The longer such wait of the two queues that are not for heavy identities.
     fn queue_wait(&self, now: Moment) -> Duration {
-        self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
+        self.wait_in(LineKind::Queue, now).max(self.wait_in(LineKind::Arrivals, now))
     }
 
     /// How long its clients now wait for a turn.
@@ -218,9 +240,10 @@ impl Class {
     }
 
     /// When each line next has work, in the order of `LineKind`.
-    fn due(&self, news: u64) -> [Option<Moment>; 4] {
-        let [queue, heavy_queue] = self.queues.each_ref().map(|it| (!it.is_empty()).then_some(Moment(0)));
-        [self.sweeps[0].due(news), self.sweeps[1].due(news), queue, heavy_queue]
+    fn due(&self, news: u64) -> [Option<Moment>; 5] {
+        let [queue, heavy_queue, arrivals] =
+            self.queues.each_ref().map(|it| (!it.is_empty()).then_some(Moment(0)));
+        [self.sweeps[0].due(news), self.sweeps[1].due(news), queue, heavy_queue, arrivals]
     }
 }
 
@@ -382,27 +405,32 @@ impl Scheduler {
         });
         let side = self.shares.pick(|side| next[side].is_some())?;
         let (index, has_work) = next[side]?;
-        let is_late =
-            self.classes[side].0[index].queue_wait(now) > self.round(now).min(VERY_LATE_AFTER) + LATE_AFTER;
+        let late_after = self.round(now).min(VERY_LATE_AFTER) + LATE_AFTER;
         let tick = self.tick_of(side == 1, config);
         let class = &mut self.classes[side].0[index];
-        let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
+        let kinds =
+            [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue, LineKind::Arrivals];
         let kind = kinds[class.shares.pick(|line| has_work[line])?];
         let fast_tick = tick.min(sweep::FAST_TICK).max(config.shortest_tick);
+        let sweeps_wait = || class.sweeps[0].wait(now).max(class.sweeps[1].wait(now));
         let weight = match kind {
-            LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
+            // Arrivals must not cost those who are served their calls, and then their streams.
+            LineKind::Arrivals if sweeps_wait() > VERY_LATE_AFTER => HEAVY_WEIGHT,
+            LineKind::Queue | LineKind::Arrivals if class.wait_in(kind, now) <= late_after => {
+                PROMPT_QUEUE_WEIGHT
+            }
             LineKind::HeavyQueue => HEAVY_WEIGHT,
             _ => 1,
         };
+        let is_hurried = kind == LineKind::Arrivals && weight == 1 && sweeps_wait() < HURRIED_UNTIL;
         let mut lane =
             |sweep: usize, tick| class.sweeps[sweep].next_lane(now, news, [tick, self.tick.beat()], config);
         let task = match kind {
             LineKind::Sweep => Task::Lane(lane(0, tick)),
             LineKind::FastSweep => Task::Lane(lane(1, fast_tick)),
-            LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
-            LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
+            _ => Task::Slice(class.queues[kind.queue()].pop()?.0.1),
         };
-        Some((Line { is_guest: side == 1, class: index, kind, weight }, task))
+        Some((Line { is_guest: side == 1, class: index, kind, weight, is_hurried }, task))
     }
 
     /// Guests do not lengthen the tick of signed-in players beyond the fast one.
@@ -429,7 +457,8 @@ impl Scheduler {
         let work = work * line.weight;
         self.shares.charge(usize::from(line.is_guest), work);
         classes.charge(line, work);
-        classes.0[line.class].shares.charge(line.kind as usize, work);
+        let part = if line.is_hurried { HURRY } else { 1 };
+        classes.0[line.class].shares.charge(line.kind as usize, work / part);
         is_heavy
     }
 
@@ -486,7 +515,12 @@ impl Scheduler {
             let handicap = HANDICAP_A_DOUBLING * ((usage * 16.0) as u32).max(1).ilog2();
             let queues =
                 &mut self.classes[usize::from(standing.is_guest)].0[usize::from(standing.class)].queues;
-            queues[usize::from(standing.is_heavy)].push(Reverse((since + handicap, client)));
+            let kind = match standing {
+                Standing { is_heavy: true, .. } => LineKind::HeavyQueue,
+                Standing { is_arriving: true, .. } => LineKind::Arrivals,
+                _ => LineKind::Queue,
+            };
+            queues[kind.queue()].push(Reverse((since + handicap, client)));
         }
     }
 
@@ -543,9 +577,12 @@ impl Scheduler {
     /// Whether a queued client has waited so long that it should have its turns in the sweep too.
     ///
     /// Otherwise the clients that are prompt would keep most of the thread, and their calls would leave the rest ever
-    /// further behind. Like a longer turn, this is done only while there are calls to refuse.
+    /// further behind. Like a longer turn, this is done only while there are calls to refuse. An arrival must wait
+    /// its turn, or a storm of them would all be late together, and so would everybody else.
     pub fn is_starved_in_queue(&self, now: Moment, standing: &Standing, config: &Config) -> bool {
-        !standing.is_heavy && standing.promptness.is_overdue(now, config) && self.calls.is_high(now)
+        !(standing.is_heavy || standing.is_arriving)
+            && standing.promptness.is_overdue(now, config)
+            && self.calls.is_high(now)
     }
 
     /// Whether a connection's frames are prompt enough for it to make another call.

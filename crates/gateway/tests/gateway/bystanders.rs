@@ -1,6 +1,7 @@
 //! A dense crowd in one zone, and a few scattered players in each of the others. The clock advances by the work that the
 //! gateway counts, so the tests do not depend on the machine.
 
+mod storms;
 mod towns;
 
 use crate::isolation::row;
@@ -139,7 +140,11 @@ impl World {
 
     /// Returns the tallies of these seconds.
     fn play(&mut self, seconds: u64, crowds_step: Duration) -> [Tally; 2] {
-        let end = self.rig.now + Duration::from_secs(seconds);
+        self.play_for(Duration::from_secs(seconds), crowds_step)
+    }
+
+    fn play_for(&mut self, span: Duration, crowds_step: Duration) -> [Tally; 2] {
+        let end = self.rig.now + span;
         while self.rig.now < end {
             let (now, before) = (self.rig.now, self.rig.gateway.metrics().work_nanos);
             self.rig.pong();

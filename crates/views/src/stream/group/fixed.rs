@@ -1,4 +1,4 @@
-//! Reads the rows in a fixed area. A crowd watches the same one, so a member takes the ops of the last that did.
+//! Reads the rows in a fixed area. A crowd watches the same one, so a member takes the ops of one that began no later.
 
 use super::super::area::Region;
 use super::super::binding::Binding;
@@ -12,8 +12,10 @@ use crate::work::Step;
 /// The last reading of a fixed area.
 #[derive(Default)]
 pub struct Reading {
-    /// The hash of the projection, the area, and the first entry.
-    of: Option<(u64, Region, usize)>,
+    /// The hash of the projection, and the area.
+    of: Option<(u64, Region)>,
+    /// The first entry that it has read.
+    first: usize,
     items: Vec<Item>,
     /// How many of the sheet's bytes those have.
     bytes: usize,
@@ -29,16 +31,25 @@ impl Pass<'_, '_> {
     #[inline(never)]
     pub(super) fn read_fixed(&mut self, selection: &Selection, region: &Region) -> Option<()> {
         let (sight, true) = self.window.sight(selection) else { return Some(()) };
-        let (of, sheet) = (Some((selection.hash, *region, self.first)), &mut *self.sheet);
-        if sheet.fixed.of == of {
-            sheet.items.extend_from_slice(&sheet.fixed.items);
-            self.room = self.room.saturating_sub(sheet.fixed.bytes);
+        let (of, sheet) = (Some((selection.hash, *region)), &mut *self.sheet);
+        if sheet.fixed.of == of && sheet.fixed.first <= self.first {
+            let (mut items, mut bytes) = (&sheet.fixed.items[..], sheet.fixed.bytes);
+            if sheet.fixed.first < self.first {
+                let earlier;
+                (earlier, items) =
+                    items.split_at(items.partition_point(|it| (it.entry as usize) < self.first));
+                bytes -= earlier.iter().map(|item| sheet.ops_of(item).len()).sum::<usize>();
+                self.cut.work.add(Step::Point, earlier.len());
+            }
+            sheet.items.extend_from_slice(items);
+            self.room = self.room.saturating_sub(bytes);
             return Some(());
         }
         let (items, bytes) = (sheet.items.len(), sheet.ops.bytes.len());
         self.judge_fixed(selection, sight, region)?;
         let sheet = &mut *self.sheet;
-        (sheet.fixed.of, sheet.fixed.bytes) = (of, sheet.ops.bytes.len() - bytes);
+        (sheet.fixed.of, sheet.fixed.first, sheet.fixed.bytes) =
+            (of, self.first, sheet.ops.bytes.len() - bytes);
         sheet.items[items..].clone_into(&mut sheet.fixed.items);
         Some(())
     }

@@ -47,7 +47,8 @@ use zonedb_model::{Area, Frontier, Grid, Moment, Position, Rect, ShardId, rare};
 use zonedb_protocol::SubscriptionId;
 use zonedb_protocol::binary::{FrameHead, WrittenFrame};
 
-/// A group leaves longer frames to drafts, which can be interrupted and are counted against a gateway's memory.
+/// A group leaves a frame with more bytes of ops to a draft, which can be interrupted and is counted against a gateway's
+/// memory. Updates that it copies are short, so only their number is limited, as in any frame.
 const FRAME_BYTES_MAX: usize = 64 << 10;
 
 /// In a window of so many entries a member's first is searched for, since those who catch up all begin elsewhere.
@@ -357,7 +358,11 @@ impl Group<'_> {
                 handles.prefetch(*id, pass.copies_from(section));
             }
         }
-        pass.check_size(items, limits.changes_a_frame)?;
+        pass.check_size(
+            items,
+            limits.changes_a_frame,
+            limits.snapshot_bytes.saturating_sub(FRAME_BYTES_MAX),
+        )?;
         let last_step = pass.sheet.steps.last().map(|step| step.to);
         *centre = last_step.unwrap_or(*centre);
         if ranks.iter().zip(&reaches).any(|(rank, reach)| rank.reach != *reach || last_step.is_some()) {

@@ -271,12 +271,14 @@ impl<'a> Pass<'_, 'a> {
         (self.cut.work.spent() <= self.budget).then_some(())
     }
 
-    /// Fails if the items from `first` on are more than a frame may have.
+    /// Fails if the items from `first` on are more than a frame may have. Copies take none of the sheet's room, and may
+    /// take `spare` bytes beyond it.
     #[inline(always)]
-    pub fn check_size(&self, first: usize, most: usize) -> Option<()> {
-        let count = self.sheet.items.len() - first;
+    pub fn check_size(&self, first: usize, most: usize, spare: usize) -> Option<()> {
+        let (count, bytes) = (self.sheet.items.len() - first, self.sheet.ops.bytes.len());
         self.cut.work.add(Price::Point, 4 * count);
-        (count <= most && self.sheet.ops.bytes.len() + count * size_of::<Packed>() <= self.room).then_some(())
+        (count <= most && bytes <= self.room && bytes + count * size_of::<Packed>() <= self.room + spare)
+            .then_some(())
     }
 
     /// Puts the items from `first` on in the order of their times. Each selection has listed its own in that order.
