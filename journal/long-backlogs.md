@@ -26,3 +26,47 @@ In the first storm, to which that work was tuned, backlogs stayed under the limi
 - A refusal does not end a group, and neither does anything else before its members have taken as long as its window. The zone pays the part of the window that no member does.
 - Arrivals get a quarter of their class's time, and three quarters once they are late. That falls to half when the sweep waits for 400 ms, and to an eighth at a second, from where calls would be refused.
 - A hand-over is no arrival, so it never waits behind a storm.
+
+## Measurements
+
+The whole workload ran three times by turns with `61e53b5c`, on a quiet machine of 32 cores, with plain builds and no warm-up. No promise broke.
+
+| | Before | After | Bound |
+|---|---|---|--:|
+| Slowest resume, s | 17.3, 16.5, 15.7 | 6.3, 5.9, 6.2 | 3 |
+| Resets | 16,569, 8,366, 11,389 | 0, 0, 0 | 0 |
+| Calls that failed, % | 2.2, 1.1, 1.2 | at most 0.003 | 2 |
+| View p99.9 at the gateway's loss, ms | 5,857, 3,432, 2,065 | 1,074, 1,067, 1,129 | 800 |
+| View p99 between the storms, ms | 166, 187, 189 | 157, 179, 143 | 150 |
+
+The rest are single runs. When the 1,200 players of `slice.toml`'s festival resumed after a second away, the slowest took 213 ms before and 254 ms after. None was reset, and the view p99 was 201 and 203.
+
+The parts were not all timed by themselves.
+
+| Step | Evidence |
+|---|---|
+| Long frames in groups, and backlogs in the one queue | The half with both storms went from a collapse to 5.1 s and no reset. The host also stole 16% of the first run and 0.5% of the second |
+| A queue for arrivals | In the gateway's rig, 900 players came back after 20 s. One who had stayed went 22.8 s without a frame, since it needed the queue once. Then none waited for over 0.7 s |
+| Three quarters for late arrivals | The half's second storm took 3.5 s against 4.6. That run also had the shorter groups of the next table |
+
+## What lost
+
+| Option | Why |
+|---|---|
+| A group goes on for four times its window's work, in backlogs of up to 128 members | A dense crowd's bystanders waited 166 ms in the rig, where 150 are allowed |
+| A crowd's lane of 2 ms, as before | They waited 194 ms. Refusals had been booked so high that lanes seldom took their whole time. A lane now has 1 ms, and as much again for the refused |
+| Arrivals keep half of the time however late the sweep is | In an overloaded festival the sweep's rounds grew to over 5 s, and those who had caught up were reset |
+| Three quarters until the sweep waits a second | Players who had stayed waited 1.1 s for a frame |
+
+The rig's tests of overload are sensitive to these constants, and neighbouring values fail one or another of them.
+
+## What is left
+
+**The bound of 3 s is missed by a factor of two.** A resume after 7 s needs at least a welcome of 15 µs, a search of 25, two frames of 6, and 1,500 ops of 8 ns. That is about 65 µs, or 0.8 s for a thread's 12,500.
+In the half, the queue of arrivals took about 0.95 s of a thread without the welcomes, and the hellos came over 1.1 s. The rest went on rounds for those who were back.
+The whole has twice the changes in each window, and loses the zone's writer just before the storm. Its edges are 89% busy on average. Its 6 s have not been traced.
+
+- A backlog of over 4,096 changes or 15 s is still made alone. The rig's storm took 3.2 times the counted work after 20 s away as after 6. A group could cut its frames short instead, as a stream does.
+- On a thread that is full without them, arrivals get an eighth of the time, and are reset once they have lost 30 s. Before, everybody was late and some of each kind were reset sooner.
+- **`login_wave.toml` misses its bounds, with or without this.** In one pair of runs, those who were playing had a p99 of 215 and then 170 ms during the wave. But newcomers took 22 s to their snapshots in both, where 1 s is allowed.
+  The gateways were 82% busy on average. The likely cause is that [the queue of logins](queue-of-logins.md) holds newcomers back whenever a round takes over 90 ms, which was not confirmed.
