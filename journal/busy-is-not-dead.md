@@ -33,4 +33,7 @@ What the shorter wait costs in false alarms on such hosts was not measured by it
 
 The first long pause in a steady cluster is still taken for a death. Nothing can tell the two apart in time.
 
+Nor can a further sign of life bring the wait back to 300 ms. The hub already answers probes whatever its threads do, and only the silences of a whole process lengthen the wait. Those are pauses of its host or link, which would stop any other sign too.
+The wait is 300 ms among steady hosts, and a process that dies on a living host closes its links and is left at once.
+
 `given_up` also counted threads that hung and gateways that were avoided. Those are now `hung` and `avoided`. The many small moves of that run, a few hundred clients at a few edges, may have been either.

@@ -23,21 +23,36 @@ The p99 is that of all players' views, so it is about the slow edge's p96. The m
 |---|--:|--:|--:|--:|--:|
 | Before, `1621423a` | 0.13 | 5,783 and 5,742 | 263, 259 | 611, 591 | 155, 154 |
 | Never hold acknowledgements, and join frames at the edge | 0.13 | 5,590 | 302 | 563 | 160 |
-| Small windows | 0.13 | 7,117 | 46 | 574 | 129 |
-| **Small windows, and answers wait with a postponed frame** | 0.13 | 8,457 and 6,470 | 32, 47 | 325, 560 | 215, 258 |
+| **Small windows** | 0.13 | 7,117 | 46 | 574 | 129 |
+| Small windows, and answers wait with a postponed frame | 0.13 | 8,457 and 6,470 | 32, 47 | 325, 560 | 215, 258 |
 | Before | 0.21 | 9,890 | 113 | 320 | 69 |
 | Join frames at the edge | 0.21 | 9,570 | 144 | 288 | 87 |
 | Small windows, with the gateway's burst | 0.21 | 11,562 | 92 | 331 | 70 |
-| Small windows | 0.21 | 10,870 | 27 | 292 | 67 |
+| **Small windows** | 0.21 | 10,870 and 9,386 | 27, 29 | 292, 330 | 67, 77 |
 | Before, on a quieter machine | 0.21 | 17,736, 17,697 and 15,116 | 38, 37, 56 | 177, 178, 226 | 54, 54, 58 |
-| **Small windows, and answers wait** | 0.21 | 16,903, 18,292 and 18,456 | 23, 20, 21 | 186, 163, 169 | 120, 95, 99 |
+| Small windows, and answers wait | 0.21 | 16,903, 18,292 and 18,456 | 23, 20, 21 | 186, 163, 169 | 120, 95, 99 |
 
-**Our guess was that the queue made the tail, and it was wrong.** The queue is now a sixth as long, but the p99 fell only a little, and by less than the noise in most pairs. It stays near the clients divided by the writes a second, plus 100 ms.
+**Our guess was that the queue made the tail, and it was wrong.** The queue is now a quarter to a sixth as long, but the p99 fell only a little, and by less than the noise in most pairs. It stays near the clients divided by the writes a second, plus 100 ms.
 The old design had joined a client's frames in the queue, so its last frame was fresh although its first was stale. What a slow edge needs is fewer clients.
 
-Small windows were kept because the slow host then reads and decodes a fifth less, answers no longer wait for held acknowledgements, and the edge made more writes in each deep pair.
+Small windows were kept because the slow host then receives a fifth fewer bytes, and answers no longer wait for held acknowledgements.
 Joining frames at the edge needs no gateway's help, but decodes every frame. To try it, report no wait under 300 ms in `Clients::poll`.
-Answers that wait save up to a quarter of a slow edge's writes. They cost its own callers 50 to 100 ms at the p99, and never wait more than about 200 ms after the last frame.
+
+**Answers that wait lost.** They should save up to a quarter of a slow edge's writes, and were on the main branch for nine minutes. But they delay answers behind any saturated edge, where the bound is 50 ms.
+The whole change is `|| self.standing.is_postponed` in `Connection::answer`, and the commit "Let answers go past postponed frames again" takes it out.
+
+## A saturated edge in a small cluster
+
+These are runs of 14 s by turns on the shared machine, with `--no-pin --cold`.
+
+| | View p99, ms | Ack p99, ms | A frame's wait, ms |
+|---|--:|--:|--:|
+| `capacity.toml --scale 0.17 --machines 7 --gateways 4 --edges 1`, before | 193, 343, 196, 176 | 26, 39, 39, 17 | 14, 16, 13, 13 |
+| **Small windows** | 153, 225, 170 | 17, 17, 22 | 8, 8, 8 |
+| Small windows, and answers wait | 223 | 167 | 9 |
+| `world.toml --scale 0.25 --machines 5 --gateways 2`, which has no edges, before | 190, 148 | 42, 35 | 10, 6 |
+| **Small windows** | 147 | 34 | 3 |
+| Small windows, and answers wait | 143 | 78 | 4 |
 
 ## What was built
 
@@ -53,5 +68,5 @@ In the trial with `--rebalance-to`, the slow edge moved 550 of its 1,461 clients
 ## What stands in the way
 
 - Clients move only with `--rebalance-to`, and only where each edge has its own URL. Behind one balancer they would come straight back.
-- Where the bench's bots run beside their edge, it gives no `--rebalance-to`. A move would leave a bot on the same slow host, and put its frames through the machines' tunnels. So the runs of 400,000 players show only the first half of this work.
-- A profile of the slow edge had 72% in the kernel, and no function of ours over 2%. [The write itself cannot be made cheaper](gateway-cache.md).
+- Where the bench's bots run beside their edge, it gives no `--rebalance-to`. A move would leave a bot on the same slow host, and put its frames through the machines' tunnels. So no run of 400,000 players has had such moves.
+- A profile of the slow edge, while it joined frames, had 72% in the kernel, and no function of ours over 2%. [The write itself cannot be made cheaper](gateway-cache.md).
