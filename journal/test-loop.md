@@ -33,3 +33,18 @@ A first check came before the streams had converged, and took 6 s. That cut the 
 ## The result
 
 At `5ef96b58`, `.ci/run` passed in a fresh clone in 791 s on an idle machine of 32 cores, with 320 core-minutes. That is one run. The build takes 195 s, and the simulator's seeds then take 594 s, of which they have the machine alone for the last 220.
+
+## Tests that failed by chance
+
+One CI run failed in one cluster test, at a load of over 200. The load was the first suspect, and was not the cause. Nearly all of it is in the idle class, and that test's cluster had started in 0.6 s.
+
+To find such tests, each was run as a process of its own, ten at a time, beside builds of normal priority at a load of 100 to 160 on 32 cores. That is far harsher than CI.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `access::a_row_whose_migration_fails…` | 24 of 150 | The product: [a hand-over while a verdict was outstanding](bugs/x-handed-over-without-a-verdict.md) | With the fix alone, 0 of 100. The test now also has one gateway and a patient client, since a failover or a reconnect may rightly turn its player away |
+| `upgrades::old_servers_hold_a_finalizing_up…` | 1 of 2 | The product: a slow disk had just moved the directory's writer, and the refusal named only the servers that the new one had heard. It waited for the gateways, but not for the nodes | It waits for every node that answers. No test forces that order |
+| `large_rows::a_timer_deletes…over_links_of_100_mbit_s` | Took up to 71 s, and each of its waits has 90 | The harness: the relays share one thread, and decoded the 36 MB although they only had to slow it. All nodes lost touch in 4 runs of 4 | Such frames pass undecoded. No node lost touch in 4 runs |
+| The lair of `wolfmarch.test.ts` | Never seen | By reading: a player who dies wakes in the town, and its kills there counted | It stays in the town |
+| The property tests | Never seen | They drew new cases in every run | `./test` fixes their seed |
+
