@@ -37,7 +37,7 @@ export const hoard = call(player, { bytes: t.u32() }, (ctx, { bytes }) => {
 /// A cluster, with a player in the home of its key in each of the four zones.
 async fn world() -> (Cluster, Vec<(Key, Client)>) {
     let game = zonedb_script::compile(&Sources::single(GAME), None).unwrap();
-    let cluster = Cluster::start(Shape { game: Some(game), ..Shape::default() }).await;
+    let cluster = Cluster::start(Shape { game: Some(game), is_in_memory: true, ..Shape::default() }).await;
     let (grid, mut players) = (cluster.shape.grid, Vec::new());
     for shard in grid.shards() {
         let key = (1..).map(Key).find(|key| grid.home(*key) == shard).unwrap();

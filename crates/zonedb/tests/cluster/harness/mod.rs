@@ -92,6 +92,9 @@ pub struct Shape {
     pub edge_flags: Vec<(&'static str, &'static str)>,
     /// Puts a relay in front of each node.
     pub relays: Option<relay::Relays>,
+    /// Keeps the files in `$TEST_MEMORY_FOLDER`, if that is set. Other tests can stall the disk, which moves writers.
+    /// It is not for tests of faults, which need syncs that take time.
+    pub is_in_memory: bool,
 }
 
 impl Default for Shape {
@@ -110,6 +113,7 @@ impl Default for Shape {
             gateway_flags: Vec::new(),
             edge_flags: Vec::new(),
             relays: None,
+            is_in_memory: false,
         }
     }
 }
@@ -167,7 +171,10 @@ impl Cluster {
     /// Its nodes are running, and that is all.
     pub fn unfounded(shape: Shape) -> Self {
         let keep = std::env::var_os("ZONEDB_KEEP").is_some();
-        let folder = tempfile::Builder::new().prefix("zonedb-test-").disable_cleanup(keep).tempdir().unwrap();
+        let in_memory = std::env::var_os("TEST_MEMORY_FOLDER").filter(|_| shape.is_in_memory);
+        let parent = in_memory.map_or_else(std::env::temp_dir, Into::into);
+        let folder =
+            tempfile::Builder::new().prefix("zonedb-test-").disable_cleanup(keep).tempdir_in(parent).unwrap();
         let node = |index| Process::new("node", format!("node-{}", node_id(index)), folder.path());
         let nodes: Vec<_> = (0..shape.nodes).map(node).collect();
         let operator =
