@@ -54,10 +54,11 @@ class Step:
     variables: dict[str, str] = field(default_factory=dict)
 
 
-def files_in_memory() -> dict[str, str]:
-    """A process that is starved in the middle of a write holds up the file system's journal, and so every node's sync."""
+def files_in_memory(variable: str = "TMPDIR") -> dict[str, str]:
+    """Whatever else is written to the disk delays the nodes' syncs, and a node with slow syncs gives up its writers."""
     has_room = MEMORY_FOLDER.is_dir() and shutil.disk_usage(MEMORY_FOLDER).free > MEMORY_FOLDER_BYTES
-    return {"TMPDIR": str(MEMORY_FOLDER)} if has_room else {}
+    is_usable = has_room and not os.statvfs(MEMORY_FOLDER).f_flag & os.ST_NOEXEC
+    return {variable: str(MEMORY_FOLDER)} if is_usable else {}
 
 
 @dataclass
@@ -72,7 +73,7 @@ class Artifact:
     def suite(self) -> Step:
         name = f"{self.folder.name}: {self.target}"
         if self.folder.name in REAL_TIME_CRATES:
-            return Step(name, [self.path, "--quiet"], True, self.folder)
+            return Step(name, [self.path, "--quiet"], True, self.folder, files_in_memory("TEST_MEMORY_FOLDER"))
         return Step(name, [*WHEN_IDLE, self.path, "--quiet"], False, self.folder, files_in_memory())
 
 
@@ -163,12 +164,16 @@ def test_everything() -> int:
     # The longest steps come first, since steps with servers may have to take turns.
     for artifact in sorted(suites, key=lambda it: it.target != "cluster"):
         start(artifact.suite(), *([tools["cluster"]] if artifact.target == "cluster" else []))
-    typescript = start(Step("TypeScript", ["clients/typescript/test.sh", DEBUG], True), tools["typescript"])
+    # No test of the clients or the packages cuts the power or times a sync, so they leave the disk to those that do.
+    off_disk = files_in_memory()
+    typescript_tests = Step("TypeScript", ["clients/typescript/test.sh", DEBUG], True, variables=off_disk)
+    typescript = start(typescript_tests, tools["typescript"])
     audit_ports = {"AUDIT_PORTS": os.environ.get("AUDIT_PORTS", AUDIT_PORTS)}
     audit = start(Step("audit", ["testing/audit/run", "--short", DEBUG.parent], True, variables=audit_ports))
-    start(Step("C#", ["clients/csharp/test.sh", DEBUG], True), tools["csharp"])
+    start(Step("C#", ["clients/csharp/test.sh", DEBUG], True, variables=off_disk), tools["csharp"])
     # Both steps compile the TypeScript client, in the same folder.
-    start(Step("packaging", ["packaging/test.sh", DEBUG], True), tools["packaging"], tools["lint"], typescript)
+    packaging = Step("packaging", ["packaging/test.sh", DEBUG], True, variables=off_disk)
+    start(packaging, tools["packaging"], tools["lint"], typescript)
     start(Step("tests of the audit", ["testing/audit/.venv/bin/python", "-B", "testing/audit/tests.py"]), audit)
     start(Step("short audit", ["testing/audit/short", RELEASE], True, variables={"PROBE_PORT": SHORT_AUDIT_PORT}), release)
     known_bugs: list[str | Path] = ["testing/known-bugs/run", "--binary", RELEASE]
