@@ -39,12 +39,29 @@ At `5ef96b58`, `.ci/run` passed in a fresh clone in 791 s on an idle machine of 
 One CI run failed in one cluster test, at a load of over 200. The load was the first suspect, and was not the cause. Nearly all of it is in the idle class, and that test's cluster had started in 0.6 s.
 
 To find such tests, each was run as a process of its own, ten at a time, beside builds of normal priority at a load of 100 to 160 on 32 cores. That is far harsher than CI.
+Three rounds of the cluster suite, about 1,900 runs, had two failures. The first test below was also run by itself, 24 at a time.
 
 | Test | Rate | Cause | Change |
 |---|---|---|---|
 | `access::a_row_whose_migration_fails…` | 24 of 150 | The product: [a hand-over while a verdict was outstanding](bugs/x-handed-over-without-a-verdict.md) | With the fix alone, 0 of 100. The test now also has one gateway and a patient client, since a failover or a reconnect may rightly turn its player away |
 | `upgrades::old_servers_hold_a_finalizing_up…` | 1 of 2 | The product: a slow disk had just moved the directory's writer, and the refusal named only the servers that the new one had heard. It waited for the gateways, but not for the nodes | It waits for every node that answers. No test forces that order |
+| `runaway_scripts::hundreds_of_endless_timers…` | 1 of 3 | The test: it allows no election, and the shared disk stalled all three nodes | Its cluster has no faults, and now keeps its files in memory |
 | `large_rows::a_timer_deletes…over_links_of_100_mbit_s` | Took up to 71 s, and each of its waits has 90 | The harness: the relays share one thread, and decoded the 36 MB although they only had to slow it. All nodes lost touch in 4 runs of 4 | Such frames pass undecoded. No node lost touch in 4 runs |
 | The lair of `wolfmarch.test.ts` | Never seen | By reading: a player who dies wakes in the town, and its kills there counted | It stays in the town |
 | The property tests | Never seen | They drew new cases in every run | `./test` fixes their seed |
 
+Both failures of those rounds began with a stalled disk. So the steps of the clients and the packages, which install and unpack hundreds of megabytes, now keep their files in memory too.
+
+Priorities protect servers from the suites that compute, but not from each other. Here a run of the bench took 1.2 cores, and that suite starts about eight at once. Twelve clusters took about 6, the TypeScript tests 1.1 for two files, and the audit 2.
+With five such steps at once, and the short audit and the known bugs at their heels, bursts could fill the machine. Now three run at once. By the steps' earlier times they still end over 100 s before the simulator's seeds. Neither change was timed in a whole run.
+
+### What still needs a machine with room
+
+These judge promises or figures that hold only while servers get to run, so they were left as they are:
+
+- The bench's runs play on a schedule. `hosts` and `fleet::callers_and_observers…` each failed once while real-time processes had 24 of the 32 cores.
+- The audit's short run requires that connections last, and eight cluster tests require that no call is refused. A stall of about 1.5 s can fail them.
+- `runaway_scripts::hundreds_of_endless_timers…` is the most sensitive, since one silence of a node starts an election. In memory it failed in 1 run of 8, beside those real-time processes. That silence was not traced further.
+- `backup::moving::timers_move_with_their_rows…` must pause its world within 5 s of setting a timer.
+
+**A measurement can mislead.** Linux shares the processors equally between sessions if `sched_autogroup_enabled` is set, and `nice` and the idle class count only within one. So a `./test` beside seven other busy shells gets an eighth of the machine for all its servers, whatever their priority.
