@@ -1,7 +1,9 @@
 //! Most of a crowd resumes at once, after seconds away. See `journal/long-backlogs.md`.
 
-use super::{Layout, World};
+use super::{Layout, Player, World};
+use crate::rig::EDGE;
 use std::time::Duration;
+use zonedb_edge::Input;
 use zonedb_gateway::ConnectionId;
 
 /// Each player sees about 300 steps a second.
@@ -22,7 +24,8 @@ struct Storm {
     alone: u64,
 }
 
-fn storm(seconds_away: u64) -> Storm {
+/// The moment at which all have resumed.
+fn resumed_after(seconds_away: u64) -> World {
     let mut world = World::of(SQUARE, 1, |_| {});
     for (key, player) in (0..).zip(&mut world.players) {
         player.next_step = player.next_step + STEP / 4 * (key % 4);
@@ -37,6 +40,11 @@ fn storm(seconds_away: u64) -> Storm {
         world.resume(key);
     }
     world.slowness = SLOWNESS;
+    world
+}
+
+fn storm(seconds_away: u64) -> Storm {
+    let mut world = resumed_after(seconds_away);
     let (began, head, before) = (world.rig.now, world.zones[0].1, world.rig.gateway.metrics());
     let (mut resumes, mut gap) = (Vec::new(), Duration::ZERO);
     while resumes.len() < AWAY && world.rig.now - began < Duration::from_secs(60) {
@@ -66,4 +74,25 @@ fn a_crowd_that_has_missed_thousands_of_changes_catches_up_in_groups_one_after_a
 fn those_who_stayed_are_served_while_a_crowd_catches_up_alone() {
     let storm = storm(20);
     assert!(storm.gap < Duration::from_secs(1), "{storm:?}");
+}
+
+/// The edge's window holds one frame, and it writes one in a millisecond.
+#[test]
+fn arrivals_that_wait_for_their_groups_catch_up_behind_an_edge_that_stays_full() {
+    let mut world = resumed_after(3);
+    // Most have then proved their tokens, and few have caught up.
+    world.play_for(Duration::from_millis(600), STEP);
+    let (began, head) = (world.rig.now, world.zones[0].1);
+    world.rig.gateway.on_edge_input(began, Input::FrameWindow(EDGE, 1));
+    let mut written_at = began;
+    let is_behind = |it: &&Player| !it.frontier.iter().any(|(_, at)| at > head);
+    while let behind @ 1.. = world.players[..SQUARE.crowd as usize].iter().filter(is_behind).count() {
+        let (now, before) = (world.rig.now, world.rig.gateway.metrics().frames);
+        assert!(now - began < Duration::from_secs(40), "{behind} are still behind");
+        world.rig.gateway.on_edge_input(now, Input::Congested(EDGE, written_at > now));
+        world.play_for(Duration::from_micros(1), STEP);
+        let frames = (world.rig.gateway.metrics().frames - before) as u32;
+        written_at = written_at.max(now) + Duration::from_millis(1) * frames;
+    }
+    assert_eq!(world.rig.gateway.metrics().resets, 0);
 }
