@@ -248,5 +248,3 @@ fn stays(anchor: &Anchor, mark: &Mark, event: &Event) -> bool {
         && (mark.from == mark.to || (mark.from.point().y | mark.to.point().y) >= 0)
         && Room::at(mark.to, event.new.as_ref()) == anchor.room
 }
-
-impl Stream {}
