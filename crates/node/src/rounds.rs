@@ -2,7 +2,7 @@
 //!
 //! Calls gather once, while they wait for the clock's echo. The node asks for that once a round, and proposes as soon as it
 //! has run the calls that the answer lets go. Other transactions go with those, or by a timer if no call is waiting.
-//! See `journal/one-wait-a-call.md`.
+//! See `journal/one-wait-a-call.md` and `journal/shorter-waits-in-a-node.md`.
 
 use std::time::Duration;
 use zonedb_model::Moment;

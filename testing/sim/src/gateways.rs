@@ -212,6 +212,10 @@ impl turn::Driver for Driver<'_> {
         self.sim.clock(self.host)
     }
 
+    fn has_own_clients(&mut self) -> bool {
+        self.sim.thread(self.host, self.thread).edge.has_clients()
+    }
+
     fn take_inputs(&mut self, now: Moment) {
         while let Some(input) = self.gateway().links.next_input() {
             if matches!(input, Input::Hello(..) | Input::Message(..)) {

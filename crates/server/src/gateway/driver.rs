@@ -344,6 +344,10 @@ impl turn::Driver for Driver {
         self.clock.now()
     }
 
+    fn has_own_clients(&mut self) -> bool {
+        self.own_edge.core.has_clients()
+    }
+
     fn take_inputs(&mut self, now: Moment) {
         for taken in 0_usize.. {
             if taken.is_multiple_of(PREFETCH_BATCH) {
