@@ -41,6 +41,9 @@ The gateways get half as many packets again from nodes, which the model does not
 A cluster of up to eight nodes may now choose rounds of 12 ms, where it went from 8 to 16. With the load of `world.toml`, that alone took an answer from 15.3 to 13.6 ms.
 All the changes together give 14.2 there, since more turns make the node busier. At 60% of that load they give 9.4 in place of 10.8.
 
+**One real run of 400,000 players** followed, on hosts that stole 12.6% of the time where the earlier ones stole 3.4%. Replies and feeds were held for 0.19 ms in place of 3.6, and the median node made 4,040 writes a second for 9,500 calls.
+But a round trip between nodes took 21 ms in place of 13, and the way from the gateway to the mirror took 106 in place of 80. So that run confirms only the shorter hold, and **shows no gain overall.** We put the loss down to the hosts, and have not shown that.
+
 ## Safety
 
 No change touches what may be run, stored or sent. Each alters only *when* something happens that was already allowed at any time.
@@ -49,7 +52,7 @@ An early ask that meets a dead member is covered by the round's own ask. If no r
 
 ## Not kept
 
-[The patch](shorter-waits-in-a-node.patch) has switches for the first, second and last of these, and for the release's rounds. It applies to the commit that added this entry.
+[The patch](shorter-waits-in-a-node.patch) has switches for the first, second and last of these, and for the release's rounds. It applies to `61e53b5c`.
 
 | Option | To view, ms | Why not |
 |---|--:|---|
