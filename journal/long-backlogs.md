@@ -41,6 +41,10 @@ The whole workload ran three times by turns with `61e53b5c`, on a quiet machine 
 
 The rest are single runs. When the 1,200 players of `slice.toml`'s festival resumed after a second away, the slowest took 213 ms before and 254 ms after. None was reset, and the view p99 was 201 and 203.
 
+With the later changes to edges' windows, and on an idle host, the half's two storms took 1.3 and 2.8 s, and reset nobody.
+
+The rig's clock follows counted work, so it flatters the old code, whose windows were free. There 900 arrivals after 6 s away took 2.1 s, during which those who had stayed had no frame. They now take longer, and share the thread with them.
+
 The parts were not all timed by themselves.
 
 | Step | Evidence |
