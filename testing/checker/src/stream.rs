@@ -126,6 +126,7 @@ pub struct Asked {
 
 /// What a token stands for.
 struct Mark {
+    received: Moment,
     frontier: Frontier,
     seal: Bytes,
     watches: Vec<Rc<Watch>>,
@@ -290,6 +291,12 @@ impl<'h> Stream<'h> {
         let stamp = history.edges_of(&self.frontier).0.map_or(Stamp(0), |at| history.stamp(at));
         let had = self.frontier.get(timeline.shard).unwrap_or_else(|| timeline.position_by_stamp(stamp));
         (had, timeline.position_at(history.setting.wall(now) + history.setting.clock_error))
+    }
+
+    /// Whether the last frame that this connection had brought by then had the shard in its frontier.
+    pub fn had_in_frontier(&self, shard: ShardId, when: Moment) -> bool {
+        let last = self.marks.iter().rfind(|mark| mark.received <= when);
+        last.is_some_and(|mark| self.connected_at <= mark.received && mark.frontier.contains(shard))
     }
 
     fn is_outdated(&self, watch: &Watch) -> bool {
@@ -511,7 +518,7 @@ impl<'h> Stream<'h> {
             frame.update_seal(&mut kept);
             seal = kept.into();
         }
-        self.marks.push(Mark { frontier: frame.frontier.clone(), seal, watches });
+        self.marks.push(Mark { received: now, frontier: frame.frontier.clone(), seal, watches });
     }
 
     /// How far a frame's debts run. A snapshot stands in for all that happened until it came.

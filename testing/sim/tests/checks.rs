@@ -731,6 +731,56 @@ fn st1_requires_that_a_long_wait_is_told_as_a_stall_and_l1_that_the_stall_is_cal
     }
 }
 
+/// Bug x-stall-told-earlier. Two zones stop, and the client is told of the one that the late frame does not have.
+#[test]
+fn st1_counts_the_stall_of_a_zone_only_if_the_stream_still_had_it_when_the_change_was_overdue() {
+    for (left_at, is_broken) in [(8990, false), (3000, true)] {
+        let mut scene = Scene::new(GAME);
+        scene.watch("me", &[]);
+        scene.stop(ZONES[0]);
+        scene.0.setting.outages.push(Outage { shard: Some(ZONES[1]), ..scene.0.setting.outages[0] });
+        scene.receive(ms(2000), ServerMessage::Stalled(vec![ZONES[1]]));
+        scene.frame_over(&[0], ms(left_at), false, &[]);
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+        scene.frame_over(&[0], ms(9000), false, &[]);
+        assert_eq!(scene.breaks(Promise::ST1), is_broken, "{left_at}");
+    }
+}
+
+/// A reset waits for the shared shard until the client gives up its query, and for a stopped zone after that.
+#[test]
+fn st1_counts_the_stall_of_the_shared_shard_only_if_a_reset_still_needed_it_when_the_change_was_overdue() {
+    for (gives_up, is_broken) in [(5000, false), (3000, true)] {
+        let game = GAME.replace("query, t,", "query, shared, t,")
+            + "export const price = shared({ id: t.key() }); export const prices = query({}, (q) => q.from(price).keys(1));";
+        let (mut scene, id, shard) = (Scene::new(&game), SubscriptionId(2), GRID.shared_shard());
+        scene.0.logs.push(ShardLog { shard, ..ShardLog::default() });
+        let mut frontier = scene.subscribe("me").frontier;
+        frontier.set(shard, Position(0));
+        scene.send(ms(30), ClientMessage::Subscribe(Subscription { id, ..subscription("prices") }));
+        let fresh = |subscription| vec![Section { subscription, fresh: true, ops: Ops::default() }];
+        scene.receive(
+            ms(40),
+            ServerMessage::Frame(Frame { frontier, sections: fresh(id), ..Frame::default() }),
+        );
+
+        scene.stop(ZONES[0]);
+        scene.0.setting.outages.push(Outage { shard: Some(shard), ..scene.0.setting.outages[0] });
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+        scene.receive(ms(2000), ServerMessage::Stalled(vec![shard]));
+        scene.send(ms(gives_up), ClientMessage::Unsubscribe(id));
+        let frame = Frame {
+            reset: Some(Reset::Expired),
+            frontier: Frontier::from_iter([(ZONES[0], Position(2))]),
+            sections: fresh(SubscriptionId(1)),
+            ended: vec![id],
+            ..Frame::default()
+        };
+        scene.receive(ms(9000), ServerMessage::Frame(frame));
+        assert_eq!(scene.breaks(Promise::ST1), is_broken, "{gives_up}");
+    }
+}
+
 #[test]
 fn l5_is_broken_if_a_resume_is_queued_or_a_queued_client_is_never_let_in() {
     // Whether the client has a token, when it is queued, whether it is then let in, and the verdict.

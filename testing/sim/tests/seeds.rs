@@ -774,7 +774,7 @@ fn it_finds_a_move_that_waits_for_the_players_shard() {
     is_found_with(Some(Focus::LongKicks), Bug::IgnoreEarlierAdmission, &["though it could use"]);
 }
 
-/// The seeds that showed bug x-stall-told-earlier. The bug is open, and no seed is known that still shows it.
+/// The seeds that showed bug x-stall-told-earlier.
 #[test]
 fn a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told() {
     all_pass_with(Some(Focus::SharedOutage), &[82_100_113, 91_000_006]);

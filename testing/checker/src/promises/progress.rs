@@ -228,8 +228,7 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         && let Some(promise) = broken_by(setting, &wait)
     {
         verdict.add(step.breaks(promise, format!("a change took {:?} to come", step.now - from)));
-    } else if step.now > overdue && !of_shared && !knew_of_its_stall(stream, &Wait { until: overdue, ..wait })
-    {
+    } else if step.now > overdue && !of_shared && !knew_of_its_stall(step, &Wait { until: overdue, ..wait }) {
         let what = format!(
             "a change took {:?} to come, and the client was not told of its stall in time",
             step.now - from
@@ -239,12 +238,21 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
 }
 
 /// Whether the client was told, during a wait, of a shard that the wait rested on and that was out.
-fn knew_of_its_stall(stream: &Stream, wait: &Wait) -> bool {
-    let setting = &stream.history.setting;
+fn knew_of_its_stall(step: &Step, wait: &Wait) -> bool {
+    let (stream, setting) = (step.stream, &step.stream.history.setting);
     let is_out = |shard| wait.outages(setting).any(|stopped| stopped == Some(shard));
+    // Such a shard still held the stream when the wait ended, even if the late frame no longer rests on it.
+    let was_held_by = |shard| {
+        if shard == setting.grid.shared_shard() {
+            step.frame.reset.is_some() && stream.gave_up_shared_at.is_some_and(|when| wait.until <= when)
+        } else {
+            stream.had_in_frontier(shard, wait.until)
+        }
+    };
     let first = stream.stalls.partition_point(|(told, _)| *told <= wait.from).saturating_sub(1);
     let told = stream.stalls[first..].iter().take_while(|(told, _)| *told <= wait.until);
-    told.flat_map(|(_, shards)| shards).any(|shard| is_out(*shard) && (wait.touches)(*shard))
+    told.flat_map(|(_, shards)| shards)
+        .any(|&shard| is_out(shard) && ((wait.touches)(shard) || was_held_by(shard)))
 }
 
 /// L1. A stall that began during the faults has been called off by the end.
