@@ -155,6 +155,7 @@ impl Sim {
         let is_harmed = |it: usize| {
             self.harmed == Some(self.scenario.machines[it])
                 || self.disaster.as_ref().is_some_and(|disaster| disaster.nodes.contains(&it))
+                || crate::rollbacks::is_blamed_at_last(self, it)
         };
         absent.is_empty()
             && lost.into_iter().map(index).all(is_harmed)

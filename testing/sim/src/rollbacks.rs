@@ -6,11 +6,15 @@
 
 use crate::network::node_id;
 use crate::sim::{Sim, trace};
+use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::replication::{DiskVersion, Header};
 use zonedb_node::trust::Trust;
 
-/// A disk that was harmed, and whose replicas have not been doubted since.
+/// With two machines' disks gone back, the operator gives its word only to a world that has stayed stopped for this long.
+const LAST_RESORT_AFTER: Duration = Duration::from_secs(10);
+
+/// A disk that was harmed, and whose replicas have not been doubted since, or only while another machine was harmed.
 pub struct Rollback {
     pub node: usize,
     /// The disk's greatest version before the harm, and its version just after.
@@ -18,6 +22,8 @@ pub struct Rollback {
     pub to: DiskVersion,
     /// A peer has since told the node of a version that the harm took from it.
     pub is_shown: bool,
+    /// It was noticed while another machine was harmed, and the doubt has not ended.
+    pub overlaps: bool,
 }
 
 impl Rollback {
@@ -49,7 +55,12 @@ pub fn resume_noticed(sim: &mut Sim) {
     for rollback in std::mem::take(&mut sim.unnoticed_rollbacks) {
         let (node, machine) = (rollback.node, sim.scenario.machines[rollback.node]);
         let is_doubted = sim.nodes[node].core.iter().flat_map(|core| core.logs()).any(|log| log.is_doubted);
-        if !is_doubted {
+        if rollback.overlaps {
+            // A node that is down shows no doubt, and still has it.
+            if is_doubted || sim.nodes[node].core.is_none() {
+                sim.unnoticed_rollbacks.push(rollback);
+            }
+        } else if !is_doubted {
             if sim.harmed == Some(machine) || rollback.has_witness(sim) {
                 sim.unnoticed_rollbacks.push(rollback);
             }
@@ -57,8 +68,17 @@ pub fn resume_noticed(sim: &mut Sim) {
             trace!(sim, "the rollback of Node({node}) has been noticed late");
             sim.harmed = Some(machine);
             sim.note_sound_replicas(machine);
+        } else if rollback.is_shown && sim.harmed.is_some_and(|other| other != machine) {
+            trace!(sim, "the rollback of Node({node}) has been noticed while another machine is harmed");
+            sim.unnoticed_rollbacks.push(Rollback { overlaps: true, ..rollback });
         }
     }
+}
+
+/// Whether the operator puts this node's doubt down to a rollback that was noticed while another machine was harmed.
+pub fn is_blamed_at_last(sim: &Sim, node: usize) -> bool {
+    sim.calm_since().is_some_and(|since| sim.now - since >= LAST_RESORT_AFTER)
+        && sim.unnoticed_rollbacks.iter().any(|it| it.node == node && it.overlaps)
 }
 
 #[cfg(test)]
@@ -78,7 +98,7 @@ mod tests {
         sim.stop_node(0, sim.now + millis(1));
         sim.nodes[0].disk.harm(Harm::Wipe, &mut sim.dice);
         let (end, mut rollbacks) =
-            (sim.now + millis(5_000), vec![Rollback { node: 0, from, to, is_shown: false }]);
+            (sim.now + millis(5_000), vec![Rollback { node: 0, from, to, is_shown: false, overlaps: false }]);
         let is_doubted =
             |sim: &Sim| sim.nodes[0].core.iter().flat_map(|it| it.logs()).any(|it| it.is_doubted);
         while !is_doubted(&sim) || can_be_shown && !rollbacks[0].is_shown {

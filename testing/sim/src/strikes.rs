@@ -182,7 +182,13 @@ impl Sim {
             let from = *greatest_harmed;
             disk.harm(harm, &mut self.dice);
             let to = Trust::restore(&disk.read()).version();
-            self.unnoticed_rollbacks.push(Rollback { node: index, from, to, is_shown: false });
+            self.unnoticed_rollbacks.push(Rollback {
+                node: index,
+                from,
+                to,
+                is_shown: false,
+                overlaps: false,
+            });
         }
         true
     }
