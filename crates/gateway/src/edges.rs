@@ -117,12 +117,6 @@ impl Edges {
         shedding.is_some_and(|(last, _)| now - *last < SHEDDING_LASTS)
     }
 
-    pub fn is_shedding_any(&self, now: Moment) -> bool {
-        self.rooms
-            .keys()
-            .any(|edge| self.is_shedding(now, *edge, false) || self.is_shedding(now, *edge, true))
-    }
-
     pub fn set_spread(&mut self, edge: EdgeId, shares: Vec<Share>) {
         self.spread.insert(edge, shares);
     }

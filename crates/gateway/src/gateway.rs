@@ -857,11 +857,6 @@ impl Gateway {
             && self.stopping_since.is_none()
     }
 
-    /// Whether it turns some newcomers away because it cannot keep up with its clients' streams.
-    pub fn is_shedding(&self) -> bool {
-        self.cx.edges.is_shedding_any(self.cx.now)
-    }
-
     /// Whether it has no time for clients that other gateways shed.
     pub fn is_full(&self) -> bool {
         self.cx.edges.is_full(self.cx.now)

@@ -28,7 +28,7 @@ const TRUSTS_RECORDS_AFTER: Duration = millis(35_000 + 2 * 10_000);
 
 /// Since when a gateway thread has been able to take clients, and has known of each other gateway.
 pub struct Fitness {
-    /// When it was last unready or shedding, or last learned of a new game.
+    /// When it was last unready, or last learned of a new game.
     unsettled_at: Moment,
     /// When it last needed each player's own shard to confirm that player.
     unknown_at: Moment,
@@ -59,7 +59,7 @@ impl Fitness {
     pub fn observe(&mut self, now: Moment, core: &Gateway) {
         let has_hooks = core.map().is_some_and(|map| map.game.schema.presence.is_some());
         self.late_streams = core.metrics().late_streams;
-        if !core.is_ready() || core.is_shedding() {
+        if !core.is_ready() {
             self.unsettled_at = now;
         }
         self.has_admit_hook = core.map().is_some_and(|map| map.game.schema.access().has_admit_hook);

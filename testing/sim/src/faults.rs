@@ -208,7 +208,7 @@ const MISHAPS: [Mishap; 11] = {
 };
 
 const THROTTLE_PERIOD: Duration = Duration::from_millis(250);
-pub const THROTTLED_FOR: Duration = Duration::from_micros(237_500);
+const THROTTLED_FOR: Duration = Duration::from_micros(237_500);
 
 pub const HARMS: [Harm; 5] =
     [Harm::Wipe, Harm::RollBack, Harm::RollBack, Harm::CorruptLog, Harm::CorruptCheckpoint];
@@ -307,7 +307,12 @@ impl Sim {
             Kind::Isolate => self.divide(&[host], &others),
             Kind::CutLink => self.divide(&[host], &[Host::Node(node)]),
             Kind::Throttle => {
-                for period in 1..dice.roll(4..24) {
+                let periods = dice.roll(4..24);
+                // A stream may already be a second behind.
+                if THROTTLE_PERIOD * periods + millis(1_000) >= zonedb_protocol::STREAM_LATE_AFTER {
+                    self.note_overload(host, self.now + THROTTLE_PERIOD * periods);
+                }
+                for period in 1..periods {
                     self.schedule(THROTTLE_PERIOD * period, What::Pause(host), THROTTLED_FOR);
                 }
                 What::Pause(host)

@@ -29,7 +29,7 @@ const NODES_HAVE_ROOM_FOR: Duration = millis(1500);
 
 const SEAL_KEY: [u8; 16] = *b"a simulated key.";
 /// A stream may be cut for this long after an overload has ended.
-const OVERLOAD_LINGERS: Duration = Duration::from_secs(30);
+const OVERLOAD_LINGERS: Duration = Duration::from_secs(15);
 
 pub struct GatewayThread {
     pub id: GatewayId,

@@ -36,12 +36,7 @@ impl Sim {
                 self.nodes[node].rewrites_log = self.nodes[node].stopping.is_some();
             }
             What::PauseThread(host) => has_struck = self.pause_one_thread(host, until),
-            What::Pause(host) => {
-                if lasts == crate::faults::THROTTLED_FOR {
-                    self.note_overload(host, until);
-                }
-                self.pause(host, until)
-            }
+            What::Pause(host) => self.pause(host, until),
             What::Starve(host, by) => {
                 self.process(host).starved = (until, by);
                 if by >= crate::dice::millis(150) && until - self.now >= zonedb_protocol::STREAM_LATE_AFTER {
