@@ -81,7 +81,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 | Part | The current design | Superseded |
 |---|---|---|
 | Checkers | [The checker](checker.md), [judging frames](frame-oracle.md), [the independent audit](independent-audit.md), [publishes against a model](publishes-against-a-model.md), [documents that disagreed](disagreeing-documents.md) | |
-| Simulation and tests | [The simulator](simulator.md), [edges in the simulator](simulating-edges.md), [test switches](test-switches.md), [overlapping the tests](test-loop.md), [a game's own tests](game-tests.md), [fuzzing, old data and old programs](proof.md) | |
+| Simulation and tests | [The simulator](simulator.md), [edges in the simulator](simulating-edges.md), [what the judges excuse](excuses.md), [test switches](test-switches.md), [overlapping the tests](test-loop.md), [a game's own tests](game-tests.md), [fuzzing, old data and old programs](proof.md) | |
 | Measuring | [How latency is measured](measuring-latency.md), [tracing views](tracing-views.md), [replaying a gateway](replay.md), [coordinating machines](separate-machines.md), [one cut for all logs](one-cut-for-all-logs.md), [optimized builds](optimized-builds.md), [a machine's first run](cold-memory.md) | |
 
 ## Runs

@@ -665,7 +665,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [groups-1](bugs/groups-1-guests-delay-bystanders.md) | With groups, guests delay bystanders by over a third of their own delay | fixed |
 | [x-new-seeds](bugs/x-new-seeds.md) | A few new seeds break C8, ST1 or L1 | partly fixed |
-| [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | open |
+| [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md) | The focus on demotions fails seeds whose repair is not yet due | fixed |
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |
 | [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
 | [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | fixed |
@@ -991,4 +991,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |
-| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | open |
+| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | fixed |
+| [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
+| [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |

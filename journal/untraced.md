@@ -7,8 +7,7 @@ Once a failure is traced to the product, it is fixed or goes into [the known iss
 - [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md): Two seeds of the simulator once stalled.
 - [x-model-bounds](bugs/x-model-bounds.md): About half of the membership model's wide bounds have not run to their end under the present rule for starts. One, with two lost disks and a call in a whole move, never has.
 - [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md): Two simulated worlds once took over 28 s to work off their backlog.
-- [x-stall-told-earlier](bugs/x-stall-told-earlier.md): Two seeds of the simulator have broken ST1, and no longer show it. By the trace of one, the client was told of its stall, and the checker is wrong.
+- [x-socket-seems-full](bugs/x-socket-seems-full.md): A seed of the focus on shedding broke S6. By its trace the reset was due, and the simulator's socket seemed full for too long.
 - [x-new-seeds](bugs/x-new-seeds.md): One seed of the simulator once broke ST1, and no longer shows it.
-- [seeds-1](bugs/seeds-1-repair-outlasts-the-healing-limit.md): A few seeds of the focus on demotions end before a repair is due. By the trace of one, the scenario is at fault.
 - [x-checker-demands-an-unmigrated-value](bugs/x-checker-demands-an-unmigrated-value.md): The checker can raise a false alarm if a publish and a subscription pass each other on the wire.
 - [x-seed-15](bugs/x-seed-15.md): One seed of the simulator once broke R2.

@@ -1,6 +1,6 @@
 # x-stall-told-earlier: One seed breaks ST1, although its client was told of the stall
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,11 +14,13 @@ Meanwhile its view had moved on through other zones to zone 0, which was stopped
 
 `knew_of_its_stall`, in `testing/checker/src/promises/progress.rs`, counts a stall only if it names a shard that the late frame rests on. That frame no longer rests on zone 7, although it waited behind one that did.
 
-## What is left to try
+Two new seeds on `554173a7` confirmed it. In seed 43000160 of that focus, the client was told of stopped zone 12, which stayed in its frontier until one frame before the late one.
+In seed 43000731 of `lone-shared-outage`, a reset waited for the shared shard, of which the client was told. It gave up its shared query only after the change was overdue, and the reset then waited for a stopped zone.
 
-Let the checker also count the shards that the stream's frontier had during the wait, and have somebody else confirm that this is as strict. The checker has not been changed, so the seed still fails and the cause is not confirmed.
+## Fix
+
+A stall also counts if its shard was out, and still held the stream at the moment when the change became overdue. L3 is judged as before.
 
 ## Test
 
-`a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told`, in `testing/sim/tests/seeds.rs`, runs both seeds. Since [absent voters are demoted](../healing.md), they take another course and pass, though the checker is unchanged.
-Seeds 92000000 to 92000599 of that focus did not show the report either, so the bug has no test that is expected to fail.
+The two tests in `testing/sim/tests/checks.rs` whose names begin with `st1_counts_the_stall`. Each also has a stream that had left the shard by then, which must still break ST1.
