@@ -60,7 +60,7 @@ With five such steps at once, and the short audit and the known bugs at their he
 These judge promises or figures that hold only while servers get to run, so they were left as they are:
 
 - The bench's runs play on a schedule. `hosts` and `fleet::callers_and_observers…` each failed once while real-time processes had 24 of the 32 cores.
-- The audit's short run requires that connections last, and eight cluster tests require that no call is refused. A stall of about 1.5 s can fail them.
+- The audit's short run requires that connections last, and nine cluster tests require that no call is refused. A stall of about 1.5 s can fail them.
 - `runaway_scripts::hundreds_of_endless_timers…` is the most sensitive, since one silence of a node starts an election. In memory it failed in 1 run of 8, beside those real-time processes. That silence was not traced further.
 - `backup::moving::timers_move_with_their_rows…` must pause its world within 5 s of setting a timer.
 
