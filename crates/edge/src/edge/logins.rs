@@ -95,8 +95,11 @@ impl Logins {
     }
 
     /// Whether a client that has been let in might have to wait again if it were sent to another server.
+    ///
+    /// That server may have a queue while this one has none. A newcomer takes that risk, but a player who is between two
+    /// results must not.
     pub fn would_queue(&self, session: &Session) -> bool {
-        self.openings.is_some() && !session.has_token()
+        self.openings.is_some() && !session.has_token() || session.is_between_results()
     }
 
     pub fn is_waiting(&self, ticket: Option<Ticket>) -> bool {

@@ -324,6 +324,11 @@ impl Session {
         self.stream.token().is_some()
     }
 
+    /// Whether it has had results, and has ended them all. Its own token goes with the last, unlike the edge's.
+    pub fn is_between_results(&self) -> bool {
+        self.stream.is_between_results()
+    }
+
     /// Whether the client came by a redirect. It says so only once.
     pub fn take_redirected(&mut self) -> bool {
         std::mem::take(&mut self.was_redirected)

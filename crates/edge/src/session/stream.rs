@@ -22,6 +22,8 @@ pub struct Stream {
     origin: Origin,
     /// Since the last reset, a gateway has vouched for the token's frontier.
     is_trusted: bool,
+    /// The client has brought a result, or has been sent one.
+    has_had_result: bool,
     subscriptions: BTreeMap<SubscriptionId, Entry>,
     subscription_bytes: usize,
     /// The seal as of the last frame that had a whole one, or that `on_frame` saw.
@@ -67,6 +69,7 @@ impl Stream {
             has_failures: false,
             origin: Origin::Nowhere,
             is_trusted: false,
+            has_had_result: token.as_ref().is_some_and(|it| !it.subscriptions.is_empty()),
             head: SmallVec::new(),
             seal: Vec::new(),
             floors,
@@ -193,6 +196,7 @@ impl Stream {
         }
         for section in frame.sections.iter().filter(|section| section.fresh) {
             self.subscriptions.entry(section.subscription).and_modify(|entry| entry.has_result = true);
+            self.has_had_result = true;
         }
         for id in &frame.ended {
             match self.subscriptions.get_mut(id) {
@@ -226,6 +230,11 @@ impl Stream {
     /// The frontier that the client brought becomes floors even if its token is called bad (S1).
     pub fn trust_frontier(&mut self) {
         self.is_trusted = true;
+    }
+
+    pub fn is_between_results(&self) -> bool {
+        let is_kept = |entry: &Entry| entry.has_result && entry.intent == Intent::Wanted;
+        self.has_had_result && !self.subscriptions.values().any(is_kept)
     }
 
     pub fn has_had_frame(&self) -> bool {

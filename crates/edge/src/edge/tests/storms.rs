@@ -94,3 +94,36 @@ fn an_edge_whose_turns_are_long_still_has_a_heartbeat_for_each_client_in_each_se
     }
     assert_eq!(told.len() as u64, CLIENTS);
 }
+
+/// x-redirected-between-results. Its client had no token to show, so it waited among the newcomers.
+#[test]
+fn a_player_who_has_ended_all_its_results_is_moved_and_not_redirected() {
+    for (ended, is_told) in [(0, false), (1, true), (2, false), (2, true)] {
+        let mut rig = Rig::new(2);
+        rig.edge.config.redirects = true;
+        rig.welcome();
+        let (from, id, _) = rig.hellos[0];
+        let ids = [1, 2].map(SubscriptionId);
+        for id in ids {
+            let subscription = Subscription { id, query: "view".into(), args: Cells::default() };
+            rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription));
+        }
+        let tell = |rig: &mut Rig, frame: Frame| {
+            rig.run(Duration::from_millis(5));
+            rig.links[from].tell(id, ServerMessage::Frame(Frame { seal: "a whole seal".into(), ..frame }));
+            rig.run(Duration::from_millis(5));
+        };
+        let snapshot =
+            |id| zonedb_protocol::Section { subscription: id, fresh: true, ops: Default::default() };
+        tell(&mut rig, Frame { sections: ids.map(snapshot).into(), ..Frame::default() });
+        for id in &ids[..ended] {
+            rig.edge.on_client(rig.now, CLIENT, ClientMessage::Unsubscribe(*id));
+        }
+        if is_told {
+            tell(&mut rig, Frame { ended: ids[..ended].into(), ..Frame::default() });
+        }
+        let (gateway, _) = rig.hand_over(Ok(1 - from));
+        let is_redirected = matches!(rig.closed, Some(ServerMessage::Redirect { .. }));
+        assert_eq!((is_redirected, gateway != from), (ended < 2, ended == 2), "{ended} ended");
+    }
+}
