@@ -611,6 +611,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-unfuzzed](bugs/x-unfuzzed.md) | Some parsers are not fuzzed | fixed |
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | fixed |
 | [x-deep-overload-resets-more](bugs/x-deep-overload-resets-more.md) | Deep overloads end worse than in release 0.4 | open |
+| [x-redirected-between-results](bugs/x-redirected-between-results.md) | A player who changed its queries could land in the queue of logins | fixed |
+| [x-cut-before-five-seconds](bugs/x-cut-before-five-seconds.md) | A client that had been handed over could be cut after four seconds | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | fixed |
 | [proof-3](bugs/proof-3-old-search-cuts-the-next-short.md) | A search for history gave up before it had asked every replica | fixed |

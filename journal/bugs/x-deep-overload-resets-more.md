@@ -10,12 +10,13 @@ In [runs of `00b8fe23`](../runs-after-the-scale-work.md), `three_armies.toml` br
 
 ## Cause
 
-It has not been traced. The suspects are [the new shares of an overloaded thread](../overloaded-threads.md), groups' refusal of frames with over about 1,150 changes, [the end of the pause for newcomers](../cheap-arrivals.md), and an edge's patience of at most 800 ms.
+No stream is stuck. A marcher's frames cost more for each second once rounds are over a second long, so a late gateway stays late, and a reset stream waits for its snapshot behind the whole queue. [The journal](../marching-armies.md) has the traces.
 
 ## Fix
 
-There is none yet.
+It is partial. Groups no longer waste their windows, and [no player lands in the queue of logins](x-redirected-between-results.md). Failed calls fell from about 32% to 22%, but two runs of three still broke S5, and each had 15,000 to 18,000 resets.
+The rules that kept L1 and S5 in five runs of five fail tests of bystanders and of admission. They are patches beside that entry.
 
 ## Test
 
-Only the workload shows it. No test in the suites does.
+`a_stream_that_has_been_cut_keeps_its_place_until_its_snapshot` in `crates/gateway/tests/gateway/crowds/overload.rs` is expected to fail. Only the workload shows the broken promises.

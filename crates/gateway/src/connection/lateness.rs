@@ -149,6 +149,8 @@ impl Connection {
             *phase = Phase::Live;
         }
         let slack = cx.config.late_after * if *phase == Phase::CatchingUp { CATCHING_UP_TIMES } else { 1 };
-        waits_for_gateway && waited.min(behind - *excused) > slack
+        // What a client brings along is not lost here, even if it is so little that the stream counts as caught up.
+        let stay = (cx.now - self.clock.since).saturating_sub(cx.config.late_after / CAUGHT_UP_ONE_IN);
+        waits_for_gateway && waited.min(behind - *excused).min(stay) > slack
     }
 }

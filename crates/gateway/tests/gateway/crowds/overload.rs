@@ -5,7 +5,8 @@ use crate::rig::EDGE;
 use std::time::Duration;
 use zonedb_edge::{Dismissal, Input};
 use zonedb_gateway::ConnectionId;
-use zonedb_model::GatewayId;
+use zonedb_model::{Cells, GatewayId};
+use zonedb_protocol::{Subscription, SubscriptionId, Token};
 
 const WATCHERS: u64 = 100;
 
@@ -239,4 +240,43 @@ fn no_ordinary_call_is_refused_while_frames_are_under_a_second_late() {
     }
     assert!(crowd.bystanders_delay > Duration::from_millis(800), "{:?}", crowd.bystanders_delay);
     assert_eq!(crowd.refusals, 0);
+}
+
+/// x-deep-overload-resets-more, which is open. Each of a snapshot's turns waits behind all the others in the queue.
+#[test]
+#[should_panic(expected = "snapshots took")]
+fn a_stream_that_has_been_cut_keeps_its_place_until_its_snapshot() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.resets = Some(0);
+    let mut seconds_waited = 0;
+    for _ in 0..20 {
+        crowd.watch(1, 10_000, 200);
+        seconds_waited += crowd.rig.gateway.metrics().late_streams - crowd.resets.unwrap();
+    }
+    let resets = crowd.resets.unwrap();
+    assert!(resets >= WATCHERS && seconds_waited < resets, "{resets} snapshots took {seconds_waited} s");
+}
+
+/// x-cut-before-five-seconds. It counted as caught up, so what it had brought along counted as lost here.
+#[test]
+fn a_client_that_was_handed_over_a_little_behind_has_all_of_five_seconds_to_lose() {
+    let mut crowd = Crowd::of_watchers();
+    crowd.add_gateway();
+    crowd.rig.gateway.on_disconnect(crowd.rig.now, ConnectionId(0));
+    crowd.commit_step(0);
+    crowd.play(Duration::from_millis(500), 1);
+    let subscriptions = (1..).zip(crowd.kind.queries(0)).map(|(id, query)| Subscription {
+        id: SubscriptionId(id),
+        query: (*query).into(),
+        args: Cells::default(),
+    });
+    let (frontier, seal) = crowd.tokens[0].clone();
+    crowd.rig.token = Some(Token { subscriptions: subscriptions.collect(), frontier, seal: seal.into() });
+    crowd.rig.are_redirected = true;
+    let id = crowd.rig.connect(0, Some(1));
+    crowd.hear_from_edge(Input::AwaitsLink(id));
+    crowd.play(Duration::from_secs(5), 1);
+    assert_eq!(crowd.handed_over, []);
+    crowd.play(Duration::from_secs(2), 1);
+    assert_eq!(crowd.handed_over, [(id, Err(Dismissal::Overloaded))]);
 }
