@@ -993,6 +993,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |
-| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | fixed |
+| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | partly fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |

@@ -68,10 +68,12 @@ We did not bar the terms of the promises themselves: a redirect, a kick, an expi
 
 ## What the sweeps found
 
-Three of the 2,990 seeds failed, and so did one pinned seed after other changes. In each the judge or the simulator was wrong, and none lost data or gave a wrong answer.
+Three of the 2,990 seeds failed. With the excuses above taken out, one of 1,470 more failed, on `6b4b3a1e` with every assertion on. Of those, 780 were spread over every focus, and 230 each had `overload`, `shedding` and `upgrade`.
+The oracle passed 38 new seeds of each of 11 kinds on `554173a7`. Its dense crowd takes over 10 s a seed, and we stopped that run. One pinned seed of the simulator failed after other changes. In each the judge or the simulator was wrong, and none lost data or gave a wrong answer.
 
 | Seed | Report | Cause |
 |---|---|---|
 | 43000160 of `shared-outage`, 43000731 of `lone-shared-outage` | ST1 | [The client had been told](bugs/x-stall-told-earlier.md). The checker now accepts both, so that check has become wider, though no wider than its promise |
+| 44000654 of `lone-shared-outage` | ST1 | A third case of that, which is listed |
 | 43001312 of `shedding` | S6 | [The simulator's socket seems full for too long](bugs/x-socket-seems-full.md). It is listed, and no judge was changed |
 | 54 of `demotions` | L1 | [Its operator forgot a rollback](bugs/x-overlapping-rollbacks.md) |

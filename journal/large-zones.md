@@ -46,11 +46,15 @@ Seed 10 of the simulator's focus `large` and seed 35 of `owners` broke L1 that w
 | About 80 | 1.87, 1.60, 3.15, 1.65, 1.98, 1.10, 1.23, 1.27 | 3.4 to 9.0 | 0.24, 0.30, 0.20, 0.92, 0.28, 0.09, 0.09, 0.73 |
 | About 100 | The run did not end: see below | | |
 | 400 to 650, with the final code | 2.34, 1.90, 2.39, 2.45, 2.01, 1.44, 1.49, 1.15 | 4.2 to 10.3 | 0.07 to 0.26 |
+| 50 to 115, at `1621423a` | 1.45, 1.96, **3.44**, 1.27, 1.16, 1.35, 2.24, 1.69 | 3.5 to 7.9 | 0.08 to 0.20 |
 
-The targets are 3 s and 0.5 s. Neither run met both throughout:
+The targets are 3 s and 0.5 s. No run met both throughout:
 
 - The first had one stop of 3.15 s, and two pauses of other zones while a node came back. A profile of the second run showed no serving node's loop in one function for 0.12 s of processor time, apart from the kernel's zeroing of new pages. So we suspect the machine, and have not shown it.
 - In the third, the large zone stopped for 5.07 s, and its searches for 15 s, **before any fault**. Its logs were not kept. The likely cause is that its writer was moved, perhaps twice, which begins the sorting and the index again. The directory does not know what moving such a writer costs.
+- In the last, other zones kept their target, and the second of three crashes stopped the large zone for 3.44 s. That was not traced. Before any fault its longest gap was 0.04 s.
+
+No run has had a quiet machine. One with priority and a single crash was cut off at a limit of four minutes, before it had printed anything, since making the rows takes about 150 s.
 
 The servers took at most 7.2 GB in the run with slices only.
 

@@ -92,9 +92,17 @@ We stopped the next run of place 38 unfinished, after 51 minutes of processor ti
 | 28 | 0.6 | 58 | 0.1 |
 | 34, 35 | 4.5, 0.9 | 61 | 10.3 |
 
-We stopped places 45, 46, 47, 50, 53, 59 and 60 unfinished, after three to five minutes on four cores of a busy machine, with no failure. The other places have not run to their end with this rule.
+We stopped places 45, 46, 47, 50, 53, 59 and 60 unfinished, after three to five minutes on four cores of a busy machine, with no failure.
 Places 62 to 65 have an operator's false word. The first three have run to their end, and we stopped the last after five minutes with no failure.
 Place 45 first failed the check of progress, which had assumed that no disk is doubted. It now says so.
+
+These ran to their end on `554173a7`, and hold. They took 47 minutes of processor time, or about 120,000 states a second.
+
+| Place | 4 | 5 | 6 | 8 | 11 | 14 | 16 | 17 | 18 | 19 | 24 | 25 | 27 | 32 | 36 | 37 | 39 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Millions of states | 41.6 | 8.2 | 15.8 | 2.0 | 7.3 | 0.4 | 7.5 | 12.0 | 28.6 | 12.4 | 40.5 | 21.3 | 33.3 | 12.3 | 12.0 | 46.8 | 29.5 |
+
+**19 of the 65 places have not run to their end with this rule:** 9, 20, 21, 26, 29, 30, 31, 33, 38, 40, 41, 45, 46, 47, 50, 53, 59, 60 and 65. By their earlier counts, those that have one need over three hours of a core together. The size of the others is unknown.
 
 ## Test
 

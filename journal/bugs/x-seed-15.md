@@ -12,7 +12,7 @@ It has not been traced. That commit fixed a cause of the same report in another 
 
 ## What is left to try
 
-A sweep of 20,000 new seeds on the same code would close it. [About 3,000](../excuses.md#what-the-sweeps-found) on `554173a7` broke no R2, of which 250 had `--subjects` and 40 `--focus moves`.
+A sweep of 20,000 new seeds on the same code would close it. [About 3,000](../excuses.md#what-the-sweeps-found) on `554173a7` broke no R2, of which 250 had `--subjects` and 40 `--focus moves`. Nor did 1,470 on `6b4b3a1e`.
 
 ## Test
 

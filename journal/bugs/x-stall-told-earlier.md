@@ -1,6 +1,6 @@
 # x-stall-told-earlier: One seed breaks ST1, although its client was told of the stall
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -19,7 +19,13 @@ In seed 43000731 of `lone-shared-outage`, a reset waited for the shared shard, o
 
 ## Fix
 
-A stall also counts if its shard was out, and still held the stream at the moment when the change became overdue. L3 is judged as before.
+A stall also counts if its shard was out, and still held the stream at the moment when the change became overdue. L3 is judged as before. With only that change, both seeds pass on `554173a7`.
+
+## What is left
+
+Seed 44000654 of `lone-shared-outage` still broke ST1, on `6b4b3a1e` with the fix. Its change was made at 10.21 s. A reset waited for the shared shard, and the client was told so at 11.28 s. It gave up its shared query at 11.98 s.
+The stall was never called off, but it named the stopped zone too only at 13.35 s, which is 0.15 s after the change was overdue. So the client knew that it was stalled, which is all that ST1 promises, and for 1.4 s had an outdated reason.
+The checker could count a shard that held the stream when the stall was told. We did not widen it a second time without a review.
 
 ## Test
 
