@@ -612,6 +612,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-scheduler](bugs/x-scheduler.md) | A gateway does not notice every kind of lateness | fixed |
 | [x-deep-overload-resets-more](bugs/x-deep-overload-resets-more.md) | Deep overloads end worse than in release 0.4 | open |
 | [x-redirected-between-results](bugs/x-redirected-between-results.md) | A player who changed its queries could land in the queue of logins | fixed |
+| [x-paused-edge-outwaits-its-hold](bugs/x-paused-edge-outwaits-its-hold.md) | An edge that had been paused closed the players of a hung gateway thread | fixed |
 | [x-cut-before-five-seconds](bugs/x-cut-before-five-seconds.md) | A client that had been handed over could be cut after four seconds | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | fixed |

@@ -6,7 +6,7 @@ mod standing;
 use crate::MoveReason;
 use crate::edge::{Effect, FrameShare};
 use crate::limits::{
-    BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, Limits,
+    BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, LAST_CHANCE, Limits,
     PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS,
 };
 use crate::link::{Channel, Openings, Reach, Route, Up, Waiting};
@@ -205,9 +205,17 @@ impl Gateways {
     }
 
     /// The gateways whose clients should go elsewhere.
-    pub fn given_up(&self) -> Vec<GatewayId> {
-        let is_lost =
-            |it: &Gateway| it.clients > 0 && it.is_silent() && (it.is_missed || it.is_lost(self.patience()));
+    ///
+    /// Patience is counted in checks, and a player's hold in time. So an edge that has missed checks stops waiting while
+    /// enough of the hold is left for a move.
+    pub fn given_up(&self, now: Moment) -> Vec<GatewayId> {
+        let is_hold_ending =
+            |it: &Gateway| it.may_serve_until().is_some_and(|until| now + LAST_CHANCE >= until);
+        let is_lost = |it: &Gateway| {
+            it.clients > 0
+                && it.is_silent()
+                && (it.is_missed || it.is_lost(self.patience()) || is_hold_ending(it))
+        };
         self.iter().filter(|(_, it)| is_lost(it) || it.standing.must_be_left).map(|(id, _)| id).collect()
     }
 

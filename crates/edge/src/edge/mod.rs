@@ -581,7 +581,7 @@ impl Edge {
         }
         if has_gateway {
             self.checks_without_gateway = 0;
-            self.restart_channels(&self.gateways.given_up(), MoveReason::GivenUp);
+            self.restart_channels(&self.gateways.given_up(self.now), MoveReason::GivenUp);
             return self.attach_detached();
         }
         self.checks_without_gateway = self.checks_without_gateway.saturating_add(1);

@@ -139,6 +139,21 @@ fn a_dead_gateway_is_left_within_800_ms_whatever_pauses_the_edge_has_seen() {
     }
 }
 
+/// The bug x-paused-edge-outwaits-its-hold.
+#[test]
+fn an_edge_that_was_paused_leaves_a_hung_thread_before_its_players_must_be_closed() {
+    let mut rig = Rig::with_hooks(2);
+    let hung = rig.gateway_in_use();
+    rig.run(SECOND);
+    (rig.hubs_run, rig.paused) = (true, vec![hung]);
+    rig.now = rig.now + Duration::from_millis(900);
+    rig.run(Duration::from_millis(800));
+    assert_eq!(rig.gateway_in_use(), 1 - hung);
+    rig.welcome();
+    rig.run(SECOND);
+    assert_eq!(rig.closed, None);
+}
+
 #[test]
 fn a_client_is_handed_to_a_thread_that_is_in_a_long_turn() {
     let mut rig = Rig::new(3);
@@ -187,7 +202,7 @@ fn a_client_goes_back_to_the_slow_gateway_that_it_has_just_left_if_the_other_tur
     let id = GatewayId(slow as u64);
     rig.edge.gateways.get(id).unwrap().standing.must_be_left = true;
     rig.edge.gateways.get(id).unwrap().standing.is_avoided = true;
-    rig.edge.restart_channels(&rig.edge.gateways.given_up(), crate::MoveReason::GivenUp);
+    rig.edge.restart_channels(&rig.edge.gateways.given_up(rig.now), crate::MoveReason::GivenUp);
     rig.run(Duration::from_millis(5));
     assert_eq!(rig.gateway_in_use(), 1 - slow);
     rig.hand_over(Err(unavailable("it lacks the newest game").into()));
