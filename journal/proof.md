@@ -110,3 +110,5 @@ Of the 139 scripts that show the bugs of ff2859ff and b3fac761, 133 hold as they
 | upgrades-5 | `export` does not overwrite another world's files | A copy with `--replace` holds |
 
 Three scripts that hold as they are also run `stop-waiting` or `adopt`, and might hold only because it is refused. Copies of them with the flag hold too: disks-1, disks-8 and leads-2.
+
+On the final commit, 2ddc557b, all 139 were run again. The results were the same, except that stress-6 held at once. All seven copies held too.
