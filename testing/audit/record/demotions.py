@@ -154,7 +154,7 @@ def check(history: History, findings: Findings) -> None:
         findings.seen["waits that the status puts down to a demotion"] += bool(fact.get("is_told"))
         if fact["what"] == "should heal" and not (fact["promise"] == "H3" and was_slow(record, fact["since"])):
             findings.seen["sequences that must heal"] += 1
-            start, end = history.cut(fact["began"] + record.skew), history.cut(fact["t"])
+            start, end = history.cut(fact["began"]), history.cut(fact["t"])  # No node's clock is wrong here.
             if stopped := [shard for shard in TICKING if start[shard] >= end[shard]]:
                 story = f"after {fact['sequence']}, the zones {stopped} committed nothing"
                 stalls = record.stalls(fact["since"], fact["t"])
