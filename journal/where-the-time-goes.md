@@ -10,7 +10,7 @@
 4. Do the changes to slow edges and to nodes with many peers shorten the tail and the typical view? Both faults show only among hosts of different speeds and 150 links a node.
 5. On the final code, and on the same hosts by turns: what does the shipped build, which is guided by a profile, gain over a plain one? Do the promises hold in several runs running?
 
-## The runs
+## The first runs
 
 Each is one run of `whole_world.toml`, shortened to 150 s, with 400,000 players, `--tls --margin 1` and a plain build. All had 318 server cores on 84 to 88 shared virtual machines, whose traffic went through tunnels.
 The hosts differed from run to run, so a difference between columns is not a gain of the code alone. The *probe* is a fixed sort, and shows their speed.
@@ -38,7 +38,79 @@ In the second, six clients' streams were stalled when the run ended. The lost ga
 The first run had the records, the bound on idle mirrors and a first pricing by demand. The second added [fair shares in overload](overloaded-threads.md), [cheaper frames](country-cost.md), [a cheaper nearest K](nearest-cost.md), [longer rounds of nodes](one-wait-a-call.md) and [edges that outwait a pause](cheap-arrivals.md).
 Those entries have each change's gain by itself.
 
+## The last runs
+
+These had the third run's machines and cores, on hosts that stole three times as much. The last three ran one after another on the same hosts, in this order, once each. The shipped build was trained on a busy machine.
+
+| | [Fourth](reports/slow-hosts-400k.txt), near `71c3c078` | [Fifth](reports/shipped-400k.txt), `2ddc557b` | [Sixth](reports/same-hosts-before-400k.txt), `1621423a` | [Seventh](reports/same-hosts-plain-400k.txt), `2ddc557b` |
+|---|--:|--:|--:|--:|
+| Build | Plain | **Shipped** | Plain | Plain |
+| Time stolen, and on the worst machine | 12.6%, 62% | 12.1%, 59% | 13.6%, 55% | 10.9%, 51% |
+| View p50 before the faults, ms | 205 | 157 | 221 | 174 |
+| The country's p99 there | 745 | 725 | 839 | 649 |
+| The towns' p99 there | 818 | 904 | 1,128 | 799 |
+| The country's p99 after the faults | 622 | 710 | 1,246 | 1,323 |
+| Moves a player before them | 0.52 | 0.38 | 0.58 | 0.46 |
+| Mirrors a thread, and nodes' kB/s a player | 54, 1.2 | 53, 1.3 | 54, 1.3 | 55, 1.3 |
+| Calls that failed | 0.095% | 0.051% | 0.154% | 0.081% |
+| Resets, none in the country, the festival or its viewers | 2 | 1 | 346 | 0 |
+| Reconnects in the country | 0 | 0 | 73 | 0 |
+| The festival's slowest resume, s | 5.0 | 4.1 | 3.9 | 3.2 |
+| The country's p99.9 at a gateway's loss, s | 2.2 | 1.5 | 2.1 | 1.4 |
+| Frames a player-second | 10.8 | 11.6 | 10.9 | 11.2 |
+| µs a player-second of edges, gateways and nodes | 224, 159, 127 | 214, 138, 114 | 218, 158, 126 | 224, 157, 128 |
+| Promises broken | None | None | None | None |
+
+The fourth was `001e347d` with the first forms of the changes to [slow edges](slow-edges.md) and [long backlogs](long-backlogs.md). One of those made answers wait behind a full edge, and was taken back.
+
+- **The world no longer collapses on slow hosts.** The runs of `2365242c` and `11148619` had as much stolen, and failed 6 to 12% of their calls.
+- **The shipped build costs a tenth less in gateways and nodes,** and 4% less in edges, whose time is the kernel's. That is one pair of runs. It did not shorten the tail.
+- **The last changes did not lower the costs.** The seventh is better than the sixth in most rows, but also had less stolen, so one pair cannot credit [the nodes' shorter waits](shorter-waits-in-a-node.md) with that.
+- No run tried edges' shedding. Its bots share their edge's machine, so a bot that is moved stays on the slow host.
+
 ## The table
+
+This is the fifth run before its faults, from 40,461 [traced views](tracing-views.md). Times are in milliseconds.
+
+| Phase | Limit | Typical view | Slowest 1% | Mean at the median server | At 90% | At the last |
+|---|--:|--:|--:|--:|--:|--:|
+| Bot to its gateway thread | 2.5 | 16.4 | 63.4 | 18.2 | 25.0 | 42.4 |
+| Gateway to the writer | 2.5 | 10.0 | 48.5 | 10.7 | 17.4 | 69.6 |
+| Wait to be run: the round and the clock's echo | 5 | 17.7 | 58.9 | 18.1 | 28.4 | 137.0 |
+| Run and commit | 7 | 22.7 | 41.7 | 22.7 | 36.5 | 79.3 |
+| Feed to the watcher's thread | 2.5 | 11.8 | 23.6 | 12.1 | 18.6 | 32.7 |
+| Wait for other zones to close | 0 | 9.4 | 27.3 | 7.0 | 17.2 | 94.3 |
+| Wait for the watcher to move | 0 | 0.0 | 0.2 | 0.0 | 0.0 | 0.1 |
+| Wait for the watcher's turn | 20, or 39 for the slowest | 42.3 | **404.9** | 49.3 | 56.9 | 57.2 |
+| Gateway to the watching bot | 2.5 | 25.6 | **360.2** | 25.3 | 83.2 | 178.1 |
+| **Call to view** | **42, or 61** | **156** | **1,029** | | | |
+
+**How the limit is counted.** A bare UDP echo between such machines [took 3 to 8 ms](budgets-on-machines.md), so a hop counts 2.5. A call makes four single hops and two round trips, and waits for one sync of 2 ms.
+A frame is a write to a socket, for which the edges' kernels took 11 µs. So 120 cores can make 10.9 million writes a second. Less the answers, that is a frame for each player every 39 ms.
+The typical view is at **3.7 times** the limit, and the country's p99 of 725 ms at **12 times**. The aim of twice the limit is missed.
+
+| Percent of the time, on the median machine | Computing | In the kernel, mostly sending | On disk | Waiting for a core | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| An edge's loop | 15 | 50 | 0 | 20 | 5 | 9 |
+| An edge's hub | 11 | 13 | 0 | 20 | 1 | 54 |
+| A gateway's loop | 45 | 4 | 0 | 17 | 1 | 33 |
+| A gateway's hub | 22 | 18 | 0 | 21 | 4 | 36 |
+| A node's loop | 27 | 9 | 0 | 34 | 15 | 15 |
+| A node's log | 2 | 7 | 28 | 15 | 2 | 45 |
+
+At the 90th percentile, edges' loops were never idle, gateways' for 21% of the time and nodes' for 1%.
+
+**Why the last were last.** 62% of the slowest 1% met a slow host, 12% a thread with more work and 3% one as full as the rest, and 23% waited for others. Two edges held over a quarter. They were denied their cores for two thirds of the time, against 26% for the median.
+
+## What stands in the way
+
+1. **The tail is hosts that withhold half of their time.** The median edge has a tenth of its time to spare, so a slow one can only write to each client less often. [Its frames now wait at the gateway](slow-edges.md), which is part of the wait for the watcher's turn, but the client waits as long.
+   Only moving clients cures that. It worked on one machine, and has not been run on separate ones, where the bots would need machines of their own.
+2. **Edges are busy in the kernel,** for three quarters of their running time, and part of that is the bots' side of loopback. Only fewer packets can give much. That ties the turn's 40 ms to the number of edge cores.
+3. **From the gateway to the watcher's mirror takes 62 ms, against 17.** Each node has 150 links, and its loop waits for a core or loses it for half of the time. Asks that ride on appends [lost in a model](shorter-waits-in-a-node.md).
+4. **A gateway costs 138 µs a player-second here.** [Its limit](country-cost.md) is about 34 on a faster machine. Gateways have a third of their time to spare, so that bears on the number of cores more than on the wait.
+
+## The table of the third run
 
 This is the third run before its faults, from 40,374 [traced views](tracing-views.md). Times are in milliseconds.
 
@@ -55,9 +127,7 @@ This is the third run before its faults, from 40,374 [traced views](tracing-view
 | Gateway to the watching bot | 2.5 | 25.1 | 309.2 | 25.3 | 47.1 | **177.0** |
 | **Call to view** | **42, or 61** | **161** | **636** | | | |
 
-**How the limit is counted.** A bare UDP echo between such machines [took 3 to 8 ms](budgets-on-machines.md), so a hop counts 2.5. A call makes four single hops and two round trips, and waits for one sync of 2 ms.
-A frame is a write to a socket, for which the edges' kernels took 11 µs. So 120 cores can make 10.9 million writes a second. Less the answers, that is a frame for each player every 39 ms.
-The typical view is at **3.8 times** the limit, and the country's p99 of 497 ms at **8 times**. The aim of twice the limit is missed.
+The typical view was at 3.8 times the limit, and the country's p99 of 497 ms at 8 times.
 
 | Percent of the time, on the median machine | Computing | In the kernel, mostly sending | On disk | Waiting for a core | Stolen | Idle |
 |---|--:|--:|--:|--:|--:|--:|
@@ -71,14 +141,6 @@ The typical view is at **3.8 times** the limit, and the country's p99 of 497 ms 
 At the 90th percentile, edges' loops were idle for 2% of the time, gateways' for 26% and nodes' for 6%. A thread waits for a core that its process's hub or log has, or the machine's tunnel.
 
 **Why the last were last.** 73% of the slowest 1% met a slow host, 9% a thread with more work and 1% one as full as the rest, and 18% waited for others. Three of the 40 edges held 67%. The worst was denied its cores for 54% of the time, against 17% for the median.
-
-## What stands in the way
-
-1. **The tail is edges on slow hosts.** Nodes and gateways give up load when they are slow, and edges do not: the three kept their 10,000 clients, and moved none ([edges-3000](bugs/edges-3000-slow-edge-keeps-its-clients.md)). Without them the last phase would be at most about 50 ms.
-2. **Edges are busy in the kernel,** for 72% of their running time, and part of that is the bots' side of loopback. Only fewer packets can give much. That ties the turn's 40 ms to the number of edge cores.
-3. **From the gateway to the watcher's mirror takes 80 ms, against 17.** In a fifth of this world it takes 33 ms, with the same load on each node. So it is the cost of many peers: each node has 150 links, and batches for up to 32 ms to keep its packets down.
-   Asks that ride on appends would save [16 of a round's 28 writes](one-wait-a-call.md) to nodes.
-4. **A gateway costs 156 µs a player-second here.** [Its limit](country-cost.md) is about 34 on a faster machine. Gateways now have a third of their time to spare, so that bears on the number of cores more than on the wait.
 
 ## Pinning, a wrong guess
 
