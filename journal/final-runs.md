@@ -1,6 +1,6 @@
 # The final runs
 
-These are the runs behind [docs/performance.md](../docs/performance.md), with the worse ones too. [Earlier figures](earlier-figures.md) has those of older commits.
+These were the runs behind [docs/performance.md](../docs/performance.md) in release 0.3, with the worse ones too. [Earlier figures](earlier-figures.md) has those of older commits.
 They are from fresh virtual machines of 32 AMD EPYC cores, with the checker on. Times are in milliseconds.
 *Waited* is how long the 32 cores together waited for the host's, in seconds. *µs* is processor time for each player-second.
 
