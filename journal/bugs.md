@@ -991,6 +991,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-undo-runbook](bugs/x-undo-runbook-stops-at-a-migration.md) | "Undo a bad publish" cannot be followed if the bad version migrated | fixed |
 | [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | fixed |
 | [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | fixed |
+| [x-login-wave-waits](bugs/x-login-wave-waits.md) | Newcomers in a wave of logins wait for over 20 s | open |
+| [x-cut-in-a-calm-time](bugs/x-cut-in-a-calm-time.md) | The simulator sees a stream cut with no overload struck | open |
+| [x-closing-dated-by-its-stamp](bugs/x-closing-dated-by-its-stamp.md) | A backup's moment can have an empty transaction that was made later | open |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |

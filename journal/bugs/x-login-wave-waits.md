@@ -1,0 +1,16 @@
+# x-login-wave-waits: Newcomers in a wave of logins wait for over 20 s
+
+**Status:** open
+
+## How it showed
+
+In [one run](../runs-of-release-0.5.md) of `login_wave.toml` on `2ddc557b`, 15,000 logins in 4 s waited 24 s at the 99th percentile for their first results. Gateways used 7.8 of their 10 cores on average.
+[A run of `4175695d`](../final-runs.md), which had no queue of logins, took 7.5 s. Those who were playing then had a p99 of 521 ms, and now have 163. The two did not run by turns.
+
+## Cause
+
+It has not been traced. We suspect that [the queue](../queue-of-logins.md) lets newcomers in more slowly than gateways could take them.
+
+## Test
+
+Only that workload shows it.
