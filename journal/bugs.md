@@ -994,7 +994,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-login-wave-waits](bugs/x-login-wave-waits.md) | Newcomers in a wave of logins wait for over 20 s | open |
 | [x-cut-in-a-calm-time](bugs/x-cut-in-a-calm-time.md) | The simulator sees a stream cut with no overload struck | open |
 | [x-closing-dated-by-its-stamp](bugs/x-closing-dated-by-its-stamp.md) | A backup's moment can have an empty transaction that was made later | open |
-| [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | open |
+| [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | closed |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
 | [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |
 | [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | partly fixed |

@@ -112,3 +112,21 @@ Of the 139 scripts that show the bugs of ff2859ff and b3fac761, 133 hold as they
 Three scripts that hold as they are also run `stop-waiting` or `adopt`, and might hold only because it is refused. Copies of them with the flag hold too: disks-1, disks-8 and leads-2.
 
 On the final commit, 2ddc557b, all 139 were run again. The results were the same, except that stress-6 held at once. All seven copies held too.
+
+## The last sweeps and scripts
+
+These ran on `2567b02e`. It differs from the audited `2ddc557b` in [one rule of edges](bugs/x-paused-edge-outwaits-its-hold.md), which a pinned seed asked for.
+
+The oracle passed 455 new seeds of each of 11 kinds, which is 5,005 runs. Its dense crowd was left out.
+`testing/sim/sweep 50100000 20000` took 585 core-minutes, with every assertion on. **Nine of the 20,000 seeds failed.** None showed a lost call or a wrong row, and none broke R2. Only one is fully explained.
+
+| Seeds | Report | What is known |
+|---|---|---|
+| 50105035 and 50111485 of `crowds`, 50105209 and 50106920 of `--churn` | A cut in a calm time | [It is not traced](bugs/x-cut-in-a-calm-time.md) |
+| 50106573 of `ticks` | A tick stopped | All clocks ran two hours ahead and came back, which is [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) |
+| 50110894 of `backup` | B2 | [An empty transaction was dated too early](bugs/x-closing-dated-by-its-stamp.md). The cause is inferred |
+| 50112268 and 50119142 of `lone-shared-outage` | ST1 | They look like [the checker's remaining false alarm](bugs/x-stall-told-earlier.md) in that focus. We did not trace them |
+| 50115459 of `rooms` | The backup forks | All nodes crashed, and a former disk was put back and adopted. That looks like [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md). We did not trace it further |
+
+The outside scripts of the folders `answers`, `healing`, `failures`, `wrong` and `reach` hold, all 31. So do the old disk beside a machine that has returned, the three variants of the collapse, and the idle cluster, once each.
+A wrapper added `--no-disk-was-restored` to `stop-waiting` and `adopt`, and a copy of the balancer's script named its proxy with `--trusted-proxy`. The script of the grey node first found the machine too busy to judge, and held when it had priority.

@@ -1,6 +1,6 @@
 # x-seed-15: One seed once broke R2
 
-**Status:** open
+**Status:** closed, not seen again
 
 ## How it showed
 
@@ -10,9 +10,9 @@ A developer (a model) saw `zonedb-sim --subjects --focus moves --seed 15` break 
 
 It has not been traced. That commit fixed a cause of the same report in another seed, but it may also just have shifted this one.
 
-## What is left to try
+## Why it is closed
 
-A sweep of 20,000 new seeds on the same code would close it. [About 3,000](../excuses.md#what-the-sweeps-found) on `554173a7` broke no R2, of which 250 had `--subjects` and 40 `--focus moves`. Nor did 1,470 on `6b4b3a1e`.
+[20,000 new seeds](../proof.md#the-last-sweeps-and-scripts) broke no R2. Of those, 470 had `--subjects` and 470 `--focus moves`. That proves no fix.
 
 ## Test
 
