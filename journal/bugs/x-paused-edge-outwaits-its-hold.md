@@ -13,6 +13,7 @@ An edge waits for a thread for 24 checks while its process answers, and a paused
 ## Fix
 
 A gateway that is silent is also given up once no more than 400 ms of that time is left.
+By reading, after a pause of over about 1.7 s that time ends before the gateway can be found silent, so its players still reconnect.
 
 ## Test
 

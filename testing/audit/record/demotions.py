@@ -12,7 +12,7 @@ import signal
 import time
 
 from cluster import COLUMNS, Cluster, Server, hit, roll_back_in_place, until
-from history import SHARED, Findings, History, Record
+from history import SHARED, Findings, History
 
 LATER = 7  # The table's "later" is after 6 s or more.
 PATIENCE = 20  # The table allows 3 s, and the time that a node takes to read its files.
@@ -141,18 +141,12 @@ async def run_sequences(cluster: Cluster, seed: int, end: float) -> None:
         cluster.note("sequence", name=sequence.__name__)
 
 
-def was_slow(record: Record, since: float) -> bool:
-    """A demotion is a commit, and so can be late on a slow host. The table's times are for hosts that are well."""
-    faults = (fault for _, began, healed, fault in record.faults if began < since + LATER and healed > since)
-    return any(fault.startswith("slow_") for fault in faults)
-
-
 def check(history: History, findings: Findings) -> None:
     record = history.record
     for fact in record.facts:
         findings.seen["sequences beside a demoted replica"] += fact["what"] == "sequence"
         findings.seen["waits that the status puts down to a demotion"] += bool(fact.get("is_told"))
-        if fact["what"] == "should heal" and not (fact["promise"] == "H3" and was_slow(record, fact["since"])):
+        if fact["what"] == "should heal":
             findings.seen["sequences that must heal"] += 1
             start, end = history.cut(fact["began"]), history.cut(fact["t"])  # No node's clock is wrong here.
             if stopped := [shard for shard in TICKING if start[shard] >= end[shard]]:

@@ -83,9 +83,6 @@ class Stream:
                 self.failed.add(message["id"])
                 is_right = self.lacks_role(message["id"]) and message["error"]["code"] == "unauthorized"
                 self.seen["queries refused for a role"] += is_right
-                if self.lacks_role(message["id"]) and message["error"]["code"] == "unavailable":
-                    # By M2, a gateway that no node has vouched for lately cannot say that a role is missing.
-                    is_right = bool(self.history.record.troubled(event["t"] - 3, event["t"]))
                 is_right or self.fail(
                     "P3",
                     f"an honest {self.asked[message['id']][0]} failed: {message}",

@@ -22,7 +22,7 @@ use crate::harness::{Cluster, PATIENCE, Process, eventually};
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::net::TcpStream;
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 use zonedb_client::{Client, Disconnect, Event, Subscription};
@@ -157,12 +157,8 @@ impl Bystander {
     pub async fn arrive_by(builder: zonedb_client::Builder) -> Self {
         let mishaps = Arc::new(AtomicUsize::new(0));
         let counter = mishaps.clone();
-        // A server that has only just begun to listen may still turn it away.
-        let has_arrived = Arc::new(AtomicBool::new(false));
-        let is_inside = has_arrived.clone();
         let builder = builder.on_event(move |event| {
-            let is_closed = matches!(event, Event::Disconnected(Disconnect::Closed | Disconnect::Goodbye(_)));
-            if is_closed && is_inside.load(Ordering::Relaxed)
+            if matches!(event, Event::Disconnected(Disconnect::Closed | Disconnect::Goodbye(_)))
                 || matches!(event, Event::Reset(_) | Event::Violation(_))
             {
                 eprintln!("the bystander was harmed: {event:?}");
@@ -170,7 +166,6 @@ impl Bystander {
             }
         });
         let client = builder.connect().await.unwrap();
-        has_arrived.store(true, Ordering::Relaxed);
         client.call("join", json!({})).await.unwrap();
         let view = client.subscribe("view", json!({ "radius": 5 })).await.unwrap();
         Self { client, view, mishaps }

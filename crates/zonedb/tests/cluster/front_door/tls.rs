@@ -71,8 +71,11 @@ impl Identity {
     }
 
     async fn player(&self, gateway: &Process) -> Bystander {
-        let builder = Client::builder([format!("wss://{}", gateway.address)]).trust(self.0.cert.pem());
-        Bystander::arrive_by(builder.patience(PATIENCE)).await
+        let url = format!("wss://{}", gateway.address);
+        let builder = || Client::builder([url.clone()]).trust(self.0.cert.pem()).patience(PATIENCE);
+        // A gateway listens before it is ready, and turns clients away meanwhile.
+        drop(builder().connect().await.unwrap());
+        Bystander::arrive_by(builder()).await
     }
 }
 
