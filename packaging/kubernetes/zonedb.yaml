@@ -55,7 +55,7 @@ spec:
                 matchLabels: { app: zonedb-node }
       containers:
         - name: node
-          image: zonedb:0.5.0
+          image: zonedb:0.6.0
           args:
             - node
             - --listen=$(POD_IP):7500
@@ -142,7 +142,7 @@ spec:
             matchLabels: { app: zonedb-gateway }
       containers:
         - name: gateway
-          image: zonedb:0.5.0
+          image: zonedb:0.6.0
           args:
             - gateway
             - --listen=$(POD_IP):7400
@@ -216,7 +216,7 @@ spec:
             matchLabels: { app: zonedb-edge }
       containers:
         - name: edge
-          image: zonedb:0.5.0
+          image: zonedb:0.6.0
           args:
             - edge
             - --listen=$(POD_IP):7420

@@ -7,7 +7,8 @@
 //! | `23e19fe7` (0.2) | 4 | 2 | |
 //! | `ff2859ff` (0.3) | 5 | 3 | 1 |
 //! | `b3fac761` (0.4) | 5 | 3 | 1 or 2 |
-//! | This one | 6 | 3 | 3 |
+//! | `5362233a` (0.5) | 6 | 3 | 3 |
+//! | This one | 6 | 3 | 3 or 4 |
 //!
 //! A new format of the folder takes a stop of all servers. Any other change to a record or a message belongs to a
 //! [`ClusterVersion`], and nobody writes it until the cluster has that version. `CONTRIBUTING.md` has the steps.
@@ -48,10 +49,12 @@ impl ClusterVersion {
     pub const SECOND: Self = Self(2);
     /// That of release 0.5, which cannot run beside an earlier one.
     pub const THIRD: Self = Self(3);
+    /// That of release 0.6.
+    pub const FOURTH: Self = Self(4);
     /// The oldest version at which this release can run a cluster.
     pub const OLDEST: Self = Self::THIRD;
     /// The version that has all of this release's records and messages.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 
     /// The version that stored data of this version has once it is opened. The third needs no finalizing, since every
     /// server of an earlier release has been stopped for it.
