@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use tokio::net::TcpStream;
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
-use zonedb_model::{Key, ShardId};
+use zonedb_model::{Key, Row, ShardId};
 use zonedb_operator::Operator;
 
 #[derive(Clone, Copy)]
@@ -179,8 +179,12 @@ pub async fn assert_holds_the_world(fixture: Fixture, cluster: &Cluster) {
         assert!((row["speed"].as_f64().unwrap() - 1.0 / 11.0).abs() < 1e-15);
         assert_eq!((&item["name"], count), (&json!("sword"), 2));
     }
+    // Caves and miners are not spread evenly, and `old_worlds` checks them row by row.
+    let schema = cluster.operator.map().await.unwrap().game.schema.clone();
+    let is_counted =
+        |row: &&Row| !["cave", "miner"].contains(&schema.table(row.id.table()).unwrap().name.as_str());
     for shard in [ShardId(0), ShardId(1)] {
-        assert_eq!(cluster.rows(shard).await.len(), fixture.rows_a_zone);
+        assert_eq!(cluster.rows(shard).await.iter().filter(is_counted).count(), fixture.rows_a_zone);
     }
 }
 
