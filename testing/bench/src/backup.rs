@@ -6,7 +6,6 @@ use crate::plan::Plan;
 use anyhow::{Context, Result, ensure};
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 use zonedb_operator::{Operator, Status};
 
@@ -20,26 +19,16 @@ pub struct Backup {
     started: zonedb_model::Moment,
 }
 
-/// A `zonedb` command that can reach this cluster.
-fn command(zonedb: &Path, plan: &Plan, cluster: &Cluster) -> Command {
-    let mut command = Command::new(zonedb);
-    command.env("ZONEDB_JOIN", cluster.topology.node_addresses().join(","));
-    command.env("ZONEDB_ADMIN_TOKEN", &cluster.secrets.admin_token).env("NO_COLOR", "1");
-    command.envs(plan.workload.cluster.tls.then_some(("ZONEDB_ENCRYPT", "always")));
-    command
-}
-
 impl Backup {
     /// Returns once the backup has a moment to restore. It is kept with the nodes' data, and removed with that.
     pub async fn start(
-        plan: &Plan,
         zonedb: &Path,
         folder: &Path,
         cluster: &Cluster,
         operator: &Operator,
         cores: &[usize],
     ) -> Result<Self> {
-        let mut agent = command(zonedb, plan, cluster);
+        let mut agent = cluster.commands.command();
         agent.args(["backup", "run", "--to"]).arg(folder.join("data/backup"));
         let agent = Process::start(agent.stderr(File::create(folder.join("backup.log"))?), cores)?;
         let lacks_moment = |status: &Status| {
@@ -73,7 +62,7 @@ impl Backup {
         std::fs::create_dir_all(&folder)?;
         let mut new = Cluster::start_all(plan, &self.zonedb, &folder, |_| cores.to_vec())?;
         new.wait_listening().await?;
-        let mut restore = tokio::process::Command::from(command(&self.zonedb, plan, &new));
+        let mut restore = tokio::process::Command::from(new.commands.command());
         let began = host::now();
         let output = restore.args(["restore", "--from"]).arg(&backup).kill_on_drop(true).output().await?;
         ensure!(output.status.success(), "the restore failed: {}", String::from_utf8_lossy(&output.stderr));

@@ -93,7 +93,7 @@ async fn conduct(
     let mut backup = None;
     if args.backup {
         progress.step("starting the backup");
-        backup = Some(Backup::start(plan, zonedb, folder, &cluster, &operator, shared).await?);
+        backup = Some(Backup::start(zonedb, folder, &cluster, &operator, shared).await?);
     }
 
     let cluster = RefCell::new(cluster);

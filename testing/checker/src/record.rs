@@ -65,6 +65,8 @@ pub struct Setting {
     /// For a run that is checked in parts: the shards whose logs this part audits. Each shard must be
     /// audited by exactly one part. `None` is all that are here.
     pub audited: Option<Vec<ShardId>>,
+    /// The shards that this part was to audit, but whose logs could not be recorded whole. Nobody audits them.
+    pub with_gaps: Vec<ShardId>,
     /// For C4, in a run whose owners are too large for one transaction: an owner of more rows than this moves alone.
     pub carried_rows: Option<usize>,
 }
@@ -97,6 +99,7 @@ impl Setting {
             changes_a_frame: 4096,
             memory_peak_and_limit_bytes: None,
             audited: None,
+            with_gaps: Vec::new(),
             carried_rows: None,
         }
     }

@@ -138,6 +138,8 @@ counts! {
     failed_subscriptions,
     /// Calls and frames that rest on a part of the logs that was not recorded.
     skipped,
+    /// Shards that nobody could audit.
+    logs_with_gaps,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -61,8 +61,8 @@ impl Tail {
         self.game_version
     }
 
-    /// It fails if a position has been trimmed on every replica, or every replica refuses the admin token, and then it
-    /// has ended. It is safe to cancel.
+    /// It fails once for each shard whose next position has been trimmed on every replica, and goes on with the others.
+    /// After any other failure, as when every replica refuses the admin token, it has ended. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Tailed> {
         loop {
             if let Some(tailed) = self.ready.next() {
@@ -124,6 +124,8 @@ struct Task {
     /// The nodes that have refused the admin token, and have said nothing since.
     refusing: BTreeSet<Peer>,
     ready: Vec<Tailed>,
+    /// The shards that have been given up as trimmed, and are reported after `ready`.
+    trimmed: Vec<Error>,
     game_version: u64,
     luck: usize,
 }
@@ -145,6 +147,7 @@ impl Task {
             has_closed: true,
             refusing: BTreeSet::new(),
             ready: Vec::new(),
+            trimmed: Vec::new(),
             game_version: 0,
             luck: zonedb_net::random() as usize,
         })
@@ -162,6 +165,9 @@ impl Task {
             let taken = events.drain(..).try_for_each(|event| self.on_event(event));
             if !self.ready.is_empty() {
                 _ = out.send(Ok((std::mem::take(&mut self.ready), self.game_version))).await;
+            }
+            for error in self.trimmed.drain(..) {
+                _ = out.send(Err(error)).await;
             }
             taken?;
             if let Some(why) = self.net.unsupported().get() {
@@ -313,10 +319,12 @@ impl Task {
                     return Err(Error::Diverged { shard: id.shard });
                 }
                 feed.trimmed += usize::from(why == Ending::Trimmed);
-                if let Some(after) = feed.cursor.at().filter(|_| feed.trimmed >= tries) {
-                    return Err(Error::Trimmed { shard: id.shard, after });
-                }
+                let trimmed_after = feed.cursor.at().filter(|_| feed.trimmed >= tries);
                 self.close(id.shard);
+                if let Some(after) = trimmed_after {
+                    self.feeds.remove(&id.shard);
+                    self.trimmed.push(Error::Trimmed { shard: id.shard, after });
+                }
             }
         }
         Ok(())

@@ -26,7 +26,7 @@ use zonedb_client::{Config, Core, Effect, Observer, SocketId, Violation, sign_jw
 use zonedb_model::codec::Malformed;
 use zonedb_model::{CellsRef, Frontier, Moment, prefetch};
 use zonedb_protocol::binary::ClientCodec;
-use zonedb_protocol::{Op, ServerMessage, SubscriptionId};
+use zonedb_protocol::{ClientMessage, Op, ServerMessage, SubscriptionId};
 
 /// Longer than any run.
 const FOR_EVER: Duration = Duration::from_secs(30 * 86_400);
@@ -265,6 +265,7 @@ impl<'a> Bot<'a> {
         let (mut open, mut follows_attempt) = (true, false);
         while let Some(effect) = self.core.next_effect() {
             match effect {
+                Effect::Send(ClientMessage::Call(_)) if shared.is_overtime => {}
                 Effect::Send(message) => {
                     self.transcript.sent(now, &message);
                     shared.encoded.clear();

@@ -213,6 +213,8 @@ pub struct CallEntry {
     /// When a gateway's answer came.
     pub answered: Option<Moment>,
     pub ending: Ending,
+    /// It waited with its bot in the queue of logins. `subscribe_ms` has that wait, so the call is not timed.
+    pub waited_to_log_in: bool,
 }
 
 impl CallEntry {

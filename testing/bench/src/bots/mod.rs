@@ -97,6 +97,8 @@ struct Shared<'a> {
     end: Moment,
     /// From the warm-up's end to the calls' end.
     measured: Range<Moment>,
+    /// The records have been taken, so no call may be sent: the logs would have it, and its transcript would not.
+    is_overtime: bool,
     chooser: Chooser<'a>,
     tally: Tally,
     /// Read from the scoreboard at most once a turn.
@@ -187,6 +189,7 @@ pub fn play(job: &Job) -> Result<Harvest> {
         zero: NEVER,
         end: NEVER,
         measured: NEVER..NEVER,
+        is_overtime: false,
         chooser: Chooser::new(&plan, &game),
         tally: Tally { traffic, census: vec![(0, 0); groups], ..Tally::default() },
         acknowledged: None,
@@ -249,6 +252,7 @@ impl<'a> Troupe<'a> {
         let (diaries, transcripts) =
             self.bots.iter().map(|bot| (bot.diary.clone(), bot.transcript.clone())).unzip();
         let mut tally = self.shared.tally.clone();
+        self.shared.is_overtime = true;
         tally.overtime = self.watch_overtime(sockets, behind, &due)?;
         Ok(Harvest { diaries, transcripts, tally })
     }

@@ -206,9 +206,15 @@ impl<'a> Bot<'a> {
                 shard,
                 answered: None,
                 ending: Ending::Unknown,
+                waited_to_log_in: self.is_waiting_to_log_in(),
             });
             shared.tally.lateness.record(Some(host::now() - scheduled), 1);
         }
+    }
+
+    /// Whether it is in the queue of logins, and `subscribe_ms` is timing that wait.
+    pub(super) fn is_waiting_to_log_in(&self) -> bool {
+        self.core.queue_place().is_some() && self.routine.watching.iter().any(|it| it.asked.is_some())
     }
 
     fn renew(&mut self, now: Moment, index: usize, shared: &mut Shared) {

@@ -81,6 +81,10 @@ impl Bot<'_> {
             }
             Event::Stopped(error) => shared.incident(now, format!("turned away for good: {error}")),
             Event::Violation(violation) => self.violated(violation, shared),
+            Event::Queued(Some(_)) if self.is_waiting_to_log_in() => {
+                let held = self.diary.calls.iter_mut().rev().take(self.core.unanswered_calls());
+                held.filter(|call| call.answered.is_none()).for_each(|call| call.waited_to_log_in = true);
+            }
             Event::Queued(None) if self.core.is_connected() => {
                 shared.incident(now, "let in from the queue of logins")
             }

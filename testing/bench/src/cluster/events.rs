@@ -3,12 +3,12 @@
 //! The conductor finds which servers hold an event's role. On one machine it applies the fault itself. On separate
 //! machines it announces them shortly before the event, and each machine applies the fault to those that it runs.
 
-use super::server::Server;
-use super::{Cluster, Injury, Instance, Topology};
+use super::server::{STOP_LIMIT, Server};
+use super::{Cluster, Commands, Injury, Instance, Topology};
 use crate::host::{now, sleep_until};
 use crate::plan::{Plan, Purpose};
 use crate::workload::{Direction, Fault, Role, Target};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,12 @@ const LEAST_NOTICE: Duration = Duration::from_millis(300);
 /// A server with a slow processor runs once in each of these periods.
 const THROTTLE_PERIOD: Duration = Duration::from_millis(250);
 
-/// Who held the role in one firing of an event, and when they suffer its fault.
+/// A rolling restart looks this often at a server that is stopping, and at a host that it has told to restart.
+const STOP_POLL: Duration = Duration::from_millis(20);
+/// A rolling restart repeats a failed check after this long, as the manual's loop does.
+const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Who held the role in one firing of an event, and when they suffer its fault. A rolling restart has one for each host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Strike {
     /// An index into `Plan::machine_firings`.
@@ -66,7 +71,16 @@ impl Strike {
             for_each(&|server| server.end(Fault::Pause {}))?;
             sleep_until(self.until.min(now() + running)).await;
         }
-        sleep_until(self.until).await;
+        if fault == (Fault::Restart {}) {
+            // Whoever watches for deaths notices the end of each process, and tells an orderly one from a failure.
+            let is_running = |server: &Server| names.contains(&server.name) && server.pid().is_some();
+            while cluster.borrow().servers.iter().any(is_running) && now() < self.until {
+                ensure!(now() < self.from + STOP_LIMIT, "{} did not stop when told to", names.join(", "));
+                tokio::time::sleep(STOP_POLL).await;
+            }
+        } else {
+            sleep_until(self.until).await;
+        }
         for_each(&|server| {
             self.far_end.iter().for_each(|_| server.switch("cut off"));
             server.end(fault)
@@ -78,7 +92,11 @@ impl Strike {
 /// How a fault gets to its servers.
 pub enum Reach<'a> {
     Here(&'a RefCell<Cluster>),
-    Announced(&'a dyn Fn(Strike)),
+    Announced {
+        announce: &'a dyn Fn(Strike),
+        /// Whether a host has said that it has undone the fault of a firing.
+        has_undone: &'a dyn Fn(&str, usize) -> bool,
+    },
 }
 
 pub struct Conductor<'a> {
@@ -86,6 +104,7 @@ pub struct Conductor<'a> {
     zero: Moment,
     topology: &'a Topology,
     operator: &'a Operator,
+    commands: &'a Commands,
     /// How many bots are connected to a URL, by their own count.
     clients: &'a dyn Fn(&str) -> u64,
     reach: Reach<'a>,
@@ -99,11 +118,12 @@ impl<'a> Conductor<'a> {
         zero: Moment,
         topology: &'a Topology,
         operator: &'a Operator,
+        commands: &'a Commands,
         clients: &'a dyn Fn(&str) -> u64,
         reach: Reach<'a>,
     ) -> Self {
         let (strikes, injuries) = Default::default();
-        Self { plan, zero, topology, operator, clients, reach, strikes, injuries }
+        Self { plan, zero, topology, operator, commands, clients, reach, strikes, injuries }
     }
 
     /// Returns what the events did, in the order in which they did it.
@@ -141,9 +161,16 @@ impl<'a> Conductor<'a> {
         sleep_until(Moment(due.0.saturating_sub(ahead.as_micros() as u64))).await;
         let (addresses, map) = if by_connections {
             (self.most_connected(), first_map.clone())
+        } else if let trades @ [_, ..] = target.role.trades() {
+            let all = trades.iter().flat_map(|trade| self.topology.of(*trade));
+            (all.map(Instance::address).collect(), self.operator.map().await?)
         } else {
             self.find(firing, target).await?
         };
+        if fault == (Fault::Restart {}) {
+            sleep_until(due).await;
+            return self.restart_in_turn(firing, target, &addresses).await;
+        }
         let far_end =
             if matches!(fault, Fault::CutLink {}) { Some(self.far_end(target).await?) } else { None };
         if is_here {
@@ -167,7 +194,38 @@ impl<'a> Conductor<'a> {
         self.strikes.borrow_mut().push((strike.clone(), fault));
         match self.reach {
             Reach::Here(cluster) => _ = strike.apply(fault, cluster).await?,
-            Reach::Announced(announce) => announce(strike),
+            Reach::Announced { announce, .. } => announce(strike),
+        }
+        Ok(())
+    }
+
+    /// Restarts the hosts of these servers as the manual says, until all have had their turn or the run ends.
+    async fn restart_in_turn(&self, firing: usize, target: &Target, addresses: &[String]) -> Result<()> {
+        let servers = Vec::from_iter(addresses.iter().filter_map(|address| self.topology.at(address)));
+        for of_host in servers.chunk_by(|one, other| one.host == other.host) {
+            let (map, addresses) =
+                (self.operator.map().await?, of_host.iter().map(|it| it.address()).collect());
+            let strike = Strike { firing, addresses, far_end: None, from: now(), until: self.end() };
+            if strike.from >= strike.until {
+                break;
+            }
+            match self.reach {
+                Reach::Here(cluster) => _ = strike.apply(target.fault, cluster).await?,
+                Reach::Announced { announce, has_undone } => {
+                    announce(strike.clone());
+                    while !has_undone(&of_host[0].host, firing) && now() < self.end() {
+                        tokio::time::sleep(STOP_POLL).await;
+                    }
+                }
+            }
+            while now() < self.end() && !self.commands.check_passes(self.end() - now()).await? {
+                tokio::time::sleep(CHECK_AGAIN_AFTER).await;
+            }
+            for address in &strike.addresses {
+                let span = strike.from..now().min(self.end());
+                let injury = Injury::to(address, target.describe(), span, &map, self.topology)?;
+                self.injuries.borrow_mut().push(Injury { applied: true, ..injury });
+            }
         }
         Ok(())
     }
@@ -248,10 +306,9 @@ impl<'a> Conductor<'a> {
 
     /// The addresses on the host with the most clients. A host that is down may still be counted some, and comes last.
     fn busiest_host(&self, loads: impl Iterator<Item = (&'a Instance, u64)>) -> Vec<String> {
-        let stops = |fault| matches!(fault, Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {});
         let mut hosts = BTreeMap::<_, (bool, u64)>::new();
         for (instance, clients) in loads {
-            let is_up = !self.suffers(&instance.address(), stops);
+            let is_up = !self.suffers(&instance.address(), Fault::ends_the_process);
             hosts.entry(&instance.host).or_insert((is_up, 0)).1 += clients;
         }
         let busiest = hosts.into_iter().max_by_key(|(_, rank)| *rank);

@@ -2,6 +2,7 @@
 //!
 //! Servers are told nothing of the workload but the world's size and the retention.
 
+mod commands;
 mod events;
 mod flags;
 mod injury;
@@ -9,6 +10,7 @@ mod server;
 mod topology;
 mod world;
 
+pub use commands::Commands;
 pub use events::{Conductor, Reach, Strike};
 use flags::{CERTIFICATE_FILE, Flags, KEY_FILE};
 pub use flags::{Secrets, listen_ip};
@@ -37,6 +39,7 @@ pub struct Cluster {
     /// The processes that run here, in the order of the topology.
     pub servers: Vec<Server>,
     pub secrets: Secrets,
+    pub commands: Commands,
     pub certificate: Option<Certificate>,
 }
 
@@ -101,7 +104,8 @@ impl Cluster {
             };
             servers.push(Server::start(instance.name.clone(), instance.address(), launch)?);
         }
-        Ok(Self { topology, servers, secrets, certificate })
+        let commands = Commands::new(site.zonedb, plan, &topology, &secrets);
+        Ok(Self { topology, servers, secrets, commands, certificate })
     }
 
     pub async fn wait_listening(&mut self) -> Result<()> {

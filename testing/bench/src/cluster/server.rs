@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// How long a server may take to drop its unsynced writes.
 const POWER_LOSS_LIMIT: Duration = Duration::from_secs(20);
-const STOP_LIMIT: Duration = Duration::from_secs(60);
+pub const STOP_LIMIT: Duration = Duration::from_secs(60);
 
 pub struct Launch {
     pub program: PathBuf,
@@ -50,9 +50,7 @@ impl Server {
     }
 
     fn is_down(&self) -> bool {
-        self.faults
-            .iter()
-            .any(|fault| matches!(fault, Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {}))
+        self.faults.iter().any(|fault| fault.ends_the_process())
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -67,6 +65,9 @@ impl Server {
     pub fn death(&mut self) -> Option<String> {
         let status = self.process.as_mut()?.0.try_wait().ok()??;
         self.process = None;
+        if status.success() && self.faults.contains(&Fault::Restart {}) {
+            return None;
+        }
         let log = std::fs::read_to_string(self.file("log")).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let from =
@@ -82,6 +83,7 @@ impl Server {
         self.faults.push(fault);
         match fault {
             Fault::Crash {} => self.kill(),
+            Fault::Restart {} => self.signal(Signal::SIGTERM),
             Fault::Wipe {} => {
                 self.kill();
                 self.launch.data.iter().filter(|data| data.exists()).try_for_each(std::fs::remove_dir_all)?;
@@ -121,7 +123,7 @@ impl Server {
         };
         let line = match like {
             _ if self.is_down() => return,
-            Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {} => return,
+            Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {} | Fault::Restart {} => return,
             // A `Strike` applies these itself.
             Fault::SlowCpu { .. } | Fault::CutLink {} => return,
             Fault::Pause {} => {

@@ -7,7 +7,9 @@
 use super::Run;
 use crate::certificate::Certificate;
 use crate::cli::Outputs;
-use crate::cluster::{Conductor, Injury, OutsideFault, Reach, Strike, fill_world, found_world, random};
+use crate::cluster::{
+    Commands, Conductor, Injury, OutsideFault, Reach, Strike, fill_world, found_world, random,
+};
 use crate::host::{self, now};
 use crate::measure::Outcome;
 use crate::part::await_stillness;
@@ -51,6 +53,8 @@ pub struct Heartbeat {
     pub phase: Phase,
     /// How many of its bots are connected to each URL.
     pub clients: Vec<(String, u64)>,
+    /// The firings whose faults it has suffered and undone.
+    pub undone: Vec<usize>,
     /// The highest stamp in its logs, once they hold all that any bot has seen.
     pub reached: Option<Stamp>,
     pub failure: Option<String>,
@@ -139,8 +143,15 @@ impl Coordinator {
             let counts = state.heard.values().flat_map(|(heartbeat, _)| &heartbeat.clients);
             counts.filter(|(other, _)| other == url).map(|(_, count)| count).sum()
         };
-        let reach = Reach::Announced(&|strike| self.state().board.strikes.push(strike));
-        let mut injuries = Conductor::new(plan, zero, topology, operator, &clients, reach).conduct().await?;
+        let has_undone = |host: &str, firing| {
+            let machine = run.hosts.index_of(host).expect("the topology has only listed hosts");
+            self.state().heard[&machine].0.undone.contains(&firing)
+        };
+        let announce = |strike| self.state().board.strikes.push(strike);
+        let reach = Reach::Announced { announce: &announce, has_undone: &has_undone };
+        let commands = Commands::new(&run.zonedb, plan, topology, &run.secrets);
+        let mut injuries =
+            Conductor::new(plan, zero, topology, operator, &commands, &clients, reach).conduct().await?;
         host::sleep_until(end + CONVERGENCE).await;
         let absences = self.absences(run, zero..end);
         for fault in faults.iter().chain(&absences) {

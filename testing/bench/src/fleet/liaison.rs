@@ -135,6 +135,10 @@ impl Liaison {
         self.state().heartbeat.clients = clients;
     }
 
+    pub fn note_undone(&self, firing: usize) {
+        self.state().heartbeat.undone.push(firing);
+    }
+
     /// Has every machine stop, if it can still be told.
     pub fn set_failure(&self, failure: String) {
         self.state().heartbeat.failure = Some(failure);

@@ -24,6 +24,7 @@ use crate::plan::{CONVERGENCE, Part, Plan};
 use crate::progress::Progress;
 use crate::report::Grade;
 use crate::verbs::judge_and_keep;
+use crate::workload::Fault;
 use anyhow::{Context, Result, bail, ensure};
 use coordinator::{Coordinator, SILENCE_LIMIT};
 use exchange::{Exchange, Peers};
@@ -54,6 +55,7 @@ const WARM_BYTES_A_BOT: u64 = 300 << 10;
 /// What all the steps of one machine's run have in common.
 struct Run<'a> {
     args: &'a MachineArgs,
+    zonedb: PathBuf,
     plan: Plan,
     hosts: Hosts,
     /// This machine's index in `hosts`.
@@ -98,6 +100,7 @@ pub async fn run_machine(args: MachineArgs) -> Result<Grade> {
     let progress = Progress::start();
     let run = Run {
         args: &args,
+        zonedb: find_zonedb(args.zonedb.clone())?,
         plan,
         hosts,
         me,
@@ -198,7 +201,7 @@ impl Run<'_> {
         host::confine(&other_cores)?;
         let certificate: Option<Certificate> = self.ask_coordinator(Request::Certificate).await?;
         let site = Site {
-            zonedb: &find_zonedb(self.args.zonedb.clone())?,
+            zonedb: &self.zonedb,
             folder: &std::path::absolute(&self.args.out)?,
             data,
             flags: &machine.flags,
@@ -271,8 +274,13 @@ impl Run<'_> {
         zero: Moment,
         cluster: &RefCell<Cluster>,
     ) -> Result<Vec<FaultMark>> {
-        let strike =
-            self.liaison.until(|board| board.strikes.iter().find(|it| it.firing == firing).cloned()).await;
+        let is_here =
+            |address: &String| self.topology.at(address).is_some_and(|it| it.host == self.args.name);
+        let hits = |strike: &&Strike| strike.firing == firing && strike.addresses.iter().any(is_here);
+        let strike = tokio::select! {
+            strike = self.liaison.until(|board| board.strikes.iter().find(hits).cloned()) => strike,
+            () = host::sleep_until(zero + self.plan.duration()) => return Ok(Vec::new()),
+        };
         let strike = Strike { from: strike.from.max(now()), ..strike };
         if strike.from > strike.until {
             return Ok(Vec::new());
@@ -281,6 +289,11 @@ impl Run<'_> {
         let (target, _) =
             self.plan.machine_firings().nth(firing).context("the workload has no such event")?;
         let hit = strike.apply(target.fault, cluster).await?;
+        self.liaison.note_undone(firing);
+        // A restart lasts until the check passes, which only the coordinator knows.
+        if target.fault == (Fault::Restart {}) {
+            return Ok(Vec::new());
+        }
         let mark =
             |machine| FaultMark::applied(target.describe(), machine, strike.from - zero, strike.until - zero);
         Ok(hit.into_iter().map(mark).collect())

@@ -2,7 +2,7 @@
 
 use super::series::Selector;
 use super::{Figure, Sums, Survey};
-use crate::bots::diary::{Diary, Ending, Interruption, SLOT_US};
+use crate::bots::diary::{CallEntry, Diary, Ending, Interruption, SLOT_US};
 use crate::workload::Metric;
 use zonedb_model::Moment;
 
@@ -19,7 +19,7 @@ impl Survey<'_> {
                 let second = self.second(sums, call.scheduled);
                 second.calls += 1;
                 second.commits += u64::from(call.ending == Ending::Committed);
-                if !diary.was_away(call.scheduled, call.answered.unwrap_or(self.end)) {
+                if self.is_timed(diary, call) {
                     let latency = call.answered.map(|answered| answered - call.scheduled);
                     second.ack.record(latency, 1);
                     if let Some(at) = self.time_in_zone(diary, call.scheduled) {
@@ -34,6 +34,10 @@ impl Survey<'_> {
             }
         }
         sums
+    }
+
+    fn is_timed(&self, diary: &Diary, call: &CallEntry) -> bool {
+        !call.waited_to_log_in && !diary.was_away(call.scheduled, call.answered.unwrap_or(self.end))
     }
 
     fn add_bot(&self, diary: &Diary, selector: &Selector, figure: &mut Figure) {
@@ -78,7 +82,7 @@ impl Survey<'_> {
                 Metric::Failed => {
                     figure.sum += f64::from(matches!(call.ending, Ending::Refused | Ending::Unknown))
                 }
-                _ if diary.was_away(call.scheduled, call.answered.unwrap_or(self.end)) => {}
+                _ if !self.is_timed(diary, call) => {}
                 _ => figure.latencies.record(call.answered.map(|answered| answered - call.scheduled), 1),
             }
         }

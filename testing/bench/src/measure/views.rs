@@ -25,6 +25,8 @@ pub struct Sending {
     scheduled: Moment,
     /// A bit for each series of the batch that takes it.
     series: u64,
+    /// False if the call waited in the queue of logins.
+    is_timed: bool,
 }
 
 /// Finds calls, given by caller and number, in any part of the run. Its first argument is the number of a batch.
@@ -58,7 +60,11 @@ impl Callers<'_> {
         let call = caller.calls.get(number.checked_sub(1)? as usize)?;
         let takes =
             |one: &Selector| one.takes_caller(caller.member.group) && one.takes_call(caller, call, &[]);
-        Some(Sending { scheduled: call.scheduled, series: bits(batch, takes) })
+        Some(Sending {
+            scheduled: call.scheduled,
+            series: bits(batch, takes),
+            is_timed: !call.waited_to_log_in,
+        })
     }
 }
 
@@ -132,12 +138,16 @@ impl Survey<'_> {
             let zone = diary.zones_between(end, end).next();
             let hurt = if choosy == 0 { 0 } else { bits(batch, |one| !one.spares_shards(frontier.shards())) };
             for owed in owed {
-                let Some(&Some(Sending { scheduled, series })) = sendings.get(owed.deed as usize) else {
+                let Some(&Some(Sending { scheduled, series, is_timed })) = sendings.get(owed.deed as usize)
+                else {
                     sums.untimed += u64::from(marked.is_some());
                     continue;
                 };
                 let caller = self.deeds.all()[owed.deed as usize].call.caller;
-                if caller == diary.member.key || owed.subscribed > scheduled || diary.was_away(scheduled, end)
+                if !is_timed
+                    || caller == diary.member.key
+                    || owed.subscribed > scheduled
+                    || diary.was_away(scheduled, end)
                 {
                     continue;
                 }

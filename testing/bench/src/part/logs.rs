@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use zonedb_checker::{FeedSnapshot, ShardLog};
 use zonedb_model::{Position, ShardId, Stamp};
-use zonedb_operator::{Operator, Tail, TailFrom, Tailed};
+use zonedb_operator::{Error, Operator, Tail, TailFrom, Tailed};
 
 const FEED_SNAPSHOTS_LIMIT: Duration = Duration::from_secs(300);
 /// After a run, how long each step of fetching the logs' ends may take.
@@ -24,7 +24,8 @@ const ENDS_LIMIT: Duration = Duration::from_secs(30);
 type FeedSnapshots = BTreeMap<ShardId, FeedSnapshot>;
 
 struct Logs {
-    /// Each shard's first feed snapshot, and how far its log has come.
+    /// Each shard's first feed snapshot, and how far its log has come. A shard is taken out if its nodes trim what the
+    /// recorder has yet to read, as after an outage that outlasts the retention.
     shards: BTreeMap<ShardId, (FeedSnapshot, End)>,
     spool: Spool,
 }
@@ -85,8 +86,12 @@ impl Recorder {
         let shared = logs.clone();
         following.spawn(async move {
             loop {
-                let tailed = tail.next().await.context("recording the logs")?;
-                shared.lock().expect("no holder panics").add(tailed)?;
+                let tailed = tail.next().await;
+                let mut logs = shared.lock().expect("no holder panics");
+                match tailed {
+                    Err(Error::Trimmed { shard, .. }) => _ = logs.shards.remove(&shard),
+                    tailed => logs.add(tailed.context("recording the logs")?)?,
+                }
             }
         });
         Self { operator: operator.clone(), logs, following }
@@ -94,7 +99,7 @@ impl Recorder {
 
     /// Takes a last feed snapshot of the `audited` shards, and ends the logs at a stamp that covers all that is committed.
     /// With a `liaison`, all parts choose the same stamp. Also returns whether every log has reached it. One that has not is
-    /// returned as it is, for the checker to find what is missing.
+    /// returned as it is, for the checker to find what is missing. A log with a gap is left out.
     pub async fn finish(
         mut self,
         audited: &[ShardId],
@@ -144,7 +149,8 @@ impl Recorder {
     }
 
     async fn until(&self, shard: ShardId, is_reached: impl Fn(End) -> bool) {
-        while !is_reached(self.logs.lock().expect("no holder panics").shards[&shard].1) {
+        let end = || self.logs.lock().expect("no holder panics").shards.get(&shard).map(|it| it.1);
+        while end().is_some_and(|end| !is_reached(end)) {
             sleep(Duration::from_millis(10)).await;
         }
     }

@@ -41,7 +41,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::sleep;
 use zonedb_checker::{Record, Rules, Setting, Transcript};
-use zonedb_model::{FastMap, Key, Moment, ShardId, codec};
+use zonedb_model::{FastMap, FastSet, Key, Moment, ShardId, codec};
 use zonedb_operator::Operator;
 
 /// How often processes are looked at.
@@ -140,8 +140,16 @@ pub async fn play(
             let clients = |url: &str| {
                 stage.gateways.iter().position(|other| other == url).map_or(0, |it| scoreboard.clients_of(it))
             };
-            let conductor =
-                Conductor::new(plan, zero, &topology, &stage.operator, &clients, Reach::Here(cluster));
+            let commands = cluster.borrow().commands.clone();
+            let conductor = Conductor::new(
+                plan,
+                zero,
+                &topology,
+                &stage.operator,
+                &commands,
+                &clients,
+                Reach::Here(cluster),
+            );
             tokio::try_join!(conductor.conduct(), watch.until_finished(zero, progress))?.0
         }
         Servers::Coordinated(_) => {
@@ -182,7 +190,10 @@ pub async fn play(
     setting.patience = plan.source.options.patience.map(|seconds| Duration::from_secs(seconds.into()));
     setting.late_after = (!overload::is_calm(&footprints, &injuries, plan.duration()))
         .then_some(zonedb_protocol::STREAM_LATE_AFTER);
-    setting.audited = (part.count > 1).then_some(share.audited);
+    let recorded = FastSet::from_iter(logs.iter().map(|log| log.shard));
+    let (audited, with_gaps) = share.audited.into_iter().partition(|shard| recorded.contains(shard));
+    setting.audited = (part.count > 1 || recorded.len() < share.recorded.len()).then_some(audited);
+    setting.with_gaps = with_gaps;
     let (record, source) = (Record { setting, logs, clients: harvest.transcripts }, plan.source.clone());
     Ok(Recording {
         source,

@@ -264,7 +264,7 @@ impl Report {
             options: plan.source.options.clone(),
             result: if !violations.is_empty() {
                 Grade::Broken
-            } else if all_met {
+            } else if all_met && verdict.counts.logs_with_gaps == 0 {
                 Grade::Held
             } else {
                 Grade::Missed

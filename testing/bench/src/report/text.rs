@@ -59,6 +59,12 @@ impl Display for Report {
         self.write_happenings(f)?;
         writeln!(f)?;
         self.expectations.iter().try_for_each(|expectation| writeln!(f, "{expectation}"))?;
+        if let gaps @ 1.. = self.checked.logs_with_gaps {
+            writeln!(
+                f,
+                "MISSED {gaps} shards' logs were trimmed before the bench could read them, and are not checked"
+            )?;
+        }
         self.violations
             .iter()
             .take(VIOLATIONS_SHOWN)

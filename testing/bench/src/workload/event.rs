@@ -4,6 +4,7 @@
 //! refuses whatever is left.
 
 use super::{Action, Area, Link, Schedule, Watch, count, number, yes};
+use crate::trade::Trade;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -123,12 +124,27 @@ pub enum Role {
     Followers,
     Gateway,
     Edge,
+    Nodes,
+    Gateways,
+    Edges,
+    Servers,
 }
 
 impl Role {
     /// Whether it is held by nodes, for one zone.
     pub fn is_of_zone(self) -> bool {
-        !matches!(self, Self::Gateway | Self::Edge)
+        matches!(self, Self::Writer | Self::Follower | Self::Followers)
+    }
+
+    /// The kinds of server of which every one has this role.
+    pub fn trades(self) -> &'static [Trade] {
+        match self {
+            Self::Nodes => &[Trade::Node],
+            Self::Gateways => &[Trade::Gateway],
+            Self::Edges => &[Trade::Edge],
+            Self::Servers => &[Trade::Node, Trade::Gateway, Trade::Edge],
+            Self::Writer | Self::Follower | Self::Followers | Self::Gateway | Self::Edge => &[],
+        }
     }
 }
 
@@ -138,6 +154,8 @@ pub enum Fault {
     Crash {},
     PowerLoss {},
     Wipe {},
+    /// An orderly stop and a start, on one host at a time, with a wait for `zonedb status --check` after each.
+    Restart {},
     Pause {},
     Isolate {
         #[serde(default)]
@@ -164,11 +182,16 @@ impl Fault {
         matches!(self, Self::SlowDisk { .. } | Self::SlowNet { .. } | Self::SlowCpu { .. } | Self::CutLink {})
     }
 
+    pub fn ends_the_process(self) -> bool {
+        matches!(self, Self::Crash {} | Self::PowerLoss {} | Self::Wipe {} | Self::Restart {})
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Crash {} => "crash",
             Self::PowerLoss {} => "power_loss",
             Self::Wipe {} => "wipe",
+            Self::Restart {} => "restart",
             Self::Pause {} => "pause",
             Self::Isolate { .. } => "isolate",
             Self::SlowDisk { .. } => "slow_disk",

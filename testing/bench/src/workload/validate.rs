@@ -168,7 +168,11 @@ impl Workload {
         if matches!(target.role, Role::Follower | Role::Followers) && self.cluster.replicas == 1 {
             bail!("with one replica there are no followers");
         }
+        ensure!(target.role != Role::Edges || self.cluster.edges > 0, "this cluster has no edges");
         match target.fault {
+            Fault::CutLink {} if !target.role.trades().is_empty() => {
+                bail!("`cut_link` needs a role that one host has")
+            }
             Fault::SlowDisk { ms } | Fault::SlowNet { ms } => not_negative("ms", ms),
             Fault::SlowCpu { percent } if !(percent > 0.0 && percent <= 100.0) => {
                 bail!("`percent` must be above 0 and at most 100")

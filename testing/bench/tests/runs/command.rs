@@ -1,6 +1,6 @@
 //! `smoke.toml`, and the command's exit codes, files and cleaning up.
 
-use crate::support::{Run, expect_exit, read_json, start, turn, wait_for, workload};
+use crate::support::{Run, expect_exit, read_json, report_of, start, turn, wait_for, workload};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use std::path::Path;
@@ -76,16 +76,10 @@ fn the_calm_window_has_its_own_stages_and_threads() {
 
 /// Runs `smoke.toml` with other events, and returns the report.
 fn smoke_with(events: &str, code: i32, watch: impl FnOnce(&Path)) -> serde_json::Value {
-    let (_turn, folder) = (turn(), TempDir::new().unwrap());
     let smoke = std::fs::read_to_string(workload("smoke")).unwrap();
     let (before, after) =
         (smoke.split_once("event = [").unwrap().0, smoke.split_once("[[group]]").unwrap().1);
-    std::fs::write(folder.path().join("other.toml"), format!("{before}event = [{events}]\n[[group]]{after}"))
-        .unwrap();
-    let child = start(folder.path(), &["other.toml", "--no-pin", "--folder=run", "--report=report.json"]);
-    watch(&folder.path().join("run"));
-    expect_exit(child, code);
-    read_json(&folder.path().join("report.json"))
+    report_of(&format!("{before}event = [{events}]\n[[group]]{after}"), code, |run, _| watch(run))
 }
 
 #[test]
@@ -163,6 +157,19 @@ fn a_missed_bound_or_a_lack_of_samples_exits_with_1() {
                 recording.source.text.replace(r#"metric = "commits", min = 5000"#, missed);
         });
     }
+}
+
+#[test]
+fn calls_that_waited_in_the_queue_of_logins_are_counted_and_not_timed() {
+    let report = judge_altered(0, |recording| {
+        let calls = recording.diaries.iter_mut().flat_map(|diary| &mut diary.calls);
+        calls.for_each(|call| call.waited_to_log_in = true);
+    });
+    let times_calls = |report: &serde_json::Value| {
+        ["ack_ms", "view_ms"].map(|metric| report["latencies"].to_string().contains(metric))
+    };
+    assert_eq!((times_calls(&SMOKE.report), times_calls(&report)), ([true; 2], [false; 2]));
+    assert_eq!(report["expectations"][0], SMOKE.report["expectations"][0]);
 }
 
 #[test]

@@ -85,6 +85,18 @@ fn machines_apply_the_workloads_events_and_the_parts_know_which_they_hit() {
 }
 
 #[test]
+fn machines_lose_power_together_and_are_restarted_in_turn() {
+    let kinds = ["bots", "nodes 1", "nodes 1", "nodes 1", "gateways 1", "gateways 1"];
+    let (_turn, fleet) = (turn(), Fleet::new("recovery", &kinds));
+    let report = fleet.report(fleet.start_all(&[]));
+    let faults = Vec::from_iter(list(&report, "faults").filter(|it| it["applied"] == true));
+    let of = |what: &str| Vec::from_iter(faults.iter().filter(|it| it["what"] == what));
+    assert_eq!((of("power_loss of nodes").len(), of("power_loss of gateways").len()), (3, 2), "{faults:?}");
+    let [first, second] = of("restart of gateways")[..] else { panic!("{faults:?}") };
+    assert!(first["until"].as_f64() <= second["from"].as_f64());
+}
+
+#[test]
 fn callers_and_observers_are_timed_wherever_they_run_and_wherever_they_travel() {
     let _turn = turn_alone();
     let on_one_machine = Run::out_of_turn("travellers", |_| {}).report;

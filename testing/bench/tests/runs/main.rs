@@ -9,6 +9,7 @@ mod habits;
 mod hosts;
 mod links;
 mod machines;
+mod outages;
 mod parts;
 mod replay;
 mod rooms;

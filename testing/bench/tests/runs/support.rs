@@ -86,6 +86,16 @@ pub fn read_json(path: &Path) -> serde_json::Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
+/// Runs a workload that is given as text. `watch` is given the run's own folder and the bench's process.
+pub fn report_of(text: &str, code: i32, watch: impl FnOnce(&Path, &Child)) -> serde_json::Value {
+    let (_turn, folder) = (turn(), TempDir::new().unwrap());
+    std::fs::write(folder.path().join("other.toml"), text).unwrap();
+    let child = start(folder.path(), &["other.toml", "--no-pin", "--folder=run", "--report=report.json"]);
+    watch(&folder.path().join("run"), &child);
+    expect_exit(child, code);
+    read_json(&folder.path().join("report.json"))
+}
+
 /// The stamp at which each log ends.
 pub fn last_stamps(recording: &Recording) -> Vec<Stamp> {
     recording.record.logs.iter().map(|log| log.batches.last().unwrap().stamp).collect()

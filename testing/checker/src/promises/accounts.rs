@@ -56,7 +56,8 @@ pub fn c3_accounts_balance(verdict: &mut Verdict) {
         if (count, digests) == (0, 0) {
             continue;
         }
-        if is_in_doubt {
+        // A call that ran in a log with a gap has not been taken off.
+        if is_in_doubt || verdict.counts.logs_with_gaps > 0 {
             verdict.counts.skipped += from_afar;
         } else {
             verdict.add(Promise::C3.broken(format!(

@@ -78,6 +78,7 @@ impl History {
         hooks::c10_hooks_alternate(self, &mut verdict);
         exchanges::c12_ordered_messages(self, &mut verdict);
         accounts::enter_runs(self, &mut verdict);
+        verdict.counts.logs_with_gaps += self.setting.with_gaps.len() as u64;
         progress::l2_bounded_memory(&self.setting, &mut verdict);
         verdict
     }
