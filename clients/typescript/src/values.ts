@@ -21,8 +21,9 @@ export type Value = null | boolean | number | string | Uint8Array | Point | InRo
 /** A struct, or a value of an enum whose variants have fields. Then `kind` is the variant's name. */
 export type Struct = { [field: string]: Value };
 
-export const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRUCT, VARIANT] =
-  Array(12).keys();
+// For CommonJS, `tsc` reads an exported pattern's values by index, so these must not come from an iterator.
+export const [NULL, FALSE, TRUE, INT, FLOAT, TEXT] = [0, 1, 2, 3, 4, 5];
+export const [BYTES, POINT, ROW, LIST, STRUCT, VARIANT] = [6, 7, 8, 9, 10, 11];
 /** A number that only servers use, and then the value. */
 const MARKED = 12;
 const IN_ROOM = 13;

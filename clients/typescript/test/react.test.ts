@@ -8,6 +8,7 @@ import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import type { Page } from "playwright-core";
+import { checkBuilds, PLAINLY } from "./builds.js";
 import { Dev, screenshot, until } from "./dev.js";
 
 function npm(dev: Dev, ...args: string[]): void {
@@ -19,8 +20,7 @@ function npm(dev: Dev, ...args: string[]): void {
 function loadsEverywhere(dev: Dev): void {
   const run = (program: string, ...args: string[]) =>
     execFileSync(program, args, { cwd: dev.folder, stdio: "inherit" });
-  const plainly = process.features.require_module ? ["--no-experimental-require-module"] : [];
-  run(process.execPath, ...plainly, "-e", `require("zonedb-client").connect.name; require("zonedb-react")`);
+  run(process.execPath, ...PLAINLY, "-e", `require("zonedb-client").connect.name; require("zonedb-react")`);
   const source = `import { connect } from "zonedb-client"; import * as hooks from "zonedb-react";
     // @ts-expect-error
     connect({ gateways: 7 }), hooks;`;
@@ -67,6 +67,7 @@ test("the template, built from the packed packages, shows one tab's move in anot
   }
   npm(dev, "run", "build");
   loadsEverywhere(dev);
+  await checkBuilds(t, dev.folder);
 
   await dev.start();
   const tabs = [await dev.tab(dev.links.open), await dev.tab(dev.links.open)];

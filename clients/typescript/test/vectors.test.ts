@@ -4,15 +4,20 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
-import { Malformed, Reader } from "../src/bytes.js";
-import { Core } from "../src/core.js";
-import { DEFAULTS, type Effect, type Event } from "../src/events.js";
-import { Inflater } from "../src/inflater.js";
-import { Encoder } from "../src/codec.js";
-import { sortRows } from "../src/order.js";
-import { readSchema } from "../src/schema.js";
+import type { Core as AnyCore } from "../src/core.js";
+import type { Effect, Event } from "../src/events.js";
 import type { Saved } from "../src/stream.js";
-import { packArguments } from "../src/values.js";
+
+/** `builds.ts` runs this file again for each build that is shipped. */
+const load = (name: string) => import(`${process.env.CLIENT_BUILD ?? "../src"}/${name}.js`);
+const { Malformed, Reader }: typeof import("../src/bytes.js") = await load("bytes");
+const { Core }: typeof import("../src/core.js") = await load("core");
+const { DEFAULTS }: typeof import("../src/events.js") = await load("events");
+const { Inflater }: typeof import("../src/inflater.js") = await load("inflater");
+const { Encoder }: typeof import("../src/codec.js") = await load("codec");
+const { sortRows }: typeof import("../src/order.js") = await load("order");
+const { readSchema }: typeof import("../src/schema.js") = await load("schema");
+const { packArguments }: typeof import("../src/values.js") = await load("values");
 
 type Step = { do: [string, ...any[]]; effects: string[]; events: unknown[]; rows: object };
 type Scene = {
@@ -88,6 +93,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
     renewing: () => (core.link.renewsCredential = true),
     restart: () => (core = start()),
     credential: (credential) => core.setCredential(credential),
+    keeps: (credential) => assert.equal(core.config.credential, credential),
     "awaiting credential": (isAwaiting) => core.link.setAwaitingCredential(now, isAwaiting),
     "bad call": (name, args) => assert.throws(() => pack("calls", name, args), TypeError),
     wait: (ms) => core.poll((now += ms)),
@@ -107,7 +113,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
   return { core, inputs, currentCore: () => core };
 }
 
-function rowsOf(core: Core): Map<string, unknown> {
+function rowsOf(core: AnyCore): Map<string, unknown> {
   const rows = new Map();
   for (const { id } of core.stream.token?.subscriptions ?? []) {
     for (const [table, byKey] of Object.entries(core.stream.result(id)!)) {
@@ -184,15 +190,13 @@ test("no damage to a scene's messages causes a crash", async () => {
         await inputs[input](...args);
       } catch (error) {
         // These steps rely on the game and the rows that the undamaged scene has.
-        if (!["call", "bad call", "subscribe", "sorted"].includes(input)) throw error;
+        if (!["call", "bad call", "subscribe", "sorted", "keeps"].includes(input)) throw error;
       }
     }
   });
   const ms = 1000 * Number(process.env.FUZZ_SECONDS ?? 0);
-  await fc.assert(
-    survives,
-    ms ? { numRuns: Infinity, interruptAfterTimeLimit: ms } : { numRuns: 1000, seed: 1 },
-  );
+  const numRuns = process.env.CLIENT_BUILD ? 50 : 1000;
+  await fc.assert(survives, ms ? { numRuns: Infinity, interruptAfterTimeLimit: ms } : { numRuns, seed: 1 });
 });
 
 test("a schema that nests without end, or has an impossible id, is malformed", () => {
