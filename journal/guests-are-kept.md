@@ -20,7 +20,7 @@ A tab that is open during the upgrade has its guest in `sessionStorage`.
 
 Two tabs that open together for the first time both find no guest, and so do the two effects that React's strict mode runs. The later guest would displace the one that the player may be using. So a new guest looks at the storage once more
 before it is stored, and gives way to a credential that has appeared. That leaves an unused guest. It also left a window as long as the browser takes to show one tab's write to another, and four tabs of Chromium hit that within ten tries.
-So tabs now take a Web Lock in turn, from asking for a guest until it is stored. The write then has a whole sign-in to arrive. A page on plain HTTP has no locks, and keeps the window.
+So tabs now take a Web Lock in turn, from asking for a guest until it is stored. The write then has a whole sign-in to arrive. A page on plain HTTP has no locks, and keeps the window. [sockets-3](bugs/sockets-3-queued-guest-blocks-other-connects.md) has since shortened the hold.
 
 A storage that is full makes `connect` reject. Playing on would lose the character later, in silence.
 

@@ -1,5 +1,7 @@
 # A world proves itself before it gets a guest's credential
 
+A proof alone no longer suffices at a new address: see [a guest's homes](homes-of-a-guest.md).
+
 ## The problem
 
 A guest's credential is a bearer token that never expires. The TypeScript and C# clients kept one for each world in one storage, and offered each in turn to any server. The Rust client sent whatever it was given.

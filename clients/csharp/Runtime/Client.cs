@@ -36,6 +36,8 @@ namespace ZoneDb
         readonly Dictionary<long, PendingCall> calls = new Dictionary<long, PendingCall>();
         /// <summary>Calls that are refused without being sent are numbered downwards from 0, so that their answers are told like any other.</summary>
         long lastUnsentCall;
+        /// <summary>Why the player cannot be a stored guest that is, or may be, of this world.</summary>
+        Refusal doubt;
         ClientState lastState;
         double firstWelcomeDue;
         bool wasWelcomed, isUpdating, isDisposed;
@@ -84,7 +86,7 @@ namespace ZoneDb
         public event Action<Schema> GameChanged { add { gameChanged.Add(value); } remove { gameChanged.Remove(value); } }
         /// <summary>The token now names another player. The last one's calls have ended, and its rows are deleted.</summary>
         public event Action<long> CallerChanged { add { callerChanged.Add(value); } remove { callerChanged.Remove(value); } }
-        /// <summary>A guest was given a new credential. Unless <see cref="Options.GuestStorage"/> does, keep it in place of the old one.</summary>
+        /// <summary>A guest was given a new credential, or is at home at further addresses. Unless <see cref="Options.GuestStorage"/> does, keep it in place of the old one.</summary>
         public event Action<string> CredentialChanged { add { credentialChanged.Add(value); } remove { credentialChanged.Remove(value); } }
         /// <summary>Trying again would not help, or no server ever answered, so the client is offline.</summary>
         public event Action<Refusal> Stopped { add { stopped.Add(value); } remove { stopped.Remove(value); } }
@@ -101,7 +103,7 @@ namespace ZoneDb
         public Frontier Frontier => core.Stream.Frontier;
         /// <summary>The address of the open connection, or else of the latest attempt.</summary>
         public string Server => core.Link.Url;
-        /// <summary>A guest gives this as <see cref="Options.Token"/> to be the same player again.</summary>
+        /// <summary>A guest gives this as <see cref="Options.Token"/> to be the same player again. It names the addresses to which it may be sent.</summary>
         public string Credential => core.Credential;
         /// <summary>The shards that the stream is waiting for.</summary>
         public IReadOnlyList<int> StalledOn => core.Stalled;
@@ -178,7 +180,11 @@ namespace ZoneDb
         {
             if (isDisposed) throw new ObjectDisposedException(nameof(Client));
             // What made the world refuse a stored guest may have passed, and a new guest would take its place for good.
-            if (guests != null && !IsWelcomed && !core.Link.IsOnline) core.Credential = guests.First();
+            if (guests != null && !IsWelcomed && !core.Link.IsOnline)
+            {
+                doubt = null;
+                core.Credential = guests.First();
+            }
             Connect();
         }
 
@@ -342,7 +348,7 @@ namespace ZoneDb
         {
             failure = null;
             try { return guests?.Keep(Credential) ?? true; }
-            catch (Exception error) when (guests.HasAskedForNew) { failure = error; }
+            catch (Exception error) when (guests.Current == null) { failure = error; }
             catch (Exception error) { OnError(error); }
             return failure == null;
         }
@@ -350,14 +356,37 @@ namespace ZoneDb
         void TryNextGuest()
         {
             core.Credential = guests.Next();
-            if (!isDisposed) Connect();
+            if (guests.Current == null && doubt != null && !MayReplaceGuest(doubt)) stopped.Emit(doubt, OnError);
+            else if (!isDisposed) Connect();
+        }
+
+        /// <summary>A world that has not vouched for this address may yet do so. All that a new guest played would then be out of reach.</summary>
+        bool MayReplaceGuest(Refusal why)
+        {
+            try
+            {
+                if (options.MayReplaceGuest != null) return options.MayReplaceGuest(why);
+            }
+            catch (Exception error)
+            {
+                OnError(error);
+                return false;
+            }
+            if (why.Code == ErrorCode.Forbidden) return false;
+            OnError(new Refusal(why.Code, $"the player begins again as a new guest, and the stored one is kept: {why.Message}"));
+            return true;
         }
 
         void OnStopped(Refusal error)
         {
-            bool isOtherWorldsGuest = guests != null && !IsWelcomed && Credential != "" && error.Code == ErrorCode.Unauthorized;
-            if (isOtherWorldsGuest) TryNextGuest();
-            else stopped.Emit(error, OnError);
+            bool isOwnWorld = Vetting.IsAwayFromHome(error);
+            if (guests?.Current == null || IsWelcomed || !isOwnWorld && error.Code != ErrorCode.Unauthorized)
+            {
+                stopped.Emit(error, OnError);
+                return;
+            }
+            if ((isOwnWorld || !guests.Current.IsAway(options.Servers)) && doubt?.Code != ErrorCode.Forbidden) doubt = error;
+            TryNextGuest();
         }
 
         Subscription Find(int id)

@@ -25,6 +25,11 @@ namespace ZoneDb
         /// program. With null, each client is a new guest.
         /// </summary>
         public IGuestStorage GuestStorage = new DefaultGuestStorage();
+        /// <summary>
+        /// Decides whether the player becomes a new guest, when a stored one that may be this world's is refused. By default it does so, and
+        /// tells <see cref="OnError"/>, if the code is Unauthorized. If that is Forbidden, the world has not vouched for this address, and the client stops.
+        /// </summary>
+        public Func<Refusal, bool> MayReplaceGuest;
         /// <summary>Opens the sockets. A WebGL build needs one of its own.</summary>
         public ITransport Transport = new WebSocketTransport();
         /// <summary>Hears what a callback, the transport or <see cref="GetToken"/> threw.</summary>

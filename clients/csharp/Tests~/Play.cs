@@ -39,6 +39,7 @@ namespace ZoneDb.Tests
                 play.Test("a field that was left out reads as its default", Defaults);
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
+                play.Test("a guest goes only to its homes, and to the addresses beside them", play.Homes);
                 play.Test("a guest is kept by default, where only its user can read it, and two clients can play it", play.DefaultGuest);
                 play.Test("clients and processes that start together for the first time are one guest", play.FirstStarts);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
@@ -216,9 +217,32 @@ namespace ZoneDb.Tests
         void Guests()
         {
             storedGuests = "guest.3.foreign";
-            var first = Connect(new Options { GuestStorage = this });
-            Check.Equal($"guest.3.foreign {first.Credential}", storedGuests);
+            var heard = new List<Exception>();
+            var first = Connect(new Options { GuestStorage = this }, heard.Add);
+            Check.That(heard.Single().Message.StartsWith("the player begins again"), "the new guest is reported");
+            Check.Equal($"guest.3.foreign {Stored(first)}", storedGuests);
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this }).Me);
+        }
+
+        static string Stored(Client guest) => $"{guest.Credential.Split('@')[0]} {guest.Credential}";
+
+        /// <summary>Another path of an edge stands for a relay or a new load balancer.</summary>
+        void Homes()
+        {
+            var first = Connect(new Options { GuestStorage = null });
+            string[] away = { cluster.Edges.First() + "/elsewhere" };
+            // Releases 0.4 and 0.5 have stored this.
+            storedGuests = first.Credential.Split('@')[0];
+            Check.Equal(first.Me, Connect(new Options { GuestStorage = this }).Me);
+            Check.Equal(Stored(first), storedGuests);
+
+            Refusal refusal = null;
+            Add(new Options { GuestStorage = this, Servers = away }).Stopped += why => refusal = why;
+            Until("the client has stopped", () => refusal != null);
+            Check.That(refusal.Code == ErrorCode.Forbidden && Stored(first) == storedGuests, "the guest is neither sent nor replaced");
+            Check.That(Connect(new Options { GuestStorage = this, Servers = away, MayReplaceGuest = _ => true }).Me != first.Me, "the application may replace it");
+            Check.Equal(first.Me, Connect(new Options { GuestStorage = this, Servers = away.Concat(cluster.Edges).ToArray() }).Me);
+            Check.Equal(first.Me, Connect(new Options { GuestStorage = this, Servers = away }).Me);
         }
 
         void DefaultGuest()
@@ -228,7 +252,7 @@ namespace ZoneDb.Tests
             first.Dispose();
             string folder = Path.Combine(Environment.GetEnvironmentVariable("XDG_DATA_HOME"), "zonedb", "ZoneDb.Tests");
             Check.Equal(new[] { "guests", "lock" }, Directory.GetFiles(folder).Select(Path.GetFileName).OrderBy(name => name).ToArray());
-            Check.Equal(first.Credential, File.ReadAllText(Path.Combine(folder, "guests")));
+            Check.Equal(Stored(first), File.ReadAllText(Path.Combine(folder, "guests")));
             var stat = new System.Diagnostics.ProcessStartInfo("stat", $"-c %a \"{folder}\"") { RedirectStandardOutput = true, UseShellExecute = false };
             using (var process = System.Diagnostics.Process.Start(stat)) Check.Equal("700", process.StandardOutput.ReadLine());
 
@@ -244,7 +268,7 @@ namespace ZoneDb.Tests
 
         void FirstStarts()
         {
-            storedGuests = "guest.3.foreign";
+            storedGuests = "guest.3.foreign@elsewhere";
             var players = new List<long>();
             for (int i = 0; i < 3; i++)
             {

@@ -19,7 +19,7 @@ namespace ZoneDb.Tests
             Scenes.Run(args[0]);
             Messages.Run(args[0]);
             Allocations.Run();
-            Renewals.Run();
+            Renewals.Run(args[0]);
             SlowUpdates.Run();
             Sockets.Run();
             Play.Run(args[0], args[1]);

@@ -1,4 +1,6 @@
 using System;
+using System.IO;
+using System.Linq;
 
 namespace ZoneDb.Tests
 {
@@ -9,14 +11,31 @@ namespace ZoneDb.Tests
         string stored;
         bool isFull;
         int dials;
+        long session;
 
-        public static void Run()
+        public static void Run(string repository)
         {
+            foreach (var change in Json.Parse(File.ReadAllText(Path.Combine(repository, "clients/guests.json"))).Items)
+                Program.Test(change["name"].Text, () => Check.Equal(
+                    change["after"].Text,
+                    Guests.WithGuest(change["before"].Text, Guest.Parse(change["welcomed"].Text), Guest.Parse(change["offered"].Text ?? ""))));
             Program.Test("a guest's renewed credential is stored and reported", new Renewals().Play);
             Program.Test("a guest who was refused offers the stored credentials again", new Renewals().PlayRefusals);
             Program.Test("a new guest that cannot be stored stops the client, and later goes behind the guests that were refused", new Renewals().PlayFullStorage);
             Program.Test("a token function that has given nothing makes no guest", new Renewals().PlayEmptyToken);
             Program.Test("a client that is turned away until it gives up says why", new Renewals().PlayTurnedAway);
+        }
+
+        /// <summary>The first scene's welcome is for the player 1, and has no credential.</summary>
+        static byte[] Welcome(string credential) =>
+            new Writer().Byte(3).Long(1).Bool(true).Text(credential).ToArray().Concat(Scenes.Welcome.Skip(3)).ToArray();
+
+        static byte[] Proof(string proofs) => new Writer().Byte(8).Long((long)ErrorCode.Proof).Text(proofs).ToArray();
+
+        void Deliver(Client client, params byte[][] messages)
+        {
+            foreach (var message in messages)
+                for (next = message; next != null;) client.Update();
         }
 
         void PlayTurnedAway()
@@ -36,8 +55,8 @@ namespace ZoneDb.Tests
         void PlayFullStorage()
         {
             const double Never = double.PositiveInfinity;
-            stored = "first";
-            var client = new Client(new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never });
+            stored = "guest.2.first";
+            var client = new Client(new Options { Servers = new[] { "ws://first" }, MayReplaceGuest = _ => true, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never });
             string heard = null;
             client.Welcomed += _ => heard = "welcomed";
             client.Stopped += refusal => heard = refusal.Message;
@@ -45,12 +64,11 @@ namespace ZoneDb.Tests
             {
                 isFull = expected != "welcomed";
                 client.GoOnline();
-                foreach (var message in new[] { Scenes.Unauthorized, Scenes.Welcome })
-                    for (next = message; next != null;) client.Update();
+                Deliver(client, Proof(""), Scenes.Unauthorized, Welcome("guest.1.new"));
                 Check.That(heard.StartsWith(expected), heard);
                 Check.Equal(isFull, client.State == ClientState.Offline);
             }
-            Check.Equal($"first {client.Credential}", stored);
+            Check.Equal($"guest.2.first guest.1.new {client.Credential}", stored);
         }
 
         void PlayEmptyToken()
@@ -70,18 +88,18 @@ namespace ZoneDb.Tests
         void PlayRefusals()
         {
             const double Never = double.PositiveInfinity;
-            stored = "first second";
-            var options = new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never };
+            stored = "guest.2.first guest.3.second";
+            var options = new Options { Servers = new[] { "ws://first" }, MayReplaceGuest = _ => true, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never };
             var client = new Client(options);
-            foreach (string offered in new[] { "first", "second", "" })
+            foreach (string offered in new[] { "guest.2.first", "guest.3.second", "" })
             {
                 Check.Equal(offered, client.Credential);
-                next = Scenes.Unauthorized;
-                while (next != null) client.Update();
+                if (offered != "") Deliver(client, Proof(""));
+                Deliver(client, Scenes.Unauthorized);
             }
             Check.That(client.State == ClientState.Offline, "the client has stopped");
             client.GoOnline();
-            Check.Equal("first", client.Credential);
+            Check.Equal("guest.2.first", client.Credential);
         }
 
         void Play()
@@ -91,22 +109,19 @@ namespace ZoneDb.Tests
             var client = new Client(options);
             string heard = null;
             client.CredentialChanged += credential => heard = credential;
-            foreach (var welcome in new[] { Scenes.Welcome, Scenes.RenewingWelcome })
-            {
-                client.GoOffline();
-                client.GoOnline();
-                next = welcome;
-                while (next != null) client.Update();
-            }
-            Check.Equal("a renewed guest", heard);
-            Check.That(stored.StartsWith("a renewed guest"), "the new credential is offered first");
+            Deliver(client, Welcome("guest.1.first"));
+            client.GoOffline();
+            client.GoOnline();
+            Deliver(client, Proof(Guest.Hash($"{session} ws://first guest.1.first")), Welcome("guest.1.renewed"));
+            Check.Equal($"guest.1.renewed@{Guest.Address("ws://first")}", heard);
+            Check.That(stored.StartsWith("guest.1.renewed guest.1.first "), "the new credential is offered first");
         }
 
         string IGuestStorage.Load() => stored;
 
         void IGuestStorage.Save(string text)
         {
-            if (isFull) throw new System.IO.IOException("the disk is full");
+            if (isFull) throw new IOException("the disk is full");
             stored = text;
         }
 
@@ -118,8 +133,14 @@ namespace ZoneDb.Tests
 
         SocketState ISocket.State => SocketState.Open;
         Exception ISocket.Error => null;
-        void ISocket.Send(byte[] message) { }
         void IDisposable.Dispose() { }
+
+        /// <summary>Notes the session of a hello that has no credential.</summary>
+        void ISocket.Send(byte[] message)
+        {
+            if (message.Length > 2 && message[0] == 0 && message[1] == 0)
+                session = new Reader(new ArraySegment<byte>(message, 2, message.Length - 2)).Long();
+        }
 
         bool ISocket.TryReceive(out ArraySegment<byte> message)
         {

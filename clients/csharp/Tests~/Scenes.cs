@@ -14,8 +14,6 @@ namespace ZoneDb.Tests
 
         /// <summary>A welcome whose game has the tables `hero` and `thing`, and the query `near`.</summary>
         public static byte[] Welcome;
-        /// <summary>A later welcome to that game, with a new credential.</summary>
-        public static byte[] RenewingWelcome;
         /// <summary>A goodbye that refuses the credential.</summary>
         public static byte[] Unauthorized;
 
@@ -37,7 +35,6 @@ namespace ZoneDb.Tests
         {
             var scenes = Json.Parse(File.ReadAllText(Path.Combine(repository, "clients/vectors.json"))).Items;
             Welcome = scenes[0]["steps"][2]["do"][1].Hex;
-            RenewingWelcome = scenes.First(scene => scene["name"].Text.Contains("guest's renewed"))["steps"][6]["do"][1].Hex;
             Unauthorized = scenes.First(scene => scene["name"].Text.StartsWith("a stop fails"))["steps"][6]["do"][1].Hex;
             foreach (var scene in scenes) Program.Test(scene["name"].Text, new Scenes(scene).Replay);
 
@@ -106,7 +103,7 @@ namespace ZoneDb.Tests
                 }
                 // These steps rely on the game and the rows that the undamaged scene has.
                 try { Do(step); }
-                catch when (new[] { "call", "bad call", "subscribe", "sorted" }.Contains(step[0].Text)) { }
+                catch when (new[] { "call", "bad call", "subscribe", "sorted", "keeps" }.Contains(step[0].Text)) { }
             }
         }
 
@@ -173,6 +170,7 @@ namespace ZoneDb.Tests
                 case "renewing": core.Link.RenewsCredential = true; break;
                 case "restart": Restart(); break;
                 case "credential": core.RenewCredential(first.Text); break;
+                case "keeps": Check.Equal(first.Text, core.Credential); break;
                 case "awaiting credential": core.Link.SetAwaitingCredential(now, first.Bool); break;
                 case "call": Call(first.Text, input[2].ToArguments("y")); break;
                 case "subscribe": core.Subscribe(first.Text, Packing.Pack(core.World.Schema.Queries, first.Text, input[2].ToArguments("y"))); break;

@@ -23,6 +23,11 @@ export interface Options extends Partial<Omit<Config, "credential" | "session" |
   token?: string | (() => string | Promise<string>);
   /** Where a guest's identity is kept. By default `localStorage`, so all tabs are one player. `sessionStorage` makes each a player. It may give promises. */
   storage?: GuestStorage | null;
+  /**
+   * Decides whether the player becomes a new guest, when a stored one that may be this world's is refused. By default it does so, with
+   * a warning, if the code is `unauthorized`. If that is `forbidden`, the world has not vouched for this address, and `connect` rejects.
+   */
+  mayReplaceGuest?: (why: Refusal) => boolean | Promise<boolean>;
   /** Listens to `"queued"` from the start, since `connect` resolves only once the client has been let in. */
   onQueued?: (place: number) => void;
   /** Needed before Node 22, which has none of its own. */
@@ -61,7 +66,7 @@ type Events = {
   game: [schema: Schema];
   /** The token now names another player. The last one's calls have ended, and its rows are deleted. */
   caller: [me: Key];
-  /** A guest was given a new credential. Keep it in place of the old one, which may soon be refused. */
+  /** A guest was given a new credential, or is at home at further addresses. Keep it in place of the old one. */
   credential: [credential: string];
   /** Trying again would not help, so the client is offline. */
   stopped: [error: Refusal];
@@ -86,6 +91,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
   constructor({
     token,
     storage,
+    mayReplaceGuest,
     onQueued,
     WebSocket = globalThis.WebSocket,
     ...config
@@ -133,7 +139,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
     return this.core.lastGoodbye;
   }
 
-  /** A guest gives this as `token` to be the same player again. */
+  /** A guest gives this as `token` to be the same player again. It names the addresses to which it may be sent. */
   get credential(): string {
     return this.core.config.credential;
   }

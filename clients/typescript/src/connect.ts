@@ -3,6 +3,7 @@
 import { Client, type Game, type Options } from "./client.js";
 import { Guests } from "./guests.js";
 import { Refusal } from "./messages.js";
+import { AwayFromHome } from "./vetting.js";
 
 const FIRST_WELCOME_WITHIN_MS = 15_000;
 
@@ -11,43 +12,57 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   const gateways = options.gateways ?? (await gatewaysOfThisPage());
   if (options.token) return welcomed(new Client({ ...options, gateways }), gateways);
 
-  const guests = new Guests(options.storage);
-  const asGuest = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
-  const asStoredGuest = async () => {
-    for (let credential; (credential = await guests.next());) {
-      // A world is sent only a credential that it has proved to be its own. One that it refuses is another world's, and is kept.
-      const client = await asGuest(credential).catch((error) => {
-        if (error.code !== "unauthorized") throw error;
-      });
-      if (client) return client;
-    }
-    return undefined;
-  };
+  const open = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
+  return asGuest(new Guests(options.storage), gateways, open, options.mayReplaceGuest ?? onlyIfDisowned);
+}
 
-  const kept = async (client: Client<G>) => {
-    client.on("credential", (renewed) => guests.keep(renewed));
-    try {
-      await guests.keep(client.credential);
-    } catch (error) {
-      client.close();
-      throw error;
-    }
-    return client;
-  };
-  const asNewGuest = async () => {
-    const client = await asGuest();
-    // Two tabs that open together both find no guest. The later one takes the other's, or it would displace that.
-    if (!(await guests.hasUntried())) return kept(client);
-    const theirs = await asStoredGuest().catch((error) => {
-      client.close();
-      throw error;
-    });
-    if (theirs) client.close();
-    return kept(theirs ?? client);
-  };
+/** A world that has not vouched for this address may yet do so. All that a new guest played would then be out of reach. */
+function onlyIfDisowned(why: Refusal): boolean {
+  if (why.code === "forbidden") return false;
+  console.warn(`zonedb: the player begins again as a new guest, and the stored one is kept: ${why.message}`);
+  return true;
+}
 
-  const stored = await asStoredGuest();
-  return stored ? kept(stored) : guests.inTurn(asNewGuest);
+/** Offers the stored guests in turn, and asks for a new one if none is this world's. */
+async function asGuest<G extends Game>(
+  guests: Guests,
+  gateways: string[],
+  open: (token?: string) => Promise<Client<G>>,
+  mayReplace: NonNullable<Options["mayReplaceGuest"]>,
+): Promise<Client<G>> {
+  /** Why the player cannot be a stored guest that is, or may be, of this world. */
+  let doubt: Refusal | undefined;
+  let client: Client<G> | undefined, newcomer: Client<G> | undefined;
+  // The stored credential still works, so a full storage must not lock the player out.
+  const keepAgain = (text: string) => guests.keep(text).catch((error) => console.error("zonedb:", error));
+  try {
+    for (let isKept = false; !isKept;) {
+      const guest = await guests.next();
+      if (!guest && !newcomer && doubt && !(await mayReplace(doubt))) throw doubt;
+      if (!guest) {
+        client = newcomer ??= await open();
+        // Two tabs that open together both find no guest. The later one then takes the other's, or it would displace that.
+        isKept = await guests.keep(client.credential);
+        continue;
+      }
+      try {
+        client = await open(String(guest));
+      } catch (error) {
+        const isOwnWorld = error instanceof AwayFromHome;
+        if (!isOwnWorld && (error as Refusal).code !== "unauthorized") throw error;
+        if ((isOwnWorld || !guest.isAway(gateways)) && doubt?.code !== "forbidden") doubt = error as Refusal;
+        continue;
+      }
+      newcomer?.close();
+      isKept = true;
+      await keepAgain(client.credential);
+    }
+  } catch (error) {
+    newcomer?.close();
+    throw error;
+  }
+  client!.on("credential", keepAgain);
+  return client!;
 }
 
 async function gatewaysOfThisPage(): Promise<string[]> {

@@ -7,6 +7,7 @@ import { Malformed, Reader } from "./bytes.js";
 import { Calls } from "./calls.js";
 import { Decoder } from "./codec.js";
 import type { Config, Disconnect, Effect, Event } from "./events.js";
+import { Guest } from "./guest.js";
 import { canInflate } from "./inflater.js";
 import { Link } from "./link.js";
 import {
@@ -26,7 +27,7 @@ import { renumbering } from "./renumber.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import { Stream } from "./stream.js";
-import { Vetting } from "./vetting.js";
+import { accepted, Vetting } from "./vetting.js";
 
 export class Core {
   readonly effects: Effect[] = [];
@@ -51,6 +52,8 @@ export class Core {
   private offeredCredential = "";
   /** The last connection's, until its server has proved that it issued the guest's credential. */
   private vetting?: Vetting;
+  /** The one of the application's URLs by which the last connection has come, perhaps through redirects. */
+  private entry = "";
   /** Why the client went offline for good, until it goes online again. */
   private stopped?: Refusal;
   private decoder = new Decoder();
@@ -126,9 +129,10 @@ export class Core {
       token: stream.token,
       features: SHORT_FORMS | PARTIAL_RESETS | QUEUE | ROOMS | (canInflate() ? DEFLATE : 0),
     };
-    this.vetting = Vetting.of(hello, link.url);
-    if (this.vetting) this.effects.push({ type: "send", message: this.vetting.challenge });
-    this.send({ type: "hello", ...hello });
+    if (!attempt.redirected) this.entry = attempt.url;
+    const guest = Guest.parse(hello.credential);
+    this.vetting = guest && new Vetting(guest, hello, this.entry, config.gateways);
+    this.effects.push({ type: "send", message: this.vetting?.challenge ?? { type: "hello", ...hello } });
     for (const change of changes) this.send(change);
     this.sendCalls(now);
   }
@@ -218,8 +222,9 @@ export class Core {
 
   /** A server that fails is left to say whether it is another world, or a gateway that only lacks this world's secret. */
   private onProofs(now: number, vetting: Vetting, proofs: string): void {
-    if (!vetting.onProofs(proofs))
-      return void this.effects.push({ type: "send", message: vetting.unsigned() });
+    const verdict = vetting.onProofs(proofs);
+    if (verdict instanceof Refusal) return this.onGoodbye(now, verdict);
+    if (!verdict) return void this.effects.push({ type: "send", message: vetting.unsigned() });
     this.vetting = undefined;
     for (const message of vetting.held) this.send(message);
     this.sendCalls(now);
@@ -249,7 +254,9 @@ export class Core {
 
   private onWelcome(now: number, welcome: Welcome): void {
     const [before, schema] = [this.world, welcome.schema ?? this.world?.schema];
-    if (!schema || this.vetting) throw new Malformed();
+    const offered = this.offeredCredential;
+    const kept = accepted(offered, welcome.credential, welcome.caller, this.config.gateways);
+    if (!schema || this.vetting || kept === undefined) throw new Malformed();
     this.setQueuePlace(0);
     this.world = { ...welcome, schema };
     this.stream.enter(welcome.history);
@@ -259,10 +266,9 @@ export class Core {
       this.calls.giveUp(() => true, new Refusal("unauthorized", why));
       this.events.push({ type: "caller" });
     }
-    const hadCredential = before || this.offeredCredential;
-    this.acceptedCredential = this.offeredCredential = welcome.credential ?? this.offeredCredential;
-    this.config.credential = welcome.credential ?? this.config.credential;
-    if (hadCredential && welcome.credential !== undefined) this.events.push({ type: "credential" });
+    this.acceptedCredential = this.offeredCredential = kept;
+    if (kept !== offered) this.config.credential = kept;
+    if (kept !== offered && (before || offered)) this.events.push({ type: "credential" });
     this.calls.clock = { time: welcome.time, readAt: now };
     if (before && before.history !== welcome.history) return this.changeHistory(now, before.schema, schema);
     if (!this.link.isMoving) this.events.push({ type: "connected" });

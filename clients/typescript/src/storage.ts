@@ -59,17 +59,63 @@ export function then<T, U>(value: Soon<T>, next: (value: T) => Soon<U>): Soon<U>
   return isLater(value) ? value.then(next) : next(value);
 }
 
-/** The last turn of each storage and name, on a platform that has no locks. */
-const turns = new WeakMap<GuestStorage, Record<string, Promise<unknown>>>();
+const TURN = "zonedb.guests.change";
+/** The last turn on a platform that has no locks. Both builds of this library may be loaded, so it is a global. */
+const LAST_TURN = Symbol.for(TURN);
+/** A tab announces what it has written for this long, which is far more than a browser needs to show that to the others. */
+const ANNOUNCED_FOR_MS = 2000;
 
-/** Runs `task` while no other client of the storage runs one of this name. A page on plain HTTP can order only its own clients. */
-export async function inTurn<T>(storage: GuestStorage, name: string, task: () => Promise<T>): Promise<T> {
+/**
+ * Runs `task`, which may change `key`, while no other client runs one. All storages share the turns, since two objects may stand
+ * for one store. A page on plain HTTP can order only its own clients.
+ */
+export async function inTurn<T>(
+  storage: GuestStorage,
+  key: string,
+  givesPromises: boolean,
+  task: () => Promise<T>,
+): Promise<T> {
   let running: Promise<T> | undefined;
-  const locks = globalThis.window || storage === DATABASE ? globalThis.navigator?.locks : undefined;
+  const locks = globalThis.navigator?.locks;
+  const locked = () =>
+    givesPromises || !globalThis.window ? task() : afterOtherTabs(locks, storage, key, task);
   // A sandboxed frame has locks, but is refused each of them.
-  await locks?.request(name, () => (running = task())).catch(() => {});
-  if (running) return running;
-  const turn = Promise.resolve(turns.get(storage)?.[name]).then(task, task);
-  turns.set(storage, { ...turns.get(storage), [name]: turn });
-  return turn;
+  await locks?.request(TURN, () => (running = locked())).catch(() => {});
+  if (running || !givesPromises) return running ?? task();
+  const shared = globalThis as { [LAST_TURN]?: Promise<T> };
+  return (shared[LAST_TURN] = Promise.resolve(shared[LAST_TURN]).then(task, task));
+}
+
+/**
+ * A lock can pass to another tab before that sees the last one's write to `localStorage`. So a tab that has written holds a second
+ * lock for a while, whose name has the length of its text, and the next waits until its own text is as long.
+ */
+async function afterOtherTabs<T>(
+  locks: LockManager,
+  storage: GuestStorage,
+  key: string,
+  task: () => Promise<T>,
+): Promise<T> {
+  const prefix = `${key} has `;
+  const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+  const length = () => (storage.getItem(key) as string | null | undefined)?.length ?? 0;
+  const isUnseen = ({ name }: LockInfo) => name!.startsWith(prefix) && +name!.slice(prefix.length) > length();
+  // Each tab has its own `sessionStorage`.
+  if (isSessionStorage(storage)) return task();
+  while ((await locks.query()).held?.some(isUnseen)) await sleep(10);
+  const [before, result] = [length(), await task()];
+  const announce = (granted: (value?: unknown) => void) =>
+    locks
+      .request(prefix + length(), { mode: "shared" }, () => (granted(), sleep(ANNOUNCED_FOR_MS)))
+      .catch(granted);
+  if (length() !== before) await new Promise(announce);
+  return result;
+}
+
+function isSessionStorage(storage: GuestStorage): boolean {
+  try {
+    return storage === globalThis.sessionStorage;
+  } catch {
+    return false;
+  }
 }

@@ -79,7 +79,7 @@ test("on a running cluster", async (t) => {
     "a guest keeps its character in each world, also one that an older client stored",
     async (t) => {
       const other = await new Dev(t).start();
-      const kept = new Map([["zonedb.guest", bob.credential]]);
+      const kept = new Map([["zonedb.guest", bob.credential.split("@")[0]]]);
       const storage = {
         getItem: (key: string) => kept.get(key) ?? null,
         setItem: (key: string, value: string) => void kept.set(key, value),

@@ -108,8 +108,8 @@ test("on a running cluster", async (t) => {
   });
 
   await t.test("a stored guest is sent only to the world that issued it, whatever its address", async () => {
-    const foreign = `guest.${ann.me}.signed-elsewhere`;
-    const kept = new Map([["zonedb.guests", `${foreign} ${ann.credential}`]]);
+    const [foreign, [own]] = [`guest.${ann.me}.signed-elsewhere`, ann.credential.split("@")];
+    const kept = new Map([["zonedb.guests", `${foreign} ${own}`]]);
     const storage = { getItem: (key: string) => kept.get(key) ?? null, setItem: kept.set.bind(kept) };
     let sent = "";
     class Tapped extends WebSocket {
@@ -120,7 +120,7 @@ test("on a running cluster", async (t) => {
     }
     const gateways = dev.links.gateways.map((url) => `${url}/moved`);
     assert.equal((await dev.player({ storage, gateways, WebSocket: Tapped })).me, ann.me);
-    assert.deepEqual([sent.includes(ann.credential), sent.includes("signed-elsewhere")], [true, false]);
+    assert.deepEqual([sent.includes(own), sent.includes("signed-elsewhere")], [true, false]);
   });
 
   await t.test("a token function that has given nothing makes no guest", async (t) => {

@@ -37,7 +37,7 @@ test("in a browser", async (t) => {
   const storeForTab = (tab: Page, credential: string) =>
     tab.evaluate(
       (it) => ["zonedb.guest", "zonedb.guests"].forEach((key) => sessionStorage.setItem(key, it)),
-      credential,
+      credential.split("@")[0],
     );
   const isShared = (tab: Page) =>
     until("the tab sees the guest", () => tab.evaluate(() => localStorage.length));

@@ -34,12 +34,12 @@ test("text and saved results are the same without the platform's help", async ()
 
 test("a client that keeps its guest erases none that another world's client keeps meanwhile", async () => {
   const body = `const { Guests } = await import("./dist/src/guests.js");
-    kept.set("zonedb.guests", "known");
+    kept.set("zonedb.guests", "guest.1.known");
     const [newcomer, regular] = [new Guests(storage), new Guests(storage)];
     for (const guests of [regular, newcomer, newcomer]) await guests.next();
-    await Promise.all([newcomer.inTurn(() => newcomer.keep("new")), later().then(() => regular.keep("renewed"))]);
+    await Promise.all([newcomer.keep("guest.2.new"), later().then(() => regular.keep("guest.1.renewed"))]);
     return kept.get("zonedb.guests");`;
-  assert.equal(await onPhone(body), "renewed known new");
+  assert.equal(await onPhone(body), "guest.1.renewed guest.1.known guest.2.new");
 });
 
 test("a phone keeps its guest in a storage of promises, or says that it cannot", async (t) => {

@@ -7,7 +7,8 @@ import { setImmediate, setTimeout } from "node:timers/promises";
 import ts from "typescript";
 import { type Options, Refusal } from "../src/index.js";
 import { packArguments } from "../src/values.js";
-import { FakeServer, receivedIn, scenes } from "./fake.js";
+import { address } from "../src/guest.js";
+import { FakeServer, GUEST, receivedIn, scenes, welcomeWith } from "./fake.js";
 
 const moduleOf = (source: string) => `data:text/javascript,${encodeURIComponent(source)}`;
 const transpiled = (name: string) =>
@@ -30,20 +31,22 @@ async function start(t: TestContext, options?: Options) {
 test("a guest's renewed credential is stored", async (t) => {
   const stored = new Map<string, string>();
   const storage = { getItem: (key: string) => stored.get(key) ?? null, setItem: stored.set.bind(stored) };
-  const { server, db } = await start(t, { storage });
+  const server = new FakeServer();
+  const db = await server.connect({ storage }, welcomeWith(GUEST));
+  t.after(() => db.close());
   db.goOffline();
   db.goOnline();
-  await server.accept(receivedIn(scenes.find(({ name }: any) => name.includes("guest's renewed")))[1]);
-  assert.ok(stored.get("zonedb.guests")!.startsWith("a renewed guest"));
+  await server.accept(welcomeWith("guest.1.renewed"));
+  assert.ok(stored.get("zonedb.guests")!.startsWith(`guest.1.renewed ${GUEST} `));
 });
 
 test("a credential that the first welcome replaces is told to a listener that is added after `connect`", async (t) => {
-  const db = await new FakeServer().connect({ token: "a stored guest" });
+  const db = await new FakeServer().connect({ token: GUEST }, welcomeWith("guest.1.renewed"));
   t.after(() => db.close());
   const heard: string[] = [];
   db.on("credential", (credential) => heard.push(credential));
   await setTimeout(1);
-  assert.deepEqual(heard, ["a guest"]);
+  assert.deepEqual(heard, [`guest.1.renewed@${address("ws://fake")}`]);
 });
 
 test("arguments in a Map or a FormData are refused", async (t) => {

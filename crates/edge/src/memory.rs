@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_model::{FastMap, Key};
-use zonedb_protocol::guests::GUEST_PREFIX;
+use zonedb_protocol::guests::Credential;
 
 /// The most that a thread holds for its clients as their edge, and again as their gateway.
 pub const CLIENT_BYTES_MAX: usize = 512 << 20;
@@ -65,7 +65,7 @@ pub fn choose_to_drop<Id: Ord + Copy>(mut holdings: Vec<(Id, Holding)>, limit: u
 
 /// Whether a client with this credential is signed in, once a gateway has accepted it.
 pub(crate) fn is_jwt(credential: &str) -> bool {
-    !credential.is_empty() && !credential.starts_with(GUEST_PREFIX)
+    matches!(Credential::parse(credential), Credential::Jwt(_))
 }
 
 /// The bug stress-8.

@@ -344,6 +344,11 @@ impl Gateway {
         self.close(id, farewell(error));
     }
 
+    /// Leaves a client's hello to another gateway. The client is told `otherwise` if its edge finds none.
+    pub fn hand_on(&mut self, id: ConnectionId, otherwise: Error) {
+        self.close(id, Farewell::HandOver(Err(otherwise.into())));
+    }
+
     /// Goes on with the callers for which the registry has answered.
     fn take_settled_keys(&mut self) {
         while let Some((id, guest, verdict)) = self.signing_record.next_decided() {

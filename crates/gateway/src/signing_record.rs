@@ -5,7 +5,8 @@
 //! - A secret is put on record before a credential that it has signed is handed out.
 //! - Only a gateway that has the recorded secret, or has been told to abandon it, replaces the record. The last step of a
 //!   rotation does so once more, if it finds the secret back on record that the rotation has already replaced.
-//! - A credential is called another world's only if the record, read after it came, names one of this gateway's secrets.
+//! - A credential is called another world's only if the record, read after it came, names one of the secrets that have
+//!   failed to verify it.
 //!
 //! Shard 0 has the record. The copies in the next two zones stand in for it while it is late.
 
@@ -65,6 +66,10 @@ impl SigningRecord {
         // A gateway that was a step behind may have put the record back, so it is checked at every step of a rotation.
         if self.secrets != secrets {
             self.next = Some(RegistryAction::Read);
+            // A secret that has only just come may be the one that these credentials needed.
+            let again =
+                || Err(Error::new(ErrorCode::Unavailable, "this gateway's signing secrets have changed"));
+            self.decide(|waiting| (waiting.guest == Guest::Unverified).then(again));
         }
         self.secrets = secrets.into();
     }

@@ -43,6 +43,8 @@ namespace ZoneDb
         double welcomedAt;
         /// <summary>The last connection's, until its server has proved that it issued the guest's credential.</summary>
         Vetting vetting;
+        /// <summary>The one of the application's URLs by which the last connection has come, perhaps through redirects.</summary>
+        string entry;
         /// <summary>Why the client went offline for good, until it goes online again.</summary>
         Refusal stopped;
 
@@ -118,9 +120,11 @@ namespace ZoneDb
             IsResuming = hasOfferedToken && !Link.IsMoving;
             offeredCredential = Credential;
             int connection = Link.Open(now, attempt, token);
-            vetting = Vetting.Of(Credential, session, attempt);
+            if (!attempt.IsRedirected) entry = attempt.Url;
+            var guest = Guest.Parse(Credential);
+            vetting = guest == null ? null : new Vetting(guest, session, attempt.IsRedirected, entry, options.Servers);
             if (vetting != null) Effects.Add(Effect.Send(vetting.Challenge()));
-            Send(ClientMessage.Hello(Credential, session, connection, attempt.IsRedirected, World, Stream.Floors, Calls.Answered, token));
+            Send(ClientMessage.Hello(guest?.Credential ?? Credential, session, connection, attempt.IsRedirected, World, Stream.Floors, Calls.Answered, token));
             foreach (var request in requests) Send(request);
             SendCalls(now);
         }
@@ -218,9 +222,11 @@ namespace ZoneDb
         /// <summary>A server that fails is left to say whether it is another world, or a gateway that only lacks this world's secret.</summary>
         void OnProofs(double now, string proofs)
         {
-            if (!vetting.OnProofs(proofs))
+            Refusal refusal;
+            if (!vetting.OnProofs(proofs, out refusal))
             {
-                Effects.Add(Effect.Send(vetting.Unsigned()));
+                if (refusal != null) OnGoodbye(now, refusal);
+                else Effects.Add(Effect.Send(vetting.Unsigned()));
                 return;
             }
             var held = vetting.Held;
@@ -258,7 +264,8 @@ namespace ZoneDb
         {
             var before = World ?? welcome;
             welcome.Schema = welcome.Schema ?? before.Schema;
-            if (welcome.Schema == null || vetting != null) throw new ViolationException();
+            string offered = offeredCredential, kept = Vetting.Accepted(offered, welcome, options.Servers);
+            if (welcome.Schema == null || vetting != null || kept == null) throw new ViolationException();
             SetQueuePlace(0);
             World = welcome;
             welcomedAt = now;
@@ -269,10 +276,9 @@ namespace ZoneDb
                 Calls.GiveUpAll(new Refusal(ErrorCode.Unauthorized, "the credential came to name another player before the call was sent"));
                 Tell(EventKind.Caller);
             }
-            bool hadCredential = before != welcome || offeredCredential != "";
-            acceptedCredential = offeredCredential = welcome.Credential ?? offeredCredential;
-            Credential = welcome.Credential ?? Credential;
-            if (hadCredential && welcome.Credential != null) Tell(EventKind.Credential);
+            acceptedCredential = offeredCredential = kept;
+            if (kept != offered) Credential = kept;
+            if (kept != offered && (before != welcome || offered != "")) Tell(EventKind.Credential);
             if (before.History != welcome.History)
             {
                 ChangeHistory(now, before.Schema, welcome.Schema);

@@ -2,7 +2,7 @@
 
 use super::link::Due;
 use super::renumber::Renumbering;
-use super::vetting::Vetting;
+use super::vetting::{Vetting, accepted};
 use super::{Core, Disconnect, Effect, Event, Observer, SocketId, Violation, World};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -31,6 +31,9 @@ impl Core {
             self.leave(now, Disconnect::Silent);
         }
         let (changes, token, redirected) = (self.stream.reconcile(), self.stream.token(), attempt.redirected);
+        if !redirected {
+            self.entry.clone_from(&attempt.url);
+        }
         let connection = self.link.open(now, attempt, token.as_ref());
         let hello = Hello {
             credential: self.config.credential.clone(),
@@ -48,7 +51,7 @@ impl Core {
         let is_tried = self.world.as_ref().is_some_and(|world| world.credential == hello.credential);
         self.untried_credential = (!is_tried).then(|| hello.credential.clone());
         let first;
-        (first, self.vetting) = Vetting::begin(Box::new(hello), self.link.url());
+        (first, self.vetting) = Vetting::begin(Box::new(hello), &self.entry, &self.config.gateways);
         self.effects.push_back(Effect::Send(first));
         changes.into_iter().for_each(|change| self.send(change));
         self.send_calls(now);
@@ -199,19 +202,19 @@ impl Core {
 
     fn on_welcome(&mut self, now: Moment, welcome: Welcome, observer: &mut impl Observer) {
         let Welcome { caller, credential, history, grid, time, game_version, schema } = welcome;
-        let Some(schema) = schema.or_else(|| self.schema().cloned()).filter(|_| self.vetting.is_none())
-        else {
+        let earlier = self.world.as_ref().map(|world| &world.credential);
+        let offered = self.untried_credential.as_ref().or(earlier).cloned().unwrap_or_default();
+        let kept = accepted(&offered, credential.as_deref(), caller, &self.config.gateways);
+        let schema = schema.or_else(|| self.schema().cloned());
+        let Some((schema, kept)) = schema.zip(kept).filter(|_| self.vetting.is_none()) else {
             return self.violated(now, Violation::Malformed, observer);
         };
         self.set_queue_place(None);
         let known = Known { history, game_version };
         let is_other_caller = self.caller().is_some_and(|before| before != caller);
         let before = self.world.take();
-        let had_credential =
-            before.is_some() || self.untried_credential.as_ref().is_some_and(|it| !it.is_empty());
-        let earlier = before.as_ref().map(|world| world.credential.clone());
-        let accepted = credential.clone().or(self.untried_credential.take()).or(earlier).unwrap_or_default();
-        self.world = Some(World { caller, credential: accepted, grid, known, schema: schema.clone() });
+        self.untried_credential = None;
+        self.world = Some(World { caller, credential: kept.clone(), grid, known, schema: schema.clone() });
         self.stream.enter(history);
         self.stream.set_caller(caller, observer);
         if is_other_caller {
@@ -219,9 +222,9 @@ impl Core {
             self.calls.abandon(&Error::new(ErrorCode::Unauthorized, why), &mut self.events);
             self.events.push_back(Event::CallerChanged);
         }
-        if let Some(credential) = credential {
-            self.config.credential = credential;
-            self.events.extend(had_credential.then_some(Event::CredentialChanged));
+        if kept != offered {
+            self.config.credential = kept;
+            self.events.extend((before.is_some() || !offered.is_empty()).then_some(Event::CredentialChanged));
         }
         self.calls.set_clock(now, time);
         if let Some(before) = before.as_ref().filter(|before| before.known.history != history) {
@@ -291,12 +294,15 @@ impl Core {
 
     fn on_goodbye(&mut self, now: Moment, mut error: Error) {
         if let Some(vetting) = self.vetting.take_if(|it| it.is_pending() && error.code == ErrorCode::Proof) {
-            let messages;
-            (messages, self.vetting) = vetting.on_proofs(&error.message);
-            self.effects.extend(messages.into_iter().map(Effect::Send));
-            return self.send_calls(now);
-        }
-        if let Some(vetting) = &self.vetting {
+            match vetting.on_proofs(&error.message) {
+                Ok((messages, vetting)) => {
+                    self.vetting = vetting;
+                    self.effects.extend(messages.into_iter().map(Effect::Send));
+                    return self.send_calls(now);
+                }
+                Err(refusal) => error = refusal,
+            }
+        } else if let Some(vetting) = &self.vetting {
             error = vetting.interpret(error);
         }
         let is_final = match error.code {

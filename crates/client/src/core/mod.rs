@@ -50,6 +50,8 @@ pub struct Core {
     untried_credential: Option<String>,
     /// The last connection's, until its server has proved that it issued the guest's credential.
     vetting: Option<Vetting>,
+    /// The one of the application's URLs by which the last connection has come, perhaps through redirects.
+    entry: String,
     /// Why the client went offline by itself, until it goes online again.
     stopped: Option<Error>,
     effects: VecDeque<Effect>,
@@ -85,6 +87,7 @@ impl Core {
             has_offered_token: false,
             untried_credential: None,
             vetting: None,
+            entry: String::new(),
             stopped: None,
             effects: VecDeque::new(),
             events: VecDeque::new(),
@@ -233,7 +236,7 @@ impl Core {
         self.stream.schema()
     }
 
-    /// A guest keeps this to be the same player next time.
+    /// A guest keeps this to be the same player next time. It names the addresses to which it may be sent.
     pub fn credential(&self) -> &str {
         &self.config.credential
     }

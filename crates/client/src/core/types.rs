@@ -80,7 +80,7 @@ pub enum Event {
     Disconnected(Disconnect),
     /// The credential now names another player. The calls of the last one have ended, and its results are gone.
     CallerChanged,
-    /// A guest was given a new credential. Keep `Core::credential` in place of the old one, which may soon be refused.
+    /// A guest was given a new credential, or is at home at further addresses. Keep `Core::credential` in place of the old one.
     CredentialChanged,
     /// Trying again would not help, so the client has gone offline. Each subscription that has never been
     /// `Ready` has failed with the same error, and new ones fail until the client goes online again.

@@ -1,8 +1,13 @@
-//! Keeps a guest's credential from every world but the one that has issued it. See [`zonedb_protocol::guests`].
+//! Keeps a guest's credential from every server but those of the world that has issued it. See [`zonedb_protocol::guests`].
 
-use zonedb_model::Frontier;
-use zonedb_protocol::guests::{Challenge, unsigned};
+use zonedb_model::{Frontier, Key};
+use zonedb_protocol::guests::{Challenge, DISOWNED, Guest};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Features, Hello};
+
+const NOT_VOUCHED_FOR: &str = "this guest has played in this world at another address, so this server may only be forwarding to it. \
+    If the world has moved, list both URLs in its --guest-url, or give the client both";
+const IS_DISOWNED: &str =
+    "this guest was given at an address that is not among the world's --guest-url, so a stranger may have it";
 
 /// A guest's connection whose server has not proved itself.
 pub(super) struct Vetting {
@@ -11,16 +16,26 @@ pub(super) struct Vetting {
     /// The messages that wait behind it.
     pub held: Vec<ClientMessage>,
     url: String,
+    /// The guest's homes, if it is away from them.
+    homes: String,
     /// The server's answer had no proof for this credential.
     has_failed: bool,
 }
 
 impl Vetting {
-    /// Returns the first message of a connection, and a vetting if that message is a challenge.
-    pub fn begin(hello: Box<Hello>, url: &str) -> (ClientMessage, Option<Self>) {
-        let Some(unsigned) = unsigned(&hello.credential) else { return (ClientMessage::Hello(hello), None) };
-        let challenge = bare(&hello, Challenge { unsigned, url }.to_string());
-        (challenge, Some(Self { hello, held: Vec::new(), url: url.into(), has_failed: false }))
+    /// Returns the first message of a connection, and a vetting if that message is a challenge. `url` is the one of the
+    /// application's `urls` by which the client has come.
+    pub fn begin(mut hello: Box<Hello>, url: &str, urls: &[String]) -> (ClientMessage, Option<Self>) {
+        let Some(guest) = Guest::parse(&hello.credential) else { return (ClientMessage::Hello(hello), None) };
+        let homes = if guest.is_away(urls) { guest.homes.into() } else { String::new() };
+        hello.credential.truncate(guest.credential.len());
+        let vetting = Self { hello, held: Vec::new(), url: url.into(), homes, has_failed: false };
+        (bare(&vetting.hello, vetting.challenge().to_string()), Some(vetting))
+    }
+
+    fn challenge(&self) -> Challenge<'_> {
+        let unsigned = Guest { credential: &self.hello.credential, homes: "" }.unsigned();
+        Challenge { unsigned, homes: &self.homes, url: &self.url }
     }
 
     /// Whether the challenge has had no answer yet.
@@ -30,14 +45,21 @@ impl Vetting {
 
     /// Returns what to send, and the vetting unless the server has passed. One that has failed is sent the credential without its
     /// secret. It then says whether it is another world, or a gateway that only lacks this world's secret.
-    pub fn on_proofs(self, proofs: &str) -> (Vec<ClientMessage>, Option<Self>) {
-        let Hello { credential, session, .. } = &*self.hello;
-        let unsigned = unsigned(credential).expect("only a guest is vetted");
-        let expected = Challenge { unsigned, url: &self.url }.proof(*session, credential);
-        if proofs.split(' ').any(|proof| proof == expected) {
-            return (std::iter::once(ClientMessage::Hello(self.hello)).chain(self.held).collect(), None);
+    /// On `Err` the guest's own world has answered, but not for this address.
+    pub fn on_proofs(self, proofs: &str) -> Result<(Vec<ClientMessage>, Option<Self>), Error> {
+        let (Hello { credential, session, .. }, challenge) = (&*self.hello, self.challenge());
+        let has = |expected: &str| proofs.split(' ').any(|word| word == expected);
+        if !has(&challenge.proof(*session, credential)) {
+            let unproved = bare(&self.hello, challenge.unsigned.into());
+            return Ok((vec![unproved], Some(Self { has_failed: true, ..self })));
         }
-        (vec![bare(&self.hello, unsigned.into())], Some(Self { has_failed: true, ..self }))
+        if self.homes.is_empty() || has(&challenge.proof_of_move(*session, credential)) {
+            return Ok((std::iter::once(ClientMessage::Hello(self.hello)).chain(self.held).collect(), None));
+        }
+        Err(match has(DISOWNED) {
+            true => Error::new(ErrorCode::Unauthorized, IS_DISOWNED),
+            false => Error::new(ErrorCode::Forbidden, NOT_VOUCHED_FOR),
+        })
     }
 
     /// An earlier release refuses the challenge itself. That must not pass for another world's word, or the guest would be replaced.
@@ -50,6 +72,16 @@ impl Vetting {
             _ => error,
         }
     }
+}
+
+/// The credential to keep after a `Welcome` for `caller`, which may have `issued` one. A guest is at home in `urls` from now on.
+/// Returns `None` for a `Welcome` that would make the player somebody else, or plant a text in its storage.
+pub(super) fn accepted(offered: &str, issued: Option<&str>, caller: Key, urls: &[String]) -> Option<String> {
+    let guest = Guest::parse(offered);
+    let Some(credential) = issued.or(guest.map(|it| it.credential)) else { return Some(offered.into()) };
+    let kept = Guest { credential, homes: guest.map_or("", |it| it.homes) };
+    let is_same_player = guest.map_or(offered.is_empty(), |it| it.is_of(caller));
+    (is_same_player && kept.is_of(caller)).then(|| kept.at_home_in(urls))
 }
 
 /// A `Hello` that tells nothing of the client's past.

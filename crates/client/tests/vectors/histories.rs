@@ -1,4 +1,4 @@
-//! Scenes in which another world takes over the address, and in which a guest's credential is renewed.
+//! Scenes in which another world takes over the address.
 
 use crate::recorder::Scene;
 use crate::{frame, section};
@@ -72,21 +72,6 @@ fn alternating_worlds() -> Scene {
     scene
 }
 
-fn renewed_guest() -> Scene {
-    let mut scene = Scene::connected("a guest's renewed credential is reported, and used", true);
-    scene.step("closed").wait(0).step("open").welcome_with("a renewed guest");
-    assert_eq!(scene.last_step()["events"], json!([["credential"], ["connected"]]));
-    scene.step("closed").reconnect();
-    scene
-}
-
-fn guest_renewed_at_once() -> Scene {
-    let mut scene = Scene::connected("a credential that the first welcome replaces is reported", true);
-    scene.replace_client().credential("a stored guest").step("online").step("open").welcome(7);
-    assert_eq!(scene.last_step()["events"], json!([["credential"], ["connected"]]));
-    scene
-}
-
 /// The server refuses this connection's arguments whatever it sends, so the client must leave it.
 fn paused_before_the_welcome() -> Scene {
     let mut scene =
@@ -97,12 +82,6 @@ fn paused_before_the_welcome() -> Scene {
     scene
 }
 
-pub fn scenes() -> [Scene; 5] {
-    [
-        replaced_world(),
-        renewed_guest(),
-        alternating_worlds(),
-        guest_renewed_at_once(),
-        paused_before_the_welcome(),
-    ]
+pub fn scenes() -> [Scene; 3] {
+    [replaced_world(), alternating_worlds(), paused_before_the_welcome()]
 }

@@ -139,6 +139,12 @@ impl Scene {
         self.record(json!(["credential", credential]))
     }
 
+    /// Checks the text that a guest would keep.
+    pub fn keeps(&mut self, credential: &str) -> &mut Self {
+        assert_eq!(self.core.credential(), credential);
+        self.record(json!(["keeps", credential]))
+    }
+
     pub fn session(&self) -> zonedb_model::SessionId {
         self.core.session()
     }
@@ -269,12 +275,12 @@ impl Scene {
 
     pub fn welcome(&mut self, history: u64) -> &mut Self {
         let first = self.core.schema().is_none();
-        self.greet(history, first.then_some("a guest"), first)
+        self.greet(history, None, first)
     }
 
     /// A welcome that brings a new credential.
     pub fn welcome_with(&mut self, credential: &str) -> &mut Self {
-        self.greet(7, Some(credential), false)
+        self.greet(7, Some(credential), self.core.schema().is_none())
     }
 
     /// A welcome to another world, which runs this game.

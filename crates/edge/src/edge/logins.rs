@@ -171,8 +171,9 @@ impl Edge {
 
     /// Takes a client that has just said hello.
     pub(super) fn log_in(&mut self, slot: Slot) {
-        if !(self.logins.queue.is_empty() && self.logins.take_opening()) {
-            let session = self.sessions.get(slot).expect("it has just come");
+        let session = self.sessions.get(slot).expect("it has just come");
+        // A challenge is no login. The guest may be about to resume, which it could not show yet.
+        if !(session.is_challenge() || self.logins.queue.is_empty() && self.logins.take_opening()) {
             // No gateway would let it skip the queue, and those who came earlier may take all the places.
             if session.is_new_guest()
                 && self.logins.len() + self.logins.unscreened.len() >= self.logins.capacity()

@@ -22,6 +22,7 @@ use stream::Stream;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, HistoryId, Key, Moment, SessionId, ShardId, Timestamp, rare};
+use zonedb_protocol::guests::Credential;
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Features,
     ForeignIds, Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
@@ -317,6 +318,11 @@ impl Session {
     /// Whether it has come without a credential, and has not been given one.
     pub fn is_new_guest(&self) -> bool {
         self.credential.is_empty()
+    }
+
+    /// Whether it only asks for a proof, and will say hello again.
+    pub fn is_challenge(&self) -> bool {
+        matches!(Credential::parse(&self.credential), Credential::Challenge(_))
     }
 
     /// Whether it could show another server that it has been playing.

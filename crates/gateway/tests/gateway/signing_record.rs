@@ -99,6 +99,18 @@ fn a_gateway_that_a_rotation_has_left_behind_calls_no_credential_another_worlds(
     }
 }
 
+/// The bug sockets-1.
+#[test]
+fn a_secret_that_comes_after_a_credential_has_failed_does_not_make_that_another_worlds() {
+    let mut world = Registries::default();
+    let mut behind = world.gateway(&[OLD]);
+    assert_eq!(world.new_guest(&mut behind), Ok(()));
+    world.gateway(&[NEW, OLD]);
+    behind.gateway.on_unverified_guest(behind.now, ConnectionId(99));
+    behind.gateway.set_signing_secrets(&[NEW, OLD]);
+    assert_eq!(goodbye(&world.pass(&mut behind)), Some(Unavailable));
+}
+
 /// The bug apps-2.
 #[test]
 fn while_shard_0_is_stopped_only_gateways_with_the_recorded_secret_make_guests() {

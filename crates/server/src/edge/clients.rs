@@ -11,7 +11,7 @@ use zonedb_edge::{Client, Edge, Effect, Metrics};
 use zonedb_format::Peer;
 use zonedb_model::schema::Game;
 use zonedb_model::{Moment, PREFETCH_BATCH, QueueTimer, Timestamp};
-use zonedb_protocol::guests::Challenge;
+use zonedb_protocol::guests::Credential;
 use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage};
 
 const CHECK_SOCKETS_EVERY: Duration = Duration::from_millis(100);
@@ -121,11 +121,15 @@ impl Clients {
 
     fn on_input(&mut self, now: Moment, input: Input) {
         match input {
-            Input::Hello(id, address, hello) => {
+            Input::Hello(id, address, mut hello) => {
+                let credential = Credential::parse(&hello.credential);
                 // The `Hello` that follows a challenge stands for their socket's handshake.
-                if Challenge::parse(&hello.credential).is_none() {
+                if !matches!(credential, Credential::Challenge(_)) {
                     self.core.on_worked(HANDSHAKE_COST);
                     self.storm.on_hello(now, self.sockets.handshakes());
+                }
+                if credential == Credential::Unproved(None) {
+                    hello.credential.extend(self.sockets.prover(id).map(|it| it.to_string()));
                 }
                 let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);

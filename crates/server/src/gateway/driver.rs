@@ -30,9 +30,9 @@ use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::News;
 use zonedb_gateway::tape::{Identity, Record};
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
-use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, Timestamp};
+use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, SessionId, Timestamp};
 use zonedb_net::NextWrite;
-use zonedb_protocol::guests::Challenge;
+use zonedb_protocol::guests::{Challenge, Credential};
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -248,8 +248,8 @@ impl Driver {
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, edge: EdgeId, address: IpAddr, hello: Hello) {
         let Some(time) = self.core.time(now) else { return self.core.on_early_hello(id) };
-        if let Some(challenge) = Challenge::parse(&hello.credential) {
-            return self.core.on_refused_hello(id, self.sign_in.answer(challenge, hello.session));
+        if let Credential::Challenge(challenge) = Credential::parse(&hello.credential) {
+            return self.on_challenge(id, challenge, hello.session);
         }
         match self.sign_in.admit(now, time, address, &hello.credential) {
             Ok(None) => {
@@ -276,6 +276,16 @@ impl Driver {
                 self.figures.refused_sign_ins += 1;
                 self.core.on_refused_hello(id, error);
             }
+        }
+    }
+
+    /// A gateway that lacks the world's secret can still prove earlier guests, so its proofs serve if no other gateway takes over.
+    fn on_challenge(&mut self, id: ConnectionId, challenge: Challenge, session: SessionId) {
+        let gateways = self.core.map().into_iter().flat_map(|map| map.gateways.values());
+        let proofs = self.sign_in.answer(challenge, session, gateways.map(|it| it.url.as_str()));
+        match proofs.map(|proofs| Error::new(ErrorCode::Proof, proofs)) {
+            Ok(proofs) if self.sign_in.lacks_recorded_secret() => self.core.hand_on(id, proofs),
+            Ok(goodbye) | Err(goodbye) => self.core.on_refused_hello(id, goodbye),
         }
     }
 

@@ -60,6 +60,7 @@ use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::binary::ServerCodec;
+use zonedb_protocol::guests::Prover;
 use zonedb_protocol::json::Translator;
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, SLOWEST_LINK_BYTES_A_SECOND, websocket};
 
@@ -187,6 +188,8 @@ struct Connection {
     is_outdated: bool,
     /// A challenge has been answered on this socket.
     has_had_proof: bool,
+    /// Whose proofs those were.
+    prover: Option<Prover>,
     _load: Load,
 }
 
@@ -302,9 +305,15 @@ impl Sockets {
         if std::mem::replace(&mut connection.has_had_proof, true) {
             return self.dismiss(now, id, Error::new(ErrorCode::Protocol, "a socket takes one challenge"));
         }
+        connection.prover = Prover::among(&proofs.message);
         (connection.stage, connection.deadline) = (Stage::AwaitingHello, Some(now + PATIENCE));
         self.deadlines.push_back((now + PATIENCE, id));
         self.tell(id, &zonedb_protocol::ServerMessage::Goodbye(proofs));
+    }
+
+    /// Who has answered this socket's challenge.
+    pub fn prover(&mut self, id: ConnectionId) -> Option<Prover> {
+        self.connections.get(id)?.prover
     }
 
     /// Enforces the deadlines, and the limit on memory. `elsewhere` says what the rest of the thread holds for a client.
@@ -459,6 +468,7 @@ impl Connection {
             binary: ServerCodec::default(),
             is_outdated: false,
             has_had_proof: false,
+            prover: None,
             _load: load,
         }
     }

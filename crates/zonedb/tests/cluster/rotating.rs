@@ -227,6 +227,35 @@ async fn a_guest_who_stays_online_while_the_signing_secret_is_rotated_keeps_its_
     assert_eq!(connect(playing.credential()).await.caller(), playing.caller());
 }
 
+/// The bug sockets-1. An edge chooses a gateway by the client's session, so about half of these guests meet the one that is behind.
+#[tokio::test]
+async fn a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_worlds() {
+    let mut rotation = Rotation::start().await;
+    let urls = rotation.cluster.urls();
+    let connect = async |urls: &[String], credential: String| {
+        Client::builder(urls).credential(credential).patience(PATIENCE).connect().await
+    };
+    connect(&urls, String::new()).await.unwrap();
+    rotation.change(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]);
+    rotation.write_file(&rotation.cluster.gateways[0]);
+    rotation.wait_for(&rotation.cluster.gateways[0]).await;
+    // The other gateway hears of the new secret only once it is asked about such a guest.
+    let mut guests = Vec::new();
+    for _ in 0..16 {
+        let greeted = async || Wire::greet(&rotation.cluster.gateways[0], hello("")).await.ok();
+        guests.push(eventually("a new guest", greeted).await.1);
+    }
+    for guest in guests {
+        assert_eq!(connect(&urls, guest.credential.unwrap()).await.unwrap().caller(), guest.caller);
+    }
+    for _ in 0..4 {
+        let refusal = connect(&urls, "guest.7.of-another-world".into()).await.err();
+        assert!(
+            matches!(refusal, Some(zonedb_client::Error::Refused(it)) if it.code == ErrorCode::Unauthorized)
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_faulty_file_changes_nothing_and_is_reported_without_its_secrets() {
     let mut rotation = Rotation::start().await;

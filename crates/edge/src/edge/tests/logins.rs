@@ -169,6 +169,16 @@ fn newcomers_wait_while_there_is_no_room_and_then_come_in_order_at_the_granted_r
     assert_eq!((world.waiting.clients, world.edge.metrics().logins_waiting), (0, 0));
 }
 
+/// The bug sockets-15. These gateways welcome any hello that comes without a ticket.
+#[test]
+fn a_guests_challenge_waits_behind_no_newcomer_and_takes_no_opening() {
+    let mut world = World::full(1);
+    world.crowd(0..500);
+    world.connect(1000, "guest.7.?ws://edge", Features::default(), false);
+    world.run(Duration::from_millis(5));
+    assert_eq!(world.sessions(), [1000]);
+}
+
 #[test]
 fn with_room_nobody_waits() {
     let mut world = World::new(2);

@@ -38,7 +38,7 @@ use zonedb_edge::{Payer, Places, household};
 use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
 use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
-use zonedb_protocol::guests::{Challenge, GUEST_PREFIX};
+use zonedb_protocol::guests::{Challenge, Credential};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
 const GUEST_CONNECTIONS: usize = 4;
@@ -51,8 +51,8 @@ pub struct Args {
     /// key set, a public key, an audience or an issuer for JWTs, and otherwise on].
     #[arg(long, env = "ZONEDB_GUESTS", value_parser = ["on", "off"])]
     guests: Option<String>,
-    /// A URL at which guests reach this world, such as wss://play.example.com. It may be repeated. A server that forwards
-    /// its visitors to this world from any other URL then gets no guest's credential [default: any URL].
+    /// A URL at which guests reach this world or have done so, such as wss://play.example.com. It may be repeated. Guests follow
+    /// the world from one of these to another, and are refused at any other [default: a guest stays with the URLs that it knows].
     #[arg(long, env = "ZONEDB_GUEST_URL", value_name = "URL", value_parser = guests::url)]
     guest_url: Vec<String>,
     /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
@@ -378,20 +378,32 @@ impl SignIn {
         credential: &str,
     ) -> Result<Option<Pass>, Error> {
         let keys = self.shared.keys();
-        match credential.strip_prefix(GUEST_PREFIX) {
-            None if !credential.is_empty() => {
-                let (admitted, validity, verified_by) = self.shared.identify(credential)?;
+        match Credential::parse(credential) {
+            Credential::Jwt(jwt) => {
+                let (admitted, validity, verified_by) = self.shared.identify(jwt)?;
                 let (lasts, basis) = (validity.check(time)?, Basis { verified_by, signed_by: None });
                 Ok(Some(Pass { admitted, expires: Some((now + lasts, time + lasts)), basis }))
             }
             guest if !self.shared.takes_guests => {
                 // To a guest, `Unauthorized` says that this is another world, in which it should become a new guest.
-                let code = if guest.is_some() { ErrorCode::Forbidden } else { ErrorCode::Unauthorized };
+                let code = if guest == Credential::NewGuest {
+                    ErrorCode::Unauthorized
+                } else {
+                    ErrorCode::Forbidden
+                };
                 Err(Error::new(code, "guests are not allowed: bring a JWT"))
             }
             // The core holds a new guest back until the first of the keys that it has been told of is on record.
-            None => Ok(Some(Pass::new_guest(self.new_guest(now, address)?, &self.checked_keys))),
-            Some(_) => Ok(old_guest(credential, &keys, self.recorded)),
+            Credential::NewGuest => {
+                Ok(Some(Pass::new_guest(self.new_guest(now, address)?, &self.checked_keys)))
+            }
+            Credential::Guest(guest) => Ok(old_guest(guest.credential, &keys, self.recorded)),
+            // The proofs may have failed only for want of a secret that this gateway has.
+            Credential::Unproved(Some(prover)) if prover != guests::prover(&keys) => {
+                let why = "this world's gateways differ in their signing secrets: try again";
+                Err(Error::new(ErrorCode::Unavailable, why))
+            }
+            Credential::Unproved(_) | Credential::Challenge(_) => Ok(None),
         }
     }
 
@@ -416,9 +428,20 @@ impl SignIn {
         }
     }
 
-    /// The `Goodbye` that answers a guest's challenge.
-    pub fn answer(&self, challenge: Challenge, session: SessionId) -> Error {
-        guests::answer(challenge, session, &self.shared.args.guest_url, &self.shared.keys())
+    /// The proofs that answer a guest's challenge, given the URLs of the world's gateways.
+    pub fn answer<'a>(
+        &'a self,
+        challenge: Challenge,
+        session: SessionId,
+        gateways: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<String, Error> {
+        guests::answer(challenge, session, (&self.shared.args.guest_url, gateways), &self.shared.keys())
+    }
+
+    /// Whether this process has found a signing secret on record that it does not have.
+    pub fn lacks_recorded_secret(&self) -> bool {
+        let recorded = *self.shared.recorded();
+        recorded.is_some_and(|id| !self.signing_ids().contains(&id))
     }
 
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since

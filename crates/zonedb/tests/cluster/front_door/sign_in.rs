@@ -145,10 +145,10 @@ async fn a_guests_credential_goes_to_its_own_world_at_any_address_and_to_no_othe
     let guest = Client::builder(home.urls().iter()).connect().await.unwrap();
     let visit = async |url: String| {
         let (credential, has_sent) = (guest.credential(), Arc::new(Mutex::new(false)));
-        let seen = has_sent.clone();
+        let (seen, issued) = (has_sent.clone(), credential.split('@').next().unwrap().to_owned());
         let builder = Client::builder([url]).credential(&credential).tap(move |traffic| {
             *seen.lock().unwrap() |=
-                matches!(traffic, Traffic::Sent(it) if format!("{it:?}").contains(&credential));
+                matches!(traffic, Traffic::Sent(it) if format!("{it:?}").contains(&issued));
         });
         let caller = builder.connect().await.map(|client| client.caller()).map_err(|error| match error {
             zonedb_client::Error::Refused(error) => error.code,
@@ -170,7 +170,6 @@ async fn a_guests_credential_goes_to_its_own_world_at_any_address_and_to_no_othe
 
 /// Bug lock-1.
 #[tokio::test]
-#[should_panic = "the relay was sent the credential"]
 async fn a_server_that_passes_a_guests_challenge_on_gets_no_credential() {
     let home = Cluster::start(Shape::default()).await;
     let credential = Client::builder(home.urls().iter()).connect().await.unwrap().credential();
@@ -183,7 +182,9 @@ async fn a_server_that_passes_a_guests_challenge_on_gets_no_credential() {
         }
     });
     let visit = Client::builder([url]).credential(&credential).connect().await;
-    assert!(visit.is_err(), "the relay was sent the credential");
+    let is_refused =
+        matches!(visit, Err(zonedb_client::Error::Refused(it)) if it.code == ErrorCode::Forbidden);
+    assert!(is_refused, "the relay was sent the credential");
 }
 
 #[tokio::test]

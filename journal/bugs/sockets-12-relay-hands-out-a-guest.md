@@ -1,0 +1,27 @@
+# sockets-12: A relay gets the credential of a player who visits it first
+
+**Status:** fixed
+
+**Class:** security hole
+
+Found by an independent tester of the clients and the front door (a model).
+
+## How it showed
+
+A player joined a relay, and later played at the world's own URL as the guest that had come through it. The relay's operator had that character, despite `guest-url`.
+
+## Cause
+
+A stored guest had no note of who had given it.
+
+## Fix
+
+A guest is kept with [its homes](../homes-of-a-guest.md). A world with `guest-url` disowns one that has no listed home, and one without does not vouch for it.
+
+## Cost
+
+Without `guest-url`, such a player is refused at the world's own URL until the operator sets that, or the game's `mayReplaceGuest` agrees.
+
+## Test
+
+The rows "the world, if a relay gave it" and "the world, if a stranger's redirect led there" in `clients/typescript/test/travels.test.ts`. That failed with the client and the servers of `5362233a`. The finder's script holds.
