@@ -22,7 +22,8 @@ use zonedb_server::access::Access;
 const LOCATIONS: &str = "\
 A LOCATION is a folder, or s3://BUCKET/PREFIX. S3 is set up by the usual variables: AWS_ACCESS_KEY_ID,
 AWS_SECRET_ACCESS_KEY and AWS_REGION. For another server set AWS_ENDPOINT, and AWS_ALLOW_HTTP=true if it has no TLS.
-A request may take AWS_TIMEOUT, which is 30s by default, and a second more for each 16 KiB that it carries.
+A request may stall for AWS_TIMEOUT, which is 30s by default. An upload that takes longer is made again with twice the time,
+up to a second more for each 16 KiB that it carries.
 A folder's file system must have hard links.";
 
 /// The verbs under `zonedb backup`.

@@ -7,14 +7,16 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    Certificate, ClientConfigKey, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use std::collections::BTreeMap;
 use std::fs::Permissions;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use zonedb_backup::{Error, Result, Store};
 
@@ -24,8 +26,10 @@ const READERS: usize = 16;
 const RETRIES: usize = 3;
 /// How long a request to S3 may take apart from its body, unless `AWS_TIMEOUT` says otherwise.
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// A request may take a second longer for each so many bytes of its body. Nine uploads can share the link.
+/// The last attempt at an upload may take a second longer for each so many bytes. Nine uploads can share the link.
 const SLOWEST_BYTES_A_SECOND: f64 = 16384.0;
+/// A smaller upload says little of the link's speed.
+const MEASURED_BYTES_MIN: usize = 1 << 20;
 
 /// The store's sockets have threads of their own, so that any thread can wait for them.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -39,7 +43,11 @@ struct Objects {
 
 enum Kind {
     Folder(PathBuf),
-    S3 { timeout: Duration },
+    S3 {
+        timeout: Duration,
+        /// What the last large upload took, in seconds a byte.
+        pace: Mutex<f64>,
+    },
 }
 
 /// Opens the store at a folder or an `s3://` URL. It makes no request yet. A folder must exist unless `may_create`.
@@ -49,7 +57,8 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
             let timeout =
                 std::env::var("AWS_TIMEOUT").map_or(Ok(TIMEOUT), |it| humantime::parse_duration(&it));
             let timeout = timeout.context("write AWS_TIMEOUT like 30s or 5m")?;
-            Objects::in_s3(AmazonS3Builder::from_env(), path, timeout)
+            s3_from_environment()
+                .and_then(|builder| Objects::in_s3(builder, path, timeout))
                 .with_context(|| format!("cannot use {location}"))?
         }
         Some((scheme, _)) => bail!("{scheme}:// is not supported: give a folder, or s3://BUCKET/PREFIX"),
@@ -65,6 +74,21 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
     }))
 }
 
+/// The settings of the `AWS_` variables. The built-in authorities are trusted beside the system's, which a container may lack.
+fn s3_from_environment() -> object_store::Result<AmazonS3Builder> {
+    let mut options = ClientOptions::new();
+    for root in webpki_root_certs::TLS_SERVER_ROOT_CERTS {
+        options = options.with_root_certificate(Certificate::from_der(root)?);
+    }
+    // The library's own reading of the variables cannot be combined with these options.
+    let settings = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
+    });
+    let builder = AmazonS3Builder::new().with_client_options(options);
+    Ok(settings.fold(builder, |builder, (key, value)| builder.with_config(key, value)))
+}
+
 impl Objects {
     fn in_s3(builder: AmazonS3Builder, path: &str, timeout: Duration) -> object_store::Result<Self> {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -77,7 +101,10 @@ impl Objects {
             // The library has one limit for requests of any size. `wait` gives each its own.
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1year")
             .build()?;
-        Ok(Self { store: Box::new(PrefixStore::new(s3, prefix)), kind: Kind::S3 { timeout } })
+        Ok(Self {
+            store: Box::new(PrefixStore::new(s3, prefix)),
+            kind: Kind::S3 { timeout, pace: Mutex::default() },
+        })
     }
 
     fn in_folder(folder: PathBuf) -> anyhow::Result<Self> {
@@ -86,22 +113,57 @@ impl Objects {
         Ok(Self { store: Box::new(files), kind: Kind::Folder(folder) })
     }
 
-    /// Waits for a request whose body has so many bytes.
-    fn wait<T>(&self, bytes: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        let Kind::S3 { timeout } = self.kind else { return RUNTIME.block_on(request).map_err(convert) };
-        let limit = timeout.saturating_add(Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_A_SECOND));
-        match RUNTIME.block_on(async { tokio::time::timeout(limit, request).await }) {
-            Ok(answer) => answer.map_err(convert),
-            Err(_) => Err(Error::Store(format!(
-                "a request has timed out after {:.1} s. If the store is only slow, raise AWS_TIMEOUT",
-                limit.as_secs_f64()
-            ))),
+    /// Waits for a request without a body, or for the next part of an answer.
+    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        let Kind::S3 { timeout, .. } = self.kind else { return RUNTIME.block_on(request).map_err(convert) };
+        within(timeout, request).ok_or_else(|| timed_out(timeout))?
+    }
+
+    /// Makes a request whose body has so many bytes. Nothing shows how much of that has gone out, so a slow link looks like a
+    /// request that will never be answered. The first attempt gets about what the link has lately needed, and each later one
+    /// twice as long as the last.
+    fn send<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        bytes: usize,
+        request: impl Fn() -> F,
+    ) -> Result<T> {
+        let Kind::S3 { timeout, pace } = &self.kind else { return self.wait(request()) };
+        let pace = || pace.lock().expect("no holder of this lock panics");
+        let limit_at = |pace: f64| timeout.saturating_add(Duration::from_secs_f64(bytes as f64 * pace));
+        let longest = limit_at(SLOWEST_BYTES_A_SECOND.recip());
+        let mut limit = limit_at(2.0 * *pace());
+        loop {
+            // A small request has just one attempt.
+            limit = if limit.saturating_mul(2) > longest || limit.is_zero() { longest } else { limit };
+            let began = Instant::now();
+            match within(limit, request()) {
+                Some(Ok(answer)) if bytes >= MEASURED_BYTES_MIN => {
+                    *pace() = began.elapsed().as_secs_f64() / bytes as f64;
+                    return Ok(answer);
+                }
+                Some(answer) => return answer,
+                None if limit == longest => return Err(timed_out(limit)),
+                None => tracing::warn!(bytes, "{}", timed_out(limit)),
+            }
+            limit *= 2;
         }
     }
 
     fn list_folder(&self, folder: &str) -> Result<object_store::ListResult> {
-        self.wait(0, self.store.list_with_delimiter(Some(&folder.into())))
+        self.wait(self.store.list_with_delimiter(Some(&folder.into())))
     }
+}
+
+/// The answer to a request, unless it takes longer than `limit`.
+fn within<T>(limit: Duration, request: impl Future<Output = object_store::Result<T>>) -> Option<Result<T>> {
+    RUNTIME.block_on(async { tokio::time::timeout(limit, request).await }).ok().map(|it| it.map_err(convert))
+}
+
+fn timed_out(limit: Duration) -> Error {
+    let seconds = limit.as_secs_f64();
+    Error::Store(format!(
+        "a request has timed out after {seconds:.1} s. If the store is only slow, raise AWS_TIMEOUT"
+    ))
 }
 
 /// One name for all the ways to write a location.
@@ -149,18 +211,28 @@ fn has_no_room(error: &object_store::Error) -> bool {
 
 impl Store for Objects {
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        let found = self.wait(0, async { if_present(self.store.get(&name.into()).await) })?;
-        found.map(|object| self.wait(object.meta.size, object.bytes())).transpose()
+        let found = self.wait(async { if_present(self.store.get(&name.into()).await) })?;
+        let Some(object) = found else { return Ok(None) };
+        if let Kind::Folder(_) = self.kind {
+            return self.wait(object.bytes()).map(Some);
+        }
+        // A download may take any time, as long as it does not stall.
+        let (mut parts, mut bytes) = (object.into_stream(), Vec::new());
+        while let Some(part) = self.wait(async { parts.next().await.transpose() })? {
+            bytes.extend_from_slice(&part);
+        }
+        Ok(Some(bytes.into()))
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.wait(bytes.len() as u64, self.store.put(&name.into(), bytes.into())).map(drop)
+        let name = Path::from(name);
+        self.send(bytes.len(), || self.store.put(&name, bytes.clone().into())).map(drop)
     }
 
     fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let name = Path::from(name);
-        self.wait(bytes.len() as u64, async {
-            match self.store.put_opts(&name, bytes.into(), PutMode::Create.into()).await {
+        self.send(bytes.len(), || async {
+            match self.store.put_opts(&name, bytes.clone().into(), PutMode::Create.into()).await {
                 // The library also gives this error for a conflict, after which there may be no such object.
                 Err(error @ object_store::Error::AlreadyExists { .. }) => {
                     if_present(self.store.head(&name).await)?.map(|_| false).ok_or(error)
@@ -190,7 +262,7 @@ impl Store for Objects {
     fn delete(&self, names: Vec<String>) -> Result<()> {
         let mut deleted =
             self.store.delete_stream(stream::iter(names).map(|name| Ok(Path::from(name))).boxed());
-        while self.wait(0, async { deleted.next().await.map(if_present).transpose() })?.is_some() {}
+        while self.wait(async { deleted.next().await.map(if_present).transpose() })?.is_some() {}
         Ok(())
     }
 

@@ -10,7 +10,10 @@ enum Quirk {
     Conflict,
     /// It stores the object, and answers 500.
     LostAnswer,
+    /// It takes so long over this write, and over all later ones.
     Slow(Duration),
+    /// It takes the body, and never answers.
+    Silent,
 }
 
 #[derive(Default)]
@@ -25,7 +28,10 @@ fn mock(quirks: Vec<Quirk>, timeout: Duration) -> Objects {
     let serve = move |method: Method, uri: Uri, body: Bytes| async move {
         let quirk = if method == Method::PUT { state.lock().unwrap().quirks.pop() } else { None };
         if let Some(Quirk::Slow(delay)) = quirk {
+            state.lock().unwrap().quirks.push(Quirk::Slow(delay));
             tokio::time::sleep(delay).await;
+        } else if let Some(Quirk::Silent) = quirk {
+            std::future::pending::<()>().await;
         }
         let (objects, name) = (&mut state.lock().unwrap().objects, uri.path().to_owned());
         let (status, body) = match (method, quirk) {
@@ -82,10 +88,20 @@ fn objects_are_deleted_from_a_store_without_bulk_deletion() {
 #[test]
 fn a_request_may_take_longer_the_more_it_carries() {
     let timeout = Duration::from_millis(100);
-    let store = mock((0..=RETRIES).map(|_| Quirk::Slow(5 * timeout)).collect(), timeout);
+    let store = mock(vec![Quirk::Slow(5 * timeout)], timeout);
     store.put("large", vec![0; 1 << 20].into()).unwrap();
     let error = store.put("small", Bytes::new()).unwrap_err();
     assert!(matches!(&error, Error::Store(why) if why.contains("AWS_TIMEOUT")), "{error}");
+}
+
+/// Bug reports-9. Its only attempt was given a second for each 16 KiB, and then failed.
+#[test]
+fn a_large_upload_that_is_never_answered_is_soon_made_again() {
+    let store = mock(vec![Quirk::Silent], Duration::from_millis(100));
+    let segment = Bytes::from(vec![7; 1 << 20]);
+    store.create("segment", segment.clone()).unwrap();
+    let get = || store.get("segment").ok();
+    assert_eq!(std::iter::repeat_with(get).flatten().next(), Some(Some(segment)));
 }
 
 #[test]
