@@ -12,11 +12,16 @@ pub fn json_line(json: impl Display) -> String {
     escape(&json.to_string(), |character| format!("\\u{:04x}", u32::from(character)))
 }
 
+/// Whether a terminal may act on the character, instead of showing it.
+pub fn is_acted_on(character: char) -> bool {
+    // These are the separators of lines and paragraphs, and the marks that reorder the rest of a line.
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 fn escape(text: &str, spell: fn(char) -> String) -> String {
     let mut line = String::with_capacity(text.len());
     for character in text.chars() {
-        // These are the separators of lines and paragraphs, and the marks that reorder the rest of a line.
-        if character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+        if is_acted_on(character) {
             line.push_str(&spell(character));
         } else {
             line.push(character);

@@ -1,6 +1,7 @@
 //! A game's tables in SQLite: their names and types there, their rows, and what a statement may do with them.
 
 use crate::backup::export::chosen_tables;
+use crate::operate::spreadsheet::text::Blanks;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
@@ -15,10 +16,29 @@ use zonedb_model::{Row, TableId, Value};
 use zonedb_protocol::json::field_value_to_json;
 
 const ONLY_READS: &str = "a statement must be a query, which only reads the world's tables";
+/// The pragmas that only describe the tables or SQLite, whatever their argument.
+const DESCRIBING_PRAGMAS: [&str; 14] = [
+    "collation_list",
+    "compile_options",
+    "database_list",
+    "foreign_key_check",
+    "foreign_key_list",
+    "function_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "module_list",
+    "pragma_list",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+];
 
 pub struct Database {
     connection: Connection,
     tables: BTreeMap<TableId, Declared>,
+    /// What an empty cell of CSV stands for in the columns of the tables that have been filled.
+    pub blanks: Blanks,
 }
 
 struct Declared {
@@ -32,6 +52,7 @@ impl Database {
     pub fn in_memory(schema: &Schema) -> Result<Self> {
         let connection = Connection::open_in_memory()?;
         connection.pragma_update(None, "temp_store", "memory")?;
+        rusqlite::vtab::series::load_module(&connection)?;
         connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
         // Otherwise a misspelt name in double quotes would count as a string.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
@@ -53,20 +74,23 @@ impl Database {
                 .execute_batch(creation)
                 .with_context(|| format!("SQLite cannot hold the table {name}"))?;
         }
-        Ok(Self { connection, tables })
+        Ok(Self { connection, tables, blanks: Blanks::default() })
     }
 
     /// The tables without which the statement does not compile.
     ///
     /// SQLite's authorizer would be quicker, but it does not report a table whose only use is in a join with USING.
+    /// A broken view takes each table's place in turn, since a built-in table such as `dbstat` would take a free name.
     pub fn tables_named_by(&self, statement: &str) -> Result<Vec<TableId>> {
         self.prepare(statement)?;
         let mut named = Vec::new();
         for (id, Declared { name, creation }) in &self.tables {
             self.connection.authorizer(None::<fn(AuthContext) -> Authorization>);
-            self.connection.execute_batch(&format!("DROP TABLE {name}"))?;
+            self.connection.execute_batch(&format!(
+                "DROP TABLE {name}; CREATE VIEW {name} AS SELECT * FROM \"no such table\""
+            ))?;
             named.extend(self.connection.prepare(statement).is_err().then_some(*id));
-            self.connection.execute_batch(creation)?;
+            self.connection.execute_batch(&format!("DROP VIEW {name}; {creation}"))?;
         }
         Ok(named)
     }
@@ -99,7 +123,8 @@ impl Database {
     }
 
     /// Adds migrated rows, which is quickest in the order of their keys.
-    pub fn insert(&self, schema: &Schema, table: &Table, rows: Vec<Row>) -> Result<()> {
+    pub fn insert(&mut self, schema: &Schema, table: &Table, rows: Vec<Row>) -> Result<()> {
+        self.blanks.add(schema, table);
         let (name, marks) = (&self.tables[&table.id].name, ", ?".repeat(table.columns.len()));
         let transaction = self.connection.unchecked_transaction()?;
         let mut insert =
@@ -120,7 +145,9 @@ impl Database {
 /// Some pragmas act while they are compiled, so refusing a compiled statement that writes is not enough.
 fn authorize(context: AuthContext) -> Authorization {
     match context.action {
-        AuthAction::Pragma { pragma_name, .. } if !pragma_name.eq_ignore_ascii_case("table_info") => {
+        AuthAction::Pragma { pragma_name, .. }
+            if !DESCRIBING_PRAGMAS.iter().any(|it| it.eq_ignore_ascii_case(pragma_name)) =>
+        {
             Authorization::Deny
         }
         AuthAction::Attach { .. } | AuthAction::Detach { .. } => Authorization::Deny,
@@ -199,7 +226,9 @@ mod tests {
     const GAME: &str = "import { t, table } from 'zonedb';
         export const hero = table({ id: t.key(), guild: t.string(), hp: t.u8(), HP: t.u8() });
         export const order = table({ id: t.key(), guild: t.string() });
-        export const sqlite_x = table({ id: t.key() });";
+        export const sqlite_x = table({ id: t.key() });
+        export const dbStat = table({ id: t.key(), name: t.string() });
+        export const json_tree = table({ id: t.key() });";
 
     fn schema() -> Schema {
         zonedb_script::compile(&zonedb_script::Sources::single(GAME), None).unwrap().schema
@@ -214,12 +243,34 @@ mod tests {
             ("select 1 from hero join [order] using (guild)", &["hero", "order"]),
             ("with hero as (select * from main.\"order\") select * from hero", &["order"]),
             ("select \"hp:1\", \"HP:2\" from hero where id in _sqlite_x", &["hero", "sqlite_x"]),
+            ("select count(*) from dbstat", &["dbStat"]),
+            ("select 1 from (select 'a' as name) join dbStat using (name)", &["dbStat"]),
+            ("select * from json_tree", &["json_tree"]),
             ("select * from json_each('[1]'), pragma_table_info('hero'), sqlite_schema", &[]),
         ] {
             let ids = Database::in_memory(&schema).unwrap().tables_named_by(statement).unwrap();
             let mut names = Vec::from_iter(ids.iter().map(|id| &schema.table(*id).unwrap().name));
             names.sort();
             assert_eq!(names, expected, "{statement}");
+        }
+    }
+
+    #[test]
+    fn a_query_has_the_functions_of_an_ordinary_sqlite() {
+        let database = Database::in_memory(&schema()).unwrap();
+        for statement in [
+            "select floor(sqrt(10)) + ceil(ln(1)) + pow(2, 0) + mod(1, 2) = 5",
+            "select sum(value) = 6 from generate_series(1, 3)",
+            "select count(*) = 1 from pragma_table_list where name = 'hero'",
+            "select count(*) = 4 from pragma_table_xinfo('hero')",
+            "select count(*) = 0 from pragma_index_list('hero'); -- none",
+        ] {
+            database.tables_named_by(statement).unwrap();
+            assert_eq!(
+                database.prepare(statement).unwrap().query_row([], |row| row.get(0)),
+                Ok(true),
+                "{statement}"
+            );
         }
     }
 

@@ -25,10 +25,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const FORMAT: &str = "\
 The statement is one query in SQLite's dialect, and can only read. For example:
   zonedb sql \"select guild, sum(gold) from hero group by guild\"
-  zonedb sql \"select item.* from item join hero on item.at ->> 'key' = hero.id where hero.name = 'Ada'\"
+  zonedb sql \"select item.* from item join hero on item.at ->> 'table' = 'hero' and item.at ->> 'key' = hero.id\"
   zonedb sql \"select sql from sqlite_schema\"
 Keys, integers and booleans are INTEGER, floats are REAL, strings and plain enums are TEXT, and bytes are BLOB. Any other
-column is JSON text as in `zonedb export`, so a position has `at ->> 'x'` and an owner has `at ->> 'key'`.
+column is JSON text as in `zonedb export`, so a position has `at ->> 'x'` and an owner has `at ->> 'table'` and
+`at ->> 'key'`.
 All tables are of one moment, with every call that was answered before the command began. Rows are read as migrated.
 A value that is in a message between two rows at that moment is in neither.";
 
@@ -36,7 +37,8 @@ A value that is in a message between two rows at that moment is in neither.";
 #[command(after_help = FORMAT)]
 pub struct Args {
     /// The query to run.
-    #[arg(required_unless_present = "to", conflicts_with_all = ["to", "tables", "replace"])]
+    // It may begin with a comment.
+    #[arg(allow_hyphen_values = true, required_unless_present = "to", conflicts_with_all = ["to", "tables", "replace"])]
     statement: Option<String>,
     /// How to print the result.
     #[arg(long, value_enum, default_value = "table")]
@@ -65,7 +67,13 @@ pub async fn run(args: Args) -> Result<()> {
         progress.set_message(format!("Running the statement on {count} rows"));
         let mut prepared = database.prepare(statement)?;
         let out = BufWriter::new(stdout().lock());
-        return unless_reader_left(output::print(&mut prepared, args.format, &progress, out));
+        return unless_reader_left(output::print(
+            &mut prepared,
+            args.format,
+            &database.blanks,
+            &progress,
+            out,
+        ));
     }
     drop(database);
     let path = draft.context("give a statement, or --to")?.finish()?;
@@ -139,7 +147,7 @@ impl Job<'_> {
         mut rows: Vec<Row>,
     ) -> Result<(Database, usize)> {
         let (schema, count) = (&game.schema, rows.len());
-        let database = match self.draft {
+        let mut database = match self.draft {
             Some(draft) => Database::in_file(draft.path(), schema, tables)?,
             None => Database::in_memory(schema)?,
         };
@@ -163,4 +171,17 @@ impl Job<'_> {
         }
         Ok((database, count))
     }
+}
+
+/// What `select *` prints as CSV for these rows, which have keys.
+#[cfg(test)]
+pub fn csv_of(schema: &Schema, table: &zonedb_model::schema::Table, rows: &[zonedb_model::NewRow]) -> String {
+    let id = |row: &zonedb_model::NewRow| zonedb_model::RowId::new(table.id, row.key.unwrap());
+    let (mut database, mut csv) = (Database::in_memory(schema).unwrap(), Vec::new());
+    database
+        .insert(schema, table, rows.iter().map(|it| Row { id: id(it), cells: it.cells.clone() }).collect())
+        .unwrap();
+    let mut query = database.prepare(&format!("select * from {}", table.name)).unwrap();
+    output::print(&mut query, Format::Csv, &database.blanks, &ProgressBar::hidden(), &mut csv).unwrap();
+    String::from_utf8(csv).unwrap()
 }

@@ -1,14 +1,14 @@
 //! Prints a query's result. What players wrote stays text for a terminal and for a spreadsheet.
 
 use super::database::distinct;
+use crate::operate::spreadsheet::text::{self, Blanks};
 use anyhow::{Result, anyhow};
 use comfy_table::{Table, presets};
-use csv::{QuoteStyle, WriterBuilder};
 use indicatif::ProgressBar;
 use rusqlite::Statement;
 use rusqlite::types::ValueRef;
 use serde_json::{Value as Json, json};
-use std::io::{self, Write};
+use std::io::Write;
 use zonedb_model::Value;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::json::value_to_json;
@@ -18,7 +18,8 @@ use zonedb_server::printing::{json_line, one_line};
 pub enum Format {
     /// Aligned columns, with control characters escaped.
     Table,
-    /// With a header. Text that a spreadsheet would run gets a ' in front, and control characters but line feeds are escaped.
+    /// With a header. Text that a spreadsheet would run gets a ' in front, and control characters are escaped.
+    /// `share` and `load` undo both.
     Csv,
     /// An object on a line for each row, with the exact text. Bytes are in base64.
     Json,
@@ -35,6 +36,7 @@ enum Cell {
 pub fn print(
     query: &mut Statement,
     format: Format,
+    blanks: &Blanks,
     progress: &ProgressBar,
     mut out: impl Write,
 ) -> Result<()> {
@@ -59,12 +61,22 @@ pub fn print(
             writeln!(out, "{text}")?;
         }
         Format::Csv => {
-            let mut csv = WriterBuilder::new().quote_style(QuoteStyle::NonNumeric).from_writer(&mut out);
-            csv.write_record(names.iter().map(|name| inert(name))).map_err(to_io)?;
+            // The library for CSV would leave a text such as 0040 without quotes.
+            let quoted = |cell: &str| format!("\"{}\"", cell.replace('"', "\"\""));
+            writeln!(
+                out,
+                "{}",
+                Vec::from_iter(names.iter().map(|name| quoted(&text::to_cell(name)))).join(",")
+            )?;
             for row in rows {
-                csv.write_record(row?.into_iter().map(|cell| cell.spell("", inert))).map_err(to_io)?;
+                let cells = names.iter().zip(row?).map(|(name, cell)| match cell {
+                    Cell::Null => quoted(blanks.null_in(name)),
+                    Cell::Number(digits) => digits,
+                    Cell::Text(text) if text.is_empty() => quoted(blanks.empty_in(name)),
+                    Cell::Text(text) => quoted(&text::to_cell(&text)),
+                });
+                writeln!(out, "{}", Vec::from_iter(cells).join(","))?;
             }
-            csv.flush()?;
         }
         Format::Json => {
             let string = |text: &str| json_line(json!(text));
@@ -103,19 +115,5 @@ impl Cell {
             Self::Number(digits) => digits,
             Self::Text(text) => escape(&text),
         }
-    }
-}
-
-/// Text for a CSV field, which neither a spreadsheet nor a terminal acts on.
-fn inert(text: &str) -> String {
-    let guard = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-    format!("{guard}{}", Vec::from_iter(text.split('\n').map(one_line)).join("\n"))
-}
-
-/// Keeps the kind of an error of the output, by which a closed pipe is known.
-fn to_io(error: csv::Error) -> io::Error {
-    match error.kind() {
-        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
-        _ => error.into(),
     }
 }

@@ -294,7 +294,7 @@ async fn assert_waiting_steps_complete(cluster: &Cluster) {
     assert_eq!(Vec::from_iter(miners.iter().map(steps)), [[0, 0, 0], [1, 1, 0], [0, 0, 1], [0, 0, 1]]);
     let caves = Vec::from_iter(miners.iter().map(|row| row["at"]["in"].as_u64()));
     assert_eq!(caves, [Some(1), Some(1), None, None]);
-    assert_eq!(select(cluster, "select group_concat(id) from cave").await, "1");
+    assert_eq!(select(cluster, "select group_concat(id) from cave").await, "\"1\"");
 }
 
 /// Returns the rows of a query, by their keys.

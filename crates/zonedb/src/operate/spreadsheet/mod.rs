@@ -5,6 +5,7 @@ mod numbers;
 mod records;
 #[cfg(test)]
 mod tests;
+pub mod text;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::ByteRecord;
@@ -377,9 +378,12 @@ fn read_cell(
     text: &str,
     numbers: &mut Numbers,
 ) -> Result<Option<Json>, String> {
-    let text = if target.kind == Type::Text { text } else { text.trim() };
+    let text = match if target.kind == Type::Text { text } else { text.trim() } {
+        "" => return Ok(None),
+        text::NULL => return Ok(Some(Json::Null)),
+        cell => &*text::from_cell(cell),
+    };
     let value = match &target.kind {
-        _ if text.is_empty() => return Ok(None),
         Type::Text | Type::Bytes => None,
         Type::Bool => {
             let index =

@@ -270,3 +270,36 @@ fn an_enums_name_may_have_another_letter_case_unless_two_would_fit() {
     assert_ne!(row("Ore").unwrap(), row("ore").unwrap());
     assert!(row("ORE").unwrap_err().contains("ORE"));
 }
+
+#[test]
+fn the_csv_of_sql_gives_the_rows_that_it_was_printed_from() {
+    const WARES: &str = r#"import { shared, t } from "zonedb";
+    export const ware = shared({
+      id: t.key(), note: t.string().optional(), motto: t.string().optional().default("none"), icon: t.bytes(),
+      tags: t.list(t.string()), price: t.i32().optional().default(1), name: t.string(),
+    });"#;
+    let schema = zonedb_script::compile(&Sources::single(WARES), None).unwrap().schema;
+    let texts = [
+        "+5",
+        "'=x",
+        "'Tis",
+        "a;=6*7;",
+        "one\r\ntwo\t",
+        "",
+        "0040",
+        r"\{null}",
+        "a\n1,a,a,a,a,2,a\nb",
+        " \u{1b}",
+    ];
+    let rows = (1..).zip(texts).map(|(id, text): (i32, _)| {
+        let (motto, icon) = if id % 2 == 0 { (Some(text), "++8=") } else { (None, "") };
+        let row = serde_json::json!({
+            "id": id, "note": text, "motto": motto, "icon": icon, "tags": [text, "=1"], "price": motto.map(|_| -id), "name": text,
+        });
+        json::new_row(&schema, "ware", row.as_object().unwrap().clone()).unwrap()
+    });
+    let (rows, table) = (Vec::from_iter(rows), &schema.tables[0]);
+    let csv = crate::sql::csv_of(&schema, table, &rows);
+    let read = Dialect::default().rows(csv.as_bytes(), &schema, table).unwrap();
+    assert_eq!(Vec::from_iter(read.map(|(_, row)| row.unwrap())), rows, "{csv}");
+}
