@@ -4,6 +4,7 @@
 //! where the segment's catalog says. Whatever lies between two segments, such as an expiry, damage or another timeline, is
 //! passed over if that still holds, and is the cause of an error if it does not.
 
+use crate::location::Timeline;
 use crate::replay::Failure;
 use crate::store::in_parallel;
 use crate::{Backup, Error, Location, Result, Store, show_time};
@@ -23,7 +24,7 @@ const READ_AHEAD_BYTES: usize = 16 << 20;
 /// An error names this many shards, and counts the rest.
 const SHARDS_NAMED: usize = 20;
 const NOT_COPIED: &str =
-    "the backup has a gap there, because every node restarted or no agent copied the log in time";
+    "the backup has a gap there, because no agent copied the log before the nodes trimmed it";
 const EXPIRED: &str = "that part of the backup has expired";
 
 /// How far a reader has come. Users keep it in files, so every later release must read it.
@@ -57,6 +58,8 @@ pub struct Page {
     pub settled: Vec<Position>,
     /// The newest moment that the backup had by then.
     pub time: Option<Timestamp>,
+    /// The version of the game at that moment, or 0.
+    pub game_version: u64,
     /// Where the next page begins.
     pub cursor: Cursor,
 }
@@ -67,7 +70,7 @@ pub struct StoredBatch {
     pub shard: ShardId,
     /// The transactions.
     pub batch: Batch,
-    /// The latest game that may have written them.
+    /// The game that ran them. Before release 0.6, an earlier game may have run the first few.
     pub game_version: u64,
     /// Earlier ones are from before the time at which reading was to begin.
     pub wanted_from: Position,
@@ -77,9 +80,9 @@ pub struct StoredBatch {
 type Holes = BTreeMap<ShardId, (Position, Position)>;
 
 impl Cursor {
-    /// The timeline that it is in, whose games [`Location::game`] finds.
-    pub fn timeline(&self) -> TimelineId {
-        self.timeline
+    /// The latest game that any shard had run by then, or 0.
+    pub fn game_version(&self) -> u64 {
+        self.shards.iter().map(|it| it.game_version).max().unwrap_or(0)
     }
 
     fn shard(&mut self, shard: ShardId) -> &mut ShardCursor {
@@ -146,7 +149,9 @@ impl Cursor {
             )));
         }
         let settled = segment.point.map(|point| point.positions).unwrap_or_default();
-        Ok(Page { batches, settled, time: segment.catalog.newest.map(|it| it.time), cursor })
+        let newest = segment.catalog.newest;
+        let (time, game_version) = (newest.map(|it| it.time), newest.map_or(0, |it| it.game_versions[0]));
+        Ok(Page { batches, settled, time, game_version, cursor })
     }
 }
 
@@ -197,16 +202,13 @@ impl Backup<'_> {
         Ok(self.first_whole(low)?.and_then(|(_, catalog)| catalog.newest))
     }
 
-    /// The earliest game that it has of this version or a later one.
-    fn game_from(&self, version: u64) -> Result<Option<(u64, Game)>> {
-        let names = self.store.list(objects::GAMES)?;
-        let Some(version) = names.iter().filter_map(|it| number_in(it)).filter(|it| *it >= version).min()
-        else {
-            return Ok(None);
-        };
+    /// Its game of this version, which is among the objects with these names.
+    fn game_among(&self, names: &[String], version: u64) -> Result<Option<Game>> {
         let read = |name: &String| {
-            self.read::<Game>(name)?
-                .map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))
+            self.read::<Game>(name)?.or_else(|defect| {
+                self.check_all_were_read()?;
+                Err(Error::Unusable(format!("the backup's `{name}` {defect}")))
+            })
         };
         let games =
             names.iter().filter(|it| number_in(it) == Some(version)).map(read).collect::<Result<Vec<_>>>()?;
@@ -215,7 +217,7 @@ impl Backup<'_> {
                 "the backup has two games of version {version}, because the world went back to an earlier state"
             )));
         }
-        Ok(games.into_iter().next().map(|game| (version, game)))
+        Ok(games.into_iter().next())
     }
 
     /// The cursor at the snapshots of a point. `look` is given each of them.
@@ -416,21 +418,27 @@ impl Location<'_> {
         Ok(Error::Unusable(format!("transactions are missing ({shards}): {cause}. {advice}")))
     }
 
-    /// The game of this version in a timeline, with its version. If the agent was away for all its time, it is the next one
-    /// that was stored, which can read all that it wrote. A game may be stored a little later than its first transactions.
-    pub fn game(&self, timeline: TimelineId, version: u64) -> Result<Option<(u64, Game)>> {
-        // An agent that ended just after a publish has left that game to the next timeline.
-        let backups = self.chain.iter().rev().map(|it| &it.backup).skip_while(|it| it.timeline() != timeline);
-        backups.map(|backup| backup.game_from(version)).find_map(Result::transpose).transpose()
+    /// The game of this version, with its version. If no agent has stored it, this is the next one that was stored, which can
+    /// read all that it wrote. A game may be stored a little later than its first transactions, and in another timeline.
+    pub fn game(&self, version: u64) -> Result<Option<(u64, Game)>> {
+        let mut best: Option<(u64, &Backup, Vec<String>)> = None;
+        for Timeline { backup, .. } in &self.chain {
+            let names = backup.store.list(objects::GAMES)?;
+            let found = names.iter().filter_map(|it| number_in(it)).filter(|it| *it >= version).min();
+            if let Some(found) = found.filter(|found| best.as_ref().is_none_or(|(best, ..)| found < best)) {
+                best = Some((found, backup, names));
+            }
+            if found == Some(version) {
+                break;
+            }
+        }
+        let Some((version, backup, names)) = best else { return Ok(None) };
+        Ok(backup.game_among(&names, version)?.map(|game| (version, game)))
     }
 
-    /// The game of the newest moment.
-    pub fn newest_game(&self) -> Result<Game> {
-        let newest =
-            self.chain.iter().find_map(|it| Some((it.backup.timeline(), it.newest()?.game_versions[1])));
-        let (timeline, version) =
-            newest.ok_or_else(|| Error::Unusable("the backup has no restore point yet".into()))?;
-        let lacking = || Error::Unusable(format!("the backup lacks version {version} of the game"));
-        Ok(self.game(timeline, version)?.ok_or_else(lacking)?.1)
+    /// The version of the game at the newest moment.
+    pub fn newest_game_version(&self) -> Result<u64> {
+        let newest = self.chain.iter().find_map(|it| Some(it.newest()?.game_versions[1]));
+        newest.ok_or_else(|| Error::Unusable("the backup has no restore point yet".into()))
     }
 }

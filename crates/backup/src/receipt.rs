@@ -4,9 +4,6 @@ use std::time::Duration;
 use zonedb_format::command::Command;
 use zonedb_model::{TimelineId, Timestamp};
 
-/// The name of the commands that are receipts.
-const NAME: &str = "backup";
-
 /// Says that a location has held a moment of a timeline. The directory keeps it in its record of commands.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Receipt {
@@ -23,7 +20,7 @@ impl Receipt {
     pub fn command(&self, location: &str) -> Command {
         Command::new(
             0,
-            NAME,
+            Command::BACKUP,
             &format!(
                 "{}{} from {} for {}",
                 prefix(location),
@@ -51,7 +48,7 @@ impl Receipt {
 
     /// Whether an agent has recorded this, and not an operator.
     pub fn is_one(command: &Command) -> bool {
-        command.name == NAME
+        command.name == Command::BACKUP
     }
 }
 

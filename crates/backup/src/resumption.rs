@@ -5,8 +5,8 @@ use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
 use std::collections::BTreeSet;
-use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
+use zonedb_format::backup::{Survey, Tip};
 use zonedb_format::map::Map;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
@@ -21,6 +21,8 @@ pub struct Resumption {
     pub(crate) restorable: Option<Timestamp>,
     /// The last point of an earlier timeline, while this one has none.
     pub(crate) predecessor: Option<Landmark>,
+    /// By shard: where the logs of earlier timelines end, while this one has no point.
+    pub(crate) earlier_tips: Vec<Option<Tip>>,
 }
 
 impl Resumption {
@@ -80,20 +82,25 @@ impl Resumption {
                 found => found.map(|()| it.time),
             })?;
         let (mut predecessor, mut parents) = (None, starts.iter().rev().map(|start| start.parent));
+        let mut earlier_tips = Vec::new();
         while catalog.newest.is_none() && predecessor.is_none() {
             if earlier.is_empty() {
                 let Some(parent) = parents.next() else { break };
                 earlier = family(root, &listed, parent)?;
             }
             let Some(backup) = Backup::find(root, earlier.pop().expect("it is not empty"))? else { continue };
-            if let Some(last) = backup.catalog()?.filter(|it| it.newest.is_some()) {
+            let Some(last) = backup.catalog()? else { continue };
+            // A timeline that ended early may not have taken up every shard's log.
+            earlier_tips.resize(earlier_tips.len().max(last.tips.len()), None);
+            earlier_tips.iter_mut().zip(&last.tips).for_each(|(tip, older)| *tip = tip.or(*older));
+            if last.newest.is_some() {
                 (predecessor, restorable) = (last.newest, backup.newest_listed(&last)?);
                 (catalog.gaps, catalog.gap_count) = (last.gaps, last.gap_count);
             }
         }
         inspection.damaged.clear();
         let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
-        Ok(Some(Self { timeline, trunk, next_segment, catalog, restorable, predecessor }))
+        Ok(Some(Self { timeline, trunk, next_segment, catalog, restorable, predecessor, earlier_tips }))
     }
 }
 

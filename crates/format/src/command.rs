@@ -30,6 +30,8 @@ impl Command {
         Self { id, map_version: 0, time: Timestamp::default(), name: cut(name), details: cut(details) }
     }
 
+    /// The name of the commands by which backup agents say what their locations hold.
+    pub const BACKUP: &str = "backup";
     /// The name of the command by which an operator says whose the keys from before release 0.4 are.
     pub const ISSUERS: &str = "issuers";
     /// The name of the command by which a load says that its rows come from a world that awaited that word.

@@ -111,6 +111,9 @@ pub enum Message {
         gateway: GatewayId,
         game_version: u64,
     },
+    /// From the directory's writer to a node that has heard no backup agent since it started: the world has a backup, for
+    /// which the node is to keep its logs. It takes cluster version 4.
+    BackedUp,
 }
 
 #[test]

@@ -87,10 +87,10 @@ fn is_server(peer: Peer) -> bool {
 
 /// Whether a backup agent sends it, and it changes nothing that is stored.
 fn is_read(message: &Message) -> bool {
-    use BackupOrder::{ReadCommands, ReadLogs, ReadSnapshot, Survey};
+    use BackupOrder::{ReadCommands, ReadGame, ReadLogs, ReadSnapshot, Survey};
     match message {
         Message::Order { order: Order::Backup(order), .. } => {
-            matches!(order, Survey(_) | ReadCommands(..) | ReadLogs(..) | ReadSnapshot { .. })
+            matches!(order, Survey(_) | ReadCommands(..) | ReadGame(_) | ReadLogs(..) | ReadSnapshot { .. })
         }
         other => matches!(other, Message::Ping(_) | Message::MapWanted { .. }),
     }

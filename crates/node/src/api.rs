@@ -13,6 +13,8 @@ use zonedb_model::{NodeId, ShardId, Spans};
 
 /// History beyond the assured retention may take this fraction of a log's limit.
 pub const LONG_HISTORY_DIVISOR: usize = 8;
+/// What all of a node's logs keep for a backup may take this fraction of one log's limit.
+pub const BACKUP_HISTORY_DIVISOR: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -128,6 +128,8 @@ pub struct NodeContext {
     pub is_round_due: bool,
     /// The node says that it is busy until then.
     pub busy_until: Moment,
+    /// If logs are kept for a backup: its store has all that was committed before this time.
+    pub backed_up_until: Option<Moment>,
     /// The groups that have a checkpoint with the driver.
     pub checkpointing: FastSet<GroupId>,
     /// The groups that are fetching a snapshot.
@@ -179,6 +181,7 @@ impl NodeContext {
             backdating: Duration::ZERO,
             is_round_due: false,
             busy_until: now,
+            backed_up_until: None,
             checkpointing: FastSet::default(),
             fetching: FastSet::default(),
             metrics: Metrics::default(),

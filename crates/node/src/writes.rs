@@ -48,6 +48,8 @@ pub struct Writes {
     pub cramped_since: Moment,
     /// How large a new checkpoint may be, if the driver has said.
     pub room: Option<u64>,
+    /// How much the log may grow before the disk is cramped, if the driver has said.
+    pub spare_room: Option<u64>,
     /// A snapshot has lately been declined for want of room.
     too_small_until: Moment,
 }

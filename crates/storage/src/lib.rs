@@ -117,6 +117,8 @@ struct Shared {
     wanted_bytes: Arc<AtomicUsize>,
     /// The free space, as the thread for checkpoints last measured it.
     room: Arc<AtomicU64>,
+    /// The part of that which the log may take before it is cramped.
+    spare_room: Arc<AtomicU64>,
     /// What was last reported.
     is_cramped: Arc<Mutex<bool>>,
 }
@@ -150,6 +152,7 @@ impl Disk {
             backlog_bytes: Arc::default(),
             wanted_bytes: Arc::new(usize::MAX.into()),
             room: Arc::new(log.files().room().into()),
+            spare_room: Arc::new(log.files().spare_room().into()),
             is_cramped: Arc::default(),
         };
         // The core must know before it takes its first write.
@@ -252,6 +255,11 @@ impl Disk {
     /// The free space in bytes, as of about a second ago. It never blocks.
     pub fn room(&self) -> u64 {
         self.shared.room.load(Relaxed)
+    }
+
+    /// The part of [`Disk::room`] that the log may take before it is cramped.
+    pub fn spare_room(&self) -> u64 {
+        self.shared.spare_room.load(Relaxed)
     }
 
     /// Cancel safe.
@@ -361,6 +369,7 @@ fn do_chores(
         purger.purge(shared.wanted_bytes.load(Relaxed))?;
         shared.report_room(|| purger.files().is_cramped());
         shared.room.store(purger.files().room(), Relaxed);
+        shared.spare_room.store(purger.files().spare_room(), Relaxed);
     }
 }
 

@@ -206,6 +206,11 @@ impl LogFiles {
         self.room() < self.reserve() + self.margin() || self.0.medium.seems_cramped()
     }
 
+    /// How many more bytes may be taken before the log is cramped.
+    pub fn spare_room(&self) -> u64 {
+        self.room().saturating_sub(self.reserve() + self.margin())
+    }
+
     /// Deletes the logs that repairs have superseded, if room is short.
     pub fn make_room(&self) {
         if self.is_cramped() {

@@ -11,8 +11,9 @@ use std::time::Duration;
 use zonedb_backup::{
     Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Resumption, Settings, Upload,
 };
-use zonedb_format::backup::{BackupOrder, Survey};
-use zonedb_format::operator::Order;
+use zonedb_checker::ShardLog;
+use zonedb_format::backup::{BackupOrder, BackupResponse, LogPage, Survey};
+use zonedb_format::operator::{Order, Response};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, TimelineId, Timestamp};
 
@@ -37,6 +38,8 @@ pub struct SimBackup {
     cut_off: (Moment, usize),
     keep: Duration,
     inspection: Inspection,
+    /// A replica has told an agent that it had trimmed a log, so the history may have a gap.
+    has_met_a_trimmed_log: bool,
     /// When each survey began.
     surveys: Vec<Timestamp>,
 }
@@ -49,6 +52,30 @@ impl SimBackup {
         let mut location = Location::open(&self.store, None)?;
         let cuts = location.plan_pruning(self.keep)?;
         location.prune(&cuts)
+    }
+
+    /// Reads the stored history as a feed does. It has just what the shards committed, and no gap unless a log was trimmed.
+    pub fn check_history(&self, location: &Location, logs: &[ShardLog]) -> Result<(), String> {
+        let (mut cursor, ..) = location.start_log(None, |_| ()).map_err(|why| why.to_string())?;
+        loop {
+            let pages = match location.read_log(&cursor, false) {
+                Err(why) if self.has_met_a_trimmed_log && why.to_string().contains("has a gap") => {
+                    return Ok(());
+                }
+                other => other.map_err(|why| why.to_string())?,
+            };
+            for stored in pages.iter().flat_map(|page| &page.batches) {
+                let log = &logs[usize::from(stored.shard.0)].batches;
+                let committed = log.get(log.partition_point(|it| it.first < stored.batch.first));
+                if committed
+                    .is_some_and(|it| (it.first, &it.txns) != (stored.batch.first, &stored.batch.txns))
+                {
+                    return Err(format!("it has another batch at {}@{}", stored.shard, stored.batch.first));
+                }
+            }
+            let Some(last) = pages.into_iter().next_back() else { return Ok(()) };
+            cursor = last.cursor;
+        }
     }
 
     /// When the first of the two surveys of this moment began. A moment's time is rounded up to the millisecond.
@@ -129,6 +156,9 @@ impl Sim {
 
     pub fn tell_agent(&mut self, from: Peer, message: Message) {
         let is_lost = self.is_cut_off_from(from);
+        if let Message::Response { response: Response::Backup(BackupResponse::Logs(pages)), .. } = &message {
+            self.backup.has_met_a_trimmed_log |= pages.iter().any(|(_, page)| *page == LogPage::Lost);
+        }
         if let Some(agent) = self.backup.agent.as_mut().filter(|_| !is_lost) {
             agent.on_message(self.now, from, message);
             self.poll_agent();

@@ -121,6 +121,11 @@ impl Sim {
     pub fn poll_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let Some(core) = &mut node.core else { return };
+        if self.scenario.has_backup {
+            // The worlds with the shortest retentions have no room or little to keep logs for the backup agent.
+            let spare = self.scenario.retention.as_secs().pow(4) * 5_000;
+            core.set_room(u64::MAX, spare);
+        }
         if core.is_cramped() != (self.now < node.disk.cramped_until) {
             core.set_cramped(node.process.steady(self.now), !core.is_cramped());
         }

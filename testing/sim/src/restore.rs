@@ -48,6 +48,9 @@ impl Sim {
         let backup = Location::open(&store, None).map_err(|why| why.to_string())?;
         let Verified { moments, warnings, .. } =
             backup.verify().map_err(|why| format!("the backup is unsound (B1): {why}"))?;
+        self.backup
+            .check_history(&backup, logs)
+            .map_err(|why| format!("the history is unsound (HI3): {why}"))?;
         let mut runs = Vec::new();
         for _ in 0..MOMENTS_CHECKED {
             let time = self.dice.pick(&moments);

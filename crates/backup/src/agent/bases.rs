@@ -1,5 +1,6 @@
 //! Storing a base: a snapshot of every shard, a few at a time, while the log goes on being copied.
 
+use super::logs::Source;
 use super::upload::Object;
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
 use std::collections::VecDeque;
@@ -117,13 +118,14 @@ impl Agent {
         }
         for _ in 0..new.waiting.len().min(TRANSFERS_MAX) {
             let wanted = new.waiting.pop_front().expect("it is not empty");
-            let holders = &self.sources[usize::from(wanted.shard.0)].holders;
+            let Source { holders, earlier_tip, .. } = &self.sources[usize::from(wanted.shard.0)];
             let is_free = |node: &&NodeId| {
                 new.transfers.len() < TRANSFERS_MAX
                     && new.transfers.iter().filter(|it| it.node == **node).count() < TRANSFERS_A_NODE
             };
             match holders.get(wanted.failures % holders.len().max(1)).filter(is_free) {
-                Some(&node) if self.has_room() => {
+                // A snapshot would give the log a start, and leave out what came before.
+                Some(&node) if self.has_room() && earlier_tip.is_none() => {
                     let due = if wanted.failures > 0 { now + RETRY_AFTER } else { now };
                     let (ticket, id, image) = (None, None, Vec::new());
                     new.transfers.push(Transfer {

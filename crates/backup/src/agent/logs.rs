@@ -1,4 +1,8 @@
 //! Copying each shard's log up to where the last survey found it, from a follower if one will do.
+//!
+//! A new timeline takes up each log where the earlier ones end, so that the history has no hole at a restart. The world may
+//! be a copy that lacks those transactions, so such a tip enters the catalog only once a replica has shown that it has it.
+//! Otherwise the shard's log begins at its first snapshot.
 
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
 use std::collections::BTreeMap;
@@ -13,6 +17,8 @@ pub struct Source {
     pub holders: Vec<NodeId>,
     /// How far they had committed.
     pub committed: Tip,
+    /// Where an earlier timeline's log ends, until a replica has shown whether it can be continued.
+    pub earlier_tip: Option<Tip>,
     /// Where the new base's snapshot is, until the copied log has passed through there.
     pub snapshot: Option<Tip>,
     /// How often a node has had nothing to give since the copy was last up to date.
@@ -57,6 +63,7 @@ impl Agent {
         }
         let (mut wanted, mut is_behind, has_room) = (BTreeMap::<_, Vec<_>>::new(), false, self.has_room());
         for ((shard, source), tip) in (0..).map(ShardId).zip(&mut self.sources).zip(&self.catalog.tips) {
+            let tip = tip.or(source.earlier_tip);
             let Some(tip) = tip.filter(|tip| tip.position < source.committed.position) else { continue };
             let Some(node) = source.holders.get(source.misses % source.holders.len().max(1)) else {
                 continue;
@@ -94,7 +101,7 @@ impl Agent {
                         return self.diverge(format!("shard {shard} has lost transactions of its snapshot"));
                     }
                     source.lost_at.clear();
-                    source.has_stored_log = true;
+                    (source.has_stored_log, source.earlier_tip) = (true, None);
                     if tip.position >= source.committed.position {
                         source.misses = 0;
                     }
@@ -104,6 +111,7 @@ impl Agent {
                     self.logs.push((shard, batches));
                 }
                 LogPage::Nothing => source.miss(self.now),
+                LogPage::Differs if source.earlier_tip.is_some() => source.earlier_tip = None,
                 LogPage::Differs => {
                     return self
                         .diverge(format!("shard {shard} has another transaction where its stored log ends"));
@@ -113,7 +121,13 @@ impl Agent {
                     if !source.lost_at.contains(&node) {
                         source.lost_at.push(node);
                     }
-                    if source.holders.iter().all(|holder| source.lost_at.contains(holder)) {
+                    let is_lost = source.holders.iter().all(|holder| source.lost_at.contains(holder));
+                    if is_lost && source.earlier_tip.take().is_some() {
+                        tracing::error!(
+                            "no replica of shard {shard} has the log that follows the last timeline"
+                        );
+                        source.lost_at.clear();
+                    } else if is_lost {
                         rare!("backup: a log was trimmed before it was copied");
                         return self
                             .start_over(format!("no replica of shard {shard} has the log that comes next"));

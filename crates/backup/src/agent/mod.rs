@@ -1,9 +1,10 @@
 //! The backup agent's core. It takes nodes' answers and the time, and returns requests to send and objects to store.
 //!
-//! The agent holds what the store has not yet taken, up to a bound, and then stops reading. Nodes never hold anything
-//! for it. If they have trimmed a log by the time it reads again, it goes on in a new branch, and reports the gap.
+//! The agent holds what the store has not yet taken, up to a bound, and then stops reading. Nodes keep their logs for it,
+//! up to a bound too. If they have trimmed a log by the time it reads again, it goes on in a new branch, and reports the gap.
 
 mod bases;
+mod games;
 mod logs;
 mod survey;
 #[cfg(test)]
@@ -16,21 +17,21 @@ use crate::horizon::oldest_kept;
 use crate::{Error, Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
+use games::Games;
 use logs::{LogRead, Source};
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use survey::OpenSurvey;
 use upload::Object;
-use zonedb_format::backup::objects::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
+use zonedb_format::backup::objects::{Base, Catalog, Landmark, Limit, Point, Segment};
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Takeover, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Map, MapUpdate};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_format::{Message, Peer};
-use zonedb_model::{Moment, NodeId, ShardId, TimelineId, Timestamp, codec, rare};
+use zonedb_model::{Moment, NodeId, ShardId, TimelineId, Timestamp, rare};
 
 /// A request that has had no answer for this long is made again, to another node if there is one.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -166,8 +167,7 @@ pub struct Agent {
     piece_bytes: usize,
     /// The last ticket that each node has answered.
     answered: BTreeMap<NodeId, u64>,
-    /// By version, with whether each is in the store yet.
-    games: BTreeMap<u64, (GameRef, bool)>,
+    games: Games,
     /// The version of the map that recorded the last command which has been read.
     last_command: u64,
 
@@ -188,6 +188,8 @@ pub struct Agent {
     restorable: Option<Timestamp>,
     /// The last point of an earlier timeline.
     predecessor: Option<Landmark>,
+    /// By shard: where the logs of earlier timelines end. It is empty if this timeline has nothing to continue.
+    earlier_tips: Vec<Option<Tip>>,
     /// The points after this time have gone from the store, so the next point ends a gap that began then.
     lost_since: Option<Timestamp>,
     /// The losses that this agent has counted, each with when it last found it. The catalog lists only the latest gaps.
@@ -207,7 +209,8 @@ pub struct Agent {
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { timeline, trunk, next_segment, catalog, restorable, predecessor } = resumption;
+        let Resumption { timeline, trunk, next_segment, catalog, restorable, predecessor, earlier_tips } =
+            resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
@@ -232,7 +235,7 @@ impl Agent {
             new_base: None,
             piece_bytes: bases::PIECE_BYTES_MIN,
             answered: BTreeMap::new(),
-            games: BTreeMap::new(),
+            games: Games::after(catalog.newest.or(predecessor).map(|it| it.game_versions[1])),
             last_command: 0,
             next_segment,
             logs: Vec::new(),
@@ -241,6 +244,7 @@ impl Agent {
             stored: catalog.clone(),
             restorable,
             predecessor,
+            earlier_tips,
             lost_since,
             catalog,
             segments: VecDeque::new(),
@@ -257,7 +261,8 @@ impl Agent {
             agent.catalog.break_log();
         }
         agent.grow_to(agent.map.placements.len().max(agent.catalog.tips.len()));
-        agent.store_game();
+        agent.games.meet(&agent.map);
+        agent.store_games();
         if agent.catalog.bases.is_empty() && agent.catalog.newest.is_some() {
             // Otherwise the store would seem to need mending for as long as the new base takes.
             agent.seal(None);
@@ -347,6 +352,7 @@ impl Agent {
                 }
                 BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
                 BackupResponse::Snapshot(page) => self.on_snapshot(ticket, page),
+                BackupResponse::Game(game) => self.games.on_answer(ticket, game),
                 BackupResponse::Staged(_) | BackupResponse::Storing | BackupResponse::SurveyWithEnds(..) => {}
             },
             _ => {}
@@ -360,6 +366,7 @@ impl Agent {
             read.deadline = deadline;
         }
         self.new_base.iter_mut().for_each(|new| new.wait_for(node, answered, deadline));
+        self.games.wait_for(node, answered, deadline);
     }
 
     /// An upload is durable.
@@ -369,7 +376,7 @@ impl Agent {
         match upload.object {
             Object::Commands(_) | Object::Diverged(_) => {}
             Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
-            Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
+            Object::Game(name, _) => self.games.on_stored(name),
             Object::Segment(_, segment) => {
                 self.unannounced = segment.point.as_ref().map(|point| point.time).or(self.unannounced);
                 if upload.is_announced {
@@ -415,6 +422,7 @@ impl Agent {
         if self.ending.is_some() {
             return now + ANSWER_WITHIN;
         }
+        self.store_games();
         self.seal_points();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
         // Otherwise a small buffer would fill with logs that are not yet on their way to the store.
@@ -427,7 +435,7 @@ impl Agent {
             self.begin_survey(None);
         }
         self.read_snapshots();
-        let is_busy = self.read_logs() || self.new_base.is_some();
+        let is_busy = self.read_logs() || self.new_base.is_some() || self.games.is_asking();
         let next = self.survey.as_ref().map_or(self.next_survey, |survey| survey.deadline);
         if is_busy { next.min(now + RETRY_AFTER) } else { next }
     }
@@ -531,7 +539,12 @@ impl Agent {
     fn grow_to(&mut self, shard_count: usize) {
         let has_base = !self.catalog.bases.is_empty() || self.new_base.is_some();
         self.catalog.tips.resize(shard_count, has_base.then(Tip::default));
+        let known = self.sources.len();
         self.sources.resize_with(shard_count, Source::default);
+        let added = self.earlier_tips.iter().any(Option::is_some).then(Tip::default);
+        for index in (known..shard_count).filter(|index| self.catalog.tips[*index].is_none()) {
+            self.sources[index].earlier_tip = self.earlier_tips.get(index).copied().unwrap_or(added);
+        }
     }
 
     fn on_map(&mut self, update: MapUpdate) {
@@ -544,28 +557,13 @@ impl Agent {
             MapUpdate::Deltas(deltas) => {
                 for delta in deltas {
                     self.map.apply(&delta);
-                    self.store_game();
+                    self.games.meet(&self.map);
                 }
             }
             _ => return,
         }
-        self.store_game();
-    }
-
-    fn store_game(&mut self) {
-        let (version, game) = (self.map.game_version, self.map.game.clone());
-        if let Entry::Vacant(entry) = self.games.entry(version) {
-            let name = GameRef { version, checksum: crc32fast::hash(&codec::encode(&game)) };
-            entry.insert((name, false));
-            self.upload(Object::Game(name, game));
-        }
-    }
-
-    /// The game may be far older than any snapshot, and a store may have a rule that expires old objects.
-    fn store_game_again(&mut self) {
-        if let Some(&(name, true)) = self.games.get(&self.map.game_version) {
-            self.upload(Object::Game(name, self.map.game.clone()));
-        }
+        self.games.meet(&self.map);
+        self.store_games();
     }
 
     fn begin_survey(&mut self, first: Option<Confirmed>) {
@@ -623,9 +621,12 @@ impl Agent {
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
         let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
-        let shards = self.sources.iter_mut().zip(&self.catalog.tips).zip(findings);
+        let shards = self.sources.iter_mut().zip(&mut self.catalog.tips).zip(findings);
         for ((source, stored), finding) in shards.filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
+            if let Some(tip) = source.earlier_tip.take_if(|it| it.position >= finding.committed.position) {
+                *stored = (tip == finding.committed).then_some(tip);
+            }
             source.has_stored_log |= stored.is_none_or(|tip| tip == finding.committed);
         }
         if unconfirmed.is_some() {
@@ -748,16 +749,14 @@ impl Agent {
                     tip.is_some_and(|tip| tip.position >= end.position.max(limit(shard)))
                 });
             let versions = [survey.game_version, next.game_version.max(survey.game_version)];
-            // The agent never sees a game that was replaced while it was away. A point that needs one is dropped, as is one
-            // that could need a game between its two, because a later game in its place would be from after its time.
-            let is_missed =
-                |version| !self.games.contains_key(version) && self.games.range(version..).count() > 0;
-            if versions[1] > versions[0] + 1 || versions.iter().any(is_missed) {
+            // A point that needs a game which no node has any more is dropped. So is one that could need a game between its
+            // two, because a later game in its place would be from after its time.
+            if versions[1] > versions[0] + 1 || versions.iter().any(|it| self.games.is_missed(*it)) {
                 self.confirmed.pop_front();
                 continue;
             }
-            let games = versions.map(|version| self.games.get(&version).copied());
-            let (true, [Some((first, true)), Some((second, true))]) = (is_copied, games) else { return };
+            let games = versions.map(|version| self.games.stored(version));
+            let (true, [Some(first), Some(second)]) = (is_copied, games) else { return };
             let Confirmed { time, segment, ends, limits, bases, .. } =
                 self.confirmed.pop_front().expect("it is there");
             let positions = ends.iter().map(|end| end.position).collect();

@@ -4,7 +4,7 @@ use super::*;
 use crate::{Inspection, MemoryStore, Store};
 use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart};
 use zonedb_format::map::{Holds, Member, Placement, World};
-use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp};
+use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp, codec};
 
 const WRITER: NodeId = NodeId(1);
 const TIMELINE: TimelineId = TimelineId(1);

@@ -1,6 +1,7 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
 mod branches;
+mod history;
 mod losses;
 mod open_bugs;
 mod outages;

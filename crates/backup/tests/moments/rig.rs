@@ -86,6 +86,8 @@ pub struct Rig {
     pub last_runs: BTreeMap<ShardId, Moment>,
     /// The node answers surveys, but gives out no log.
     pub withholds_logs: bool,
+    /// The directory's log still has the earlier games.
+    pub keeps_games: bool,
     /// Zone 0 has only the log after this.
     pub trimmed: Position,
     /// What the directory has recorded. The first timeline has the id 0, so that its objects have short names.
@@ -147,6 +149,7 @@ impl Rig {
             is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
+            keeps_games: false,
             trimmed: Position(0),
             starts,
             log_ends: LogEnds::new(),
@@ -390,6 +393,9 @@ impl Rig {
                     tip,
                     piece: Piece::of(&bytes, 0, 1 << 30),
                 })
+            }
+            BackupOrder::ReadGame(version) => {
+                BackupResponse::Game(self.keeps_games.then(|| (version, self.map.game.clone())))
             }
             other => panic!("the agent has sent {other:?}"),
         };

@@ -7,7 +7,9 @@ pub mod objects;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
+use zonedb_model::schema::Game;
 use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, TimelineId, Timestamp};
 
 /// One request. Each may be sent again safely. A node has nothing to give to a read of another timeline than its own.
@@ -43,6 +45,8 @@ pub enum BackupOrder {
     Found(Box<crate::map::Map>),
     /// `Survey` for an agent that is starting. Answered with `SurveyWithEnds`.
     SurveyWithEnds(Option<BackupStatus>),
+    /// Asks a replica of the directory for the game of this version. Answered with `Game`. It takes cluster version 4.
+    ReadGame(u64),
 }
 
 /// The answer to a [`BackupOrder`].
@@ -60,6 +64,8 @@ pub enum BackupResponse {
     Storing,
     /// The node's replicas, [`Survey::log_ends`] and [`Survey::address`].
     SurveyWithEnds(Box<Survey>, LogEnds, String),
+    /// The game that was asked for, after its version, unless the node's log lacks its publish.
+    Game(Option<(u64, Arc<Game>)>),
 }
 
 /// One start of the logical clock. The directory records it before the clock runs.

@@ -1,15 +1,28 @@
-//! The node's answers to the backup agent.
+//! The node's answers to the backup agent, and how much of its logs it keeps for one that is absent or behind.
+//!
+//! Each survey says how old the newest stored moment is, so the node knows until when its commits are in the store. Replicas
+//! keep what came later, beyond the retention. Once that is more than the node can spare, it lets go of all of it, and keeps
+//! logs again from the next moment that is stored. So a backup that has been given up costs nothing for long.
 
 use super::Node;
 use super::routing::group_of;
+use crate::api::BACKUP_HISTORY_DIVISOR;
+use crate::context::NodeContext;
 use crate::machine::Machine;
+use crate::replicas::Replicas;
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
 };
+use zonedb_format::command::Command;
+use zonedb_format::map::{Delta, Edit};
+use zonedb_format::memory::Memory;
 use zonedb_format::operator::Response;
+use zonedb_format::record::Payload;
 use zonedb_format::replica::GroupId;
-use zonedb_model::Moment;
+use zonedb_model::schema::Game;
+use zonedb_model::{Moment, codec, rare};
 
 /// An answer holds at most this many times `Limits::piece_bytes`, or one batch if that is more.
 const PIECES_AN_ANSWER: usize = 4;
@@ -17,6 +30,10 @@ const PIECES_AN_ANSWER: usize = 4;
 const LOCATIONS_MAX: usize = 16;
 /// How long a location's silent agent is reported while another location's runs. It may have been stopped for good.
 const MISSED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// The logs that are kept for a backup may take this fraction of the free memory, and of the disk's spare room. A log takes
+/// up to four times its size on the disk.
+const SPARE_DIVISOR: u64 = 8;
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// What one location's agent last said, and when.
 struct Heard {
@@ -26,14 +43,53 @@ struct Heard {
     is_beside_another: bool,
 }
 
+impl Heard {
+    /// The location has all that was committed before this time.
+    fn stored_until(&self) -> Moment {
+        let age = u64::try_from(self.status.age.as_micros()).unwrap_or(u64::MAX);
+        self.status.newest.map_or(Moment(0), |_| Moment(self.at.0.saturating_sub(age)))
+    }
+}
+
 /// What a node knows of backups.
 #[derive(Default)]
 pub struct Backup {
     /// One for each location, the latest first.
     heard: Vec<Heard>,
+    /// The directory has an agent's receipt, so there is a backup although no agent may have spoken since this node started.
+    pub has_receipt: bool,
+    /// When it last let go of the logs that it had kept.
+    gave_up: Option<Moment>,
+    review_at: Moment,
 }
 
 impl Backup {
+    /// Decides from when on the replicas keep their logs for a backup.
+    pub fn review(&mut self, node: &mut NodeContext, replicas: &Replicas, memory: Memory) {
+        if node.now < self.review_at {
+            return;
+        }
+        self.review_at = node.now + REVIEW_EVERY;
+        self.has_receipt =
+            self.has_receipt || replicas.commands().iter().any(|it| it.name == Command::BACKUP);
+        let kept: usize = replicas.iter().map(|it| it.checkpoints.bytes_for_backup(it.log())).sum();
+        let spare = node.writes.spare_room.into_iter().chain(memory.is_known().then_some(memory.available));
+        let most = (node.config.limits.log_bytes / BACKUP_HISTORY_DIVISOR) as u64;
+        let limit = spare.map(|bytes| bytes / SPARE_DIVISOR).fold(most, u64::min);
+        if node.backed_up_until.is_some() && (kept as u64 > limit || kept > 0 && node.writes.is_cramped) {
+            rare!("node: the logs that were kept for a backup were given up");
+            tracing::warn!(
+                kept,
+                limit,
+                "no room to keep logs for the backup any longer: its history may get a gap"
+            );
+            self.gave_up = Some(node.now);
+        }
+        let unheard = (self.has_receipt && self.heard.is_empty()).then_some(Moment(0));
+        let times = self.heard.iter().map(Heard::stored_until).chain(unheard);
+        node.backed_up_until = times.filter(|time| self.gave_up < Some(*time)).min();
+    }
+
     fn hear(&mut self, at: Moment, status: BackupStatus) {
         let index = self.heard.iter().position(|it| it.status.location == status.location);
         let is_beside_another =
@@ -101,6 +157,9 @@ impl Node {
                 let page = replica.map(|it| it.read_snapshot(&mut self.context, at_least, resume, budget));
                 BackupResponse::Snapshot(page.unwrap_or(SnapshotPage::Unavailable))
             }
+            BackupOrder::ReadGame(version) => {
+                BackupResponse::Game(published_game(&self.replicas, version).map(|game| (version, game)))
+            }
             BackupOrder::Stage(piece) => return self.stager().stage(piece),
             BackupOrder::Claim(history) => return self.stager().on_claim(history),
             BackupOrder::Found(map) => {
@@ -140,4 +199,25 @@ impl Node {
         }
         survey
     }
+}
+
+/// The game of this version, if the node's log of the directory reaches back to its publish.
+fn published_game(replicas: &Replicas, wanted: u64) -> Option<Arc<Game>> {
+    let replica = replicas.get(GroupId::DIRECTORY)?;
+    let Machine::Directory(Some(directory)) = replica.machine() else { return None };
+    let (mut map_version, mut game_version) = (directory.map().version, directory.map().game_version);
+    for slot in (1..=replica.applied).rev().map_while(|index| replica.log().slot(index)) {
+        let Payload::Command(command) = slot.payload() else { continue };
+        // A command that did not fit the map has done nothing, and the versions then no longer say which game is which.
+        let delta = codec::decode::<Delta>(command).ok().filter(|it| it.version == map_version)?;
+        for edit in delta.edits.into_iter().rev() {
+            match edit {
+                Edit::Game(game) if game_version == wanted => return Some(game),
+                Edit::Game(_) => game_version = game_version.checked_sub(1)?,
+                _ => {}
+            }
+        }
+        map_version = map_version.checked_sub(1)?;
+    }
+    None
 }

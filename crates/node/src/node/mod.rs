@@ -306,8 +306,9 @@ impl Node {
     }
 
     /// Says how many bytes a new checkpoint may take. A larger snapshot is not fetched, since storing it would fail the disk.
-    pub fn set_room(&mut self, bytes: u64) {
-        self.context.writes.room = Some(bytes);
+    /// `spare` is how much the log may grow before the disk is cramped.
+    pub fn set_room(&mut self, bytes: u64, spare: u64) {
+        (self.context.writes.room, self.context.writes.spare_room) = (Some(bytes), Some(spare));
     }
 
     pub fn is_cramped(&self) -> bool {
@@ -438,7 +439,9 @@ impl Node {
         if !self.stopped && self.replicas.iter().next().is_some() {
             node.writes.probe(now);
         }
-        node.accounts.tick(now, || self.replicas.iter().map(|it| it.log().bytes()).sum());
+        self.backup.review(node, &self.replicas, self.memory);
+        let retained = |it: &Replica| it.log().bytes() - it.checkpoints.bytes_for_backup(it.log());
+        node.accounts.tick(now, || self.replicas.iter().map(retained).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         node.detours.tick(now);
         if self.slowness.judge(&self.context) {

@@ -39,8 +39,13 @@ pub struct Checkpoints {
     /// The times of the last upkeep, and of the last at which this replica served feeds.
     looked: Moment,
     served: Moment,
-    /// The last entry that would have been trimmed if no follower were waiting for it.
+    /// The last entry that would have been trimmed if no follower or backup were waiting for it.
     expired: u64,
+    /// Whether a backup is waiting for any of those.
+    is_kept_for_backup: bool,
+    /// The last entry that the backup is known to have, and the next such entry with a time at which it was committed.
+    backed_up: u64,
+    next_backed_up: (u64, Moment),
 }
 
 impl Checkpoints {
@@ -57,6 +62,9 @@ impl Checkpoints {
             looked,
             served,
             expired: 0,
+            is_kept_for_backup: false,
+            backed_up: 0,
+            next_backed_up: (0, node.now),
         }
     }
 
@@ -79,10 +87,24 @@ impl Checkpoints {
         }
     }
 
-    /// The size of the log as its limits count it. They leave out what is kept only for followers, up to the size of a
-    /// snapshot. A follower that reads faster than the shard writes never needs more than that.
+    /// The size of the log as its limits count it. They leave out what is kept for a backup. They also leave out what is kept
+    /// only for followers, up to the size of a snapshot. A follower that reads faster than the shard writes never needs more.
     pub fn counted_bytes(&self, log: &Log) -> usize {
-        log.bytes() - log.bytes_through(self.expired).min(self.bytes)
+        log.bytes() - log.bytes_through(self.expired).min(self.bytes).max(self.bytes_for_backup(log))
+    }
+
+    /// The size of the expired entries, if a backup is waiting for any of them.
+    pub fn bytes_for_backup(&self, log: &Log) -> usize {
+        if self.is_kept_for_backup { log.bytes_through(self.expired) } else { 0 }
+    }
+
+    /// The last entry that no backup is waiting for.
+    fn last_backed_up(&mut self, node: &NodeContext, committed: u64) -> u64 {
+        let Some(until) = node.backed_up_until else { return u64::MAX };
+        if self.next_backed_up.1 < until {
+            (self.backed_up, _) = std::mem::replace(&mut self.next_backed_up, (committed, node.now));
+        }
+        self.backed_up
     }
 
     /// Whether the retained log leaves room for requests. Timers and envelopes are let in regardless.
@@ -134,7 +156,7 @@ impl Replica {
         }
         let needed = node.config.limits.checkpoint_bytes.max(last.bytes / WORTH);
         // The log of a nearly full disk takes no entries, so it would never grow to that size.
-        let is_worth_it = log.bytes() >= needed || node.writes.is_cramped;
+        let is_worth_it = log.bytes() - last.bytes_for_backup(log) >= needed || node.writes.is_cramped;
         if is_worth_it && self.applied > last.index && !self.snapshots.is_fetching() {
             self.checkpoints.due = node.random.random_range(0.8..1.0);
             self.begin_checkpoint(node);
@@ -199,8 +221,9 @@ impl Replica {
         let durable = self.checkpoints.index.min(self.consensus.committed()).min(self.consensus.persisted());
         let through =
             retention.last_expired(self.log(), node.now).min(retained - 1).min(durable).min(for_feeds);
-        self.checkpoints.expired = through;
-        let through = through.min(for_followers);
+        let for_backup = self.checkpoints.last_backed_up(node, self.consensus.committed());
+        (self.checkpoints.expired, self.checkpoints.is_kept_for_backup) = (through, for_backup < through);
+        let through = through.min(for_followers).min(for_backup);
         if through > self.log().base().id.index {
             rare!("node: a log was trimmed");
             self.feeds.empty_run.note_trim(self.consensus.log(), through);

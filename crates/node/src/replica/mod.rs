@@ -49,7 +49,7 @@ pub struct Replica {
     pub consensus: Consensus,
     machine: Machine,
     /// The last entry in `machine`'s committed state. After a snapshot it is ahead of the log for a while.
-    applied: u64,
+    pub applied: u64,
     /// It has been level with a writer since it started or took a snapshot, so it may serve feeds.
     caught_up: bool,
     /// The disk still has parts of a copy that could not be recovered.
@@ -61,7 +61,7 @@ pub struct Replica {
     writer: Option<writer::Writer>,
     planner: Option<Box<Planner>>,
     pub feeds: feeds::Feeds,
-    checkpoints: checkpoints::Checkpoints,
+    pub checkpoints: checkpoints::Checkpoints,
     snapshots: snapshots::Snapshots,
     progress: progress::Progress,
     backup: backup::BackupSnapshot,

@@ -189,7 +189,7 @@ fn a_replica_is_rebuilt_elsewhere_if_its_snapshot_does_not_fit() {
     let [_, small, _] = rig.cast();
     rig.hosts[small].disk = Default::default();
     rig.restart(small);
-    rig.hosts[small].node.as_mut().unwrap().set_room(100);
+    rig.hosts[small].node.as_mut().unwrap().set_room(100, 100);
     rig.run(ms(1000));
     rig.until("it is rebuilt", ms(20_000), |rig| rig.nodes_that_are(Role::Follower).len() == 2);
     assert_eq!(rig.metrics(small).snapshots_installed, 0);

@@ -1,6 +1,7 @@
 //! Stories about real node cores on a virtual network, disk and clock.
 
 mod backfills;
+mod backups;
 mod bad_disks;
 mod chases;
 mod clocks;

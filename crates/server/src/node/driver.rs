@@ -479,7 +479,10 @@ impl Driver {
         self.mend_damage();
         let core = self.node.metrics();
         self.storage.working().inspect(|disk| disk.set_wanted_bytes(core.log_bytes as usize));
-        self.storage.working().into_iter().for_each(|disk| self.node.set_room(disk.room()));
+        self.storage
+            .working()
+            .into_iter()
+            .for_each(|disk| self.node.set_room(disk.room(), disk.spare_room()));
         let disk_works = self.storage.working().is_some() && !self.node.is_disk_useless();
         self.monitor.set_ready(match self.node.map() {
             _ if self.stop_by.is_some() => Err("stopping"),

@@ -739,10 +739,14 @@ impl Shard {
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
     }
 
-    /// The note commits with the next transaction, which is the first that can need it.
+    /// The note commits with the next transaction, which is the first that can need it. That begins a batch, so that a reader
+    /// of the log knows which game has run each transaction.
     fn meet_game(&mut self, version: u64) {
         if version > self.game_version() {
             let (state, writer) = self.writing();
+            if writer.tail.has_open_transactions() {
+                writer.close_batch(state);
+            }
             writer.tail.note(state, SystemChange::GameVersion(version));
         }
     }

@@ -108,6 +108,11 @@ impl Tail {
         self.open.bytes() >= BATCH_BYTES
     }
 
+    /// Whether the batch that is being filled has any transaction.
+    pub fn has_open_transactions(&self) -> bool {
+        self.open.count > 0
+    }
+
     /// Whether the next batch to replicate has yet to be closed.
     pub fn is_open_batch_next(&self) -> bool {
         self.ready.is_empty() && self.open.count > 0

@@ -214,3 +214,17 @@ fn an_update_to_negative_zero_changes_a_column_that_was_left_at_its_default_of_z
         assert_eq!(world.last_txn(A).changes.len(), changes, "{name}");
     }
 }
+
+/// Bug season-19. A reader of the log names a whole batch by the game that its notes say.
+#[test]
+fn a_batch_has_the_transactions_of_one_game() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    for is_later in [false, false, true] {
+        world.game_version += u64::from(is_later);
+        let call = world.new_call(key, "move", &[middle(A)]);
+        world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) });
+    }
+    let batches = std::iter::from_fn(|| world.zone(A).writer.seal());
+    assert_eq!(Vec::from_iter(batches.map(|batch| batch.count)), [2, 1]);
+}

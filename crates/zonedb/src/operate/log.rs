@@ -56,8 +56,19 @@ A change's `columns` depend on its `op`:
 
 With --from, a line also has the version of the `game` that names its tables and columns. A move is one update, or an
 insert if the row is new, so no change has the op depart, arrive, release, expect or complete. With --row or --tables,
-a line has only the changes that were asked for, and a transaction without any is left out. If transactions are missing
-from the backup, it prints those before them and fails. With --cursor, lines may be repeated after a restart.";
+a line has only the changes that were asked for, and a transaction without any is left out. `numbers` says where each
+change is among all of its transaction's, from 0. If transactions are missing from the backup, it prints those before
+them and fails. With --cursor, lines may be repeated after a restart.
+
+Except with --row, each game is described once, in the `games` of its first line or an earlier one. If a publish changes
+the tables that were asked for, the next transaction is printed for that, whatever it changes. A game has its `version`
+and its `tables`, each with an `id`, a `name` and `columns`. A column has:
+  id          It lasts through renames and retypes, and is never another column's. The same goes for a table's.
+  name        Its name in this game.
+  default     Its value in a row from before it was added.
+  fields      For a struct or a list of them: each field's `name` and `default`, and its own `fields` or `variants`.
+  variants    For an enum with fields or a list of them: the fields of each variant, by its name.
+  place       It is true for the column whose values may name the `table` of an owner or a room.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]

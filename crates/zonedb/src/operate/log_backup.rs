@@ -1,21 +1,22 @@
 //! `zonedb log --from`: prints the transactions in a backup, for one row or as a feed with a cursor.
 
-use super::log_selection::{NamedRow, Selection};
+use super::log_cursor::Bookmark;
+use super::log_games::{Games, Names};
+use super::log_json::NamedBy;
+use super::log_selection::{NamedRow, NamedTables, Selection};
 use super::{log_cursor, log_json, unless_reader_left};
 use crate::backup::{self, Timeline, blocking, store};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rayon::prelude::*;
-use serde_json::json;
-use std::collections::BTreeMap;
+use serde_json::{Value as Json, json};
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use zonedb_backup::{Cursor, Error, Location, Page, Store, StoredBatch, show_time};
 use zonedb_format::log::{Story, Txn};
-use zonedb_model::schema::Schema;
-use zonedb_model::{Position, ShardId, Stamp, TimelineId, Timestamp};
-use zonedb_script::Signatures;
+use zonedb_model::{Position, ShardId, Stamp, Timestamp};
 use zonedb_server::printing::json_line;
 
 /// A follower looks for the next segment this often.
@@ -24,9 +25,6 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 const REOPEN_AFTER: Duration = Duration::from_secs(5);
 /// While segments keep coming, the cursor is saved this often. A restart repeats what was printed since.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// The agent uploads a game beside the segments, so it may come later than its first transactions.
-const GAME_WITHIN: Duration = Duration::from_secs(30);
-const GAMES_KEPT: usize = 8;
 /// Making JSON takes most of the time, so several threads share about this many lines.
 const LINES_AT_ONCE: usize = 4096;
 const LINES_A_THREAD_MIN: usize = 256;
@@ -73,22 +71,34 @@ fn print(store: &dyn Store, args: &Args, follow: bool) -> Result<()> {
     let progress = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     progress.set_message("Reading the snapshots");
     let mut location = args.timeline.open(store)?;
-    let mut selection = Selection::new(&location.newest_game()?.schema, &args.tables, args.row.as_ref())?;
-    let cursor = match args.cursor.as_deref().map(log_cursor::load).transpose()?.flatten() {
-        Some(cursor) => cursor,
+    let saved = args.cursor.as_deref().map(log_cursor::load).transpose()?.flatten();
+    saved.iter().try_for_each(|it| location.check_cursor(&it.cursor))?;
+    let (newest, mut games) = (location.newest_game_version()?, Games::default());
+    // A cursor of release 0.5 does not say which tables its names stood for, so the game at the cursor decides.
+    let earlier =
+        |it: &Bookmark| it.tables.clone().unwrap_or(NamedTables::from_game(it.cursor.game_version()));
+    let mut tables = saved.as_ref().map_or(NamedTables::from_game(newest), earlier);
+    tables.choose(&args.tables);
+    let first = tables.game_version.min(newest);
+    for note in games.look_up(&location, &mut tables, first, newest)? {
+        progress.suspend(|| eprintln!("{note}"));
+    }
+    tables.check(&games.get(newest).schema)?;
+    let mut selection = Selection::new(tables, args.row.as_ref(), &games.get(newest).schema)?;
+    let (cursor, described) = match saved {
+        Some(saved) => (saved.cursor, saved.described),
         None => {
             let (cursor, time, owned) = location.start_log(args.since, |shard| selection.owned_in(shard))?;
             selection.start_with(owned.into_iter().flatten());
             if args.since.is_none() {
                 progress.suspend(|| eprintln!("The backup begins at {}.", show_time(time)));
             }
-            cursor
+            (cursor, BTreeSet::new())
         }
     };
-    location.check_cursor(&cursor)?;
     progress.set_length(location.segments_after(&cursor)?);
-    let (games, held, saved) = Default::default();
-    let mut printer = Printer { args, selection, cursor, saved, games, held, progress };
+    let (held, saved) = Default::default();
+    let mut printer = Printer { args, selection, cursor, described, saved, games, held, progress };
     printer.save()?;
     let mut ended = printer.print_from(&location, follow);
     while follow && ended.as_ref().err().is_none_or(is_outage) {
@@ -112,32 +122,34 @@ fn is_outage(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Store(_)))
 }
 
-/// What is needed to print the transactions of one game.
-struct Names {
-    version: u64,
-    schema: Schema,
-    signatures: Signatures,
-}
-
 /// A transaction with only the changes that are to be printed.
 struct Selected<'a> {
     stored: &'a StoredBatch,
     position: Position,
     txn: Txn,
     story: Story,
+    /// Where each of those changes is among all of the transaction's.
+    numbers: Vec<usize>,
+    /// The games that its line describes.
+    games: Vec<Json>,
 }
 
 impl Selected<'_> {
-    fn line(&self, names: &Names) -> Line {
+    fn line(self, names: &Names) -> Line {
         let (shard, position) = (self.stored.shard, self.position);
+        let is_own = names.version == self.stored.game_version;
         let mut json = log_json::transaction(
             &names.schema,
             &names.signatures,
+            if is_own { NamedBy::ItsGame } else { NamedBy::AnyLater },
             (shard, position),
             &self.txn,
             &self.story,
         );
-        json["game"] = json!(names.version);
+        (json["game"], json["numbers"]) = (json!(names.version), json!(self.numbers));
+        if !self.games.is_empty() {
+            json["games"] = self.games.into();
+        }
         Line { shard, position, stamp: self.txn.stamp, text: json_line(json) }
     }
 }
@@ -154,10 +166,11 @@ struct Printer<'a> {
     selection: Selection,
     /// Every line before it has been flushed, or is in `held`.
     cursor: Cursor,
-    /// The cursor in the file, and when it was saved.
-    saved: Option<(Cursor, Instant)>,
-    /// By the version that a shard names.
-    games: BTreeMap<(TimelineId, u64), Names>,
+    /// The versions of the games that those lines have described.
+    described: BTreeSet<u64>,
+    /// What the cursor's file holds, and when it was saved.
+    saved: Option<(Bookmark, Instant)>,
+    games: Games,
     /// The lines that wait for their causes in other shards. Only those of `--row` do, which has no cursor file.
     held: Vec<Line>,
     progress: ProgressBar,
@@ -189,19 +202,34 @@ impl Printer<'_> {
 
     /// It changes nothing if the store fails, so the page can be read again.
     fn print_page(&mut self, location: &Location, page: Page) -> Result<()> {
-        let timeline = page.cursor.timeline();
-        if self.games.len() > GAMES_KEPT {
-            self.games.clear();
+        let before = self.cursor.game_version();
+        let latest = page.game_version.max(page.cursor.game_version());
+        let tables = &mut self.selection.tables;
+        for note in self.games.look_up(location, tables, tables.game_version + 1, latest)? {
+            self.progress.suspend(|| eprintln!("{note}"));
         }
-        for stored in &page.batches {
-            self.fetch_game(location, timeline, stored)?;
+        self.games.make_room();
+        for version in page.batches.iter().flat_map(|it| [it.game_version, before, latest]) {
+            self.games.fetch(location, version)?;
         }
-        let mut selected = Vec::new();
+        let (mut selected, mut described) = (Vec::new(), self.described.clone());
+        // A publish that changes the selected tables is told at once, even if no row of theirs changes.
+        let mut has_news = !page.batches.is_empty() && self.changes_tables(before, latest);
         for (index, stored) in page.batches.iter().enumerate() {
             let context = || format!("shard {}'s log cannot be read at {}", stored.shard, stored.batch.first);
-            select(stored, &mut self.selection, &mut selected).with_context(context)?;
+            let count = selected.len();
+            select(stored, &mut self.selection, has_news, &mut selected).with_context(context)?;
+            if let Some(first) = selected.get_mut(count).filter(|_| !self.selection.follows_a_row()) {
+                let games = [before, stored.game_version, latest].into_iter().filter(|version| *version > 0);
+                let games = games.map(|version| self.games.get(version));
+                first.games = games.filter(|it| described.insert(it.version)).map(Names::describe).collect();
+                has_news = false;
+            }
             if selected.len() >= LINES_AT_ONCE || index + 1 == page.batches.len() {
-                let line = |it: Selected| it.line(&self.games[&(timeline, it.stored.game_version)]);
+                let line = |it: Selected| {
+                    let names = self.games.get(it.stored.game_version);
+                    it.line(names)
+                };
                 self.held.par_extend(selected.par_drain(..).with_min_len(LINES_A_THREAD_MIN).map(line));
                 if !self.selection.follows_a_row() {
                     self.release(self.held.len())?;
@@ -210,30 +238,20 @@ impl Printer<'_> {
         }
         let ready = sort(&mut self.held, &page.settled);
         self.release(ready)?;
-        self.cursor = page.cursor;
+        (self.cursor, self.described) = (page.cursor, described);
         self.progress
             .set_message(page.time.map(|it| format!("Reading {}", show_time(it))).unwrap_or_default());
         self.progress.inc(1);
         Ok(())
     }
 
-    fn fetch_game(&mut self, location: &Location, timeline: TimelineId, stored: &StoredBatch) -> Result<()> {
-        let (key, began) = ((timeline, stored.game_version), Instant::now());
-        while !self.games.contains_key(&key) {
-            if let Some((version, game)) = location.game(timeline, stored.game_version)? {
-                self.games
-                    .insert(key, Names { version, signatures: Signatures::of(&game), schema: game.schema });
-            } else if began.elapsed() > GAME_WITHIN {
-                bail!(
-                    "the backup lacks version {} of the game, which shard {} has used",
-                    key.1,
-                    stored.shard
-                );
-            } else {
-                std::thread::sleep(POLL_EVERY);
-            }
-        }
-        Ok(())
+    /// Whether the `latest` game has yet to be described, and the selected tables were different in the one `before`.
+    fn changes_tables(&self, before: u64, latest: u64) -> bool {
+        let tables = |version| self.games.get(version).describe_tables(&self.selection.tables);
+        (1..latest).contains(&before)
+            && !self.selection.follows_a_row()
+            && !self.described.contains(&self.games.get(latest).version)
+            && tables(before) != tables(latest)
     }
 
     /// Prints so many of the lines that are held, and flushes them.
@@ -253,9 +271,11 @@ impl Printer<'_> {
 
     fn save(&mut self) -> Result<()> {
         let Some(path) = &self.args.cursor else { return Ok(()) };
-        if self.saved.as_ref().is_none_or(|(saved, _)| *saved != self.cursor) {
-            log_cursor::save(path, &self.cursor)?;
-            self.saved = Some((self.cursor.clone(), Instant::now()));
+        let (cursor, described) = (self.cursor.clone(), self.described.clone());
+        let bookmark = Bookmark { cursor, tables: Some(self.selection.tables.clone()), described };
+        if self.saved.as_ref().is_none_or(|(saved, _)| *saved != bookmark) {
+            log_cursor::save(path, &bookmark)?;
+            self.saved = Some((bookmark, Instant::now()));
         }
         Ok(())
     }
@@ -270,10 +290,11 @@ fn sort(lines: &mut [Line], settled: &[Position]) -> usize {
     lines.iter().rposition(is_settled).map_or(0, |last| last + 1)
 }
 
-/// Adds each transaction of a batch that is to be printed.
+/// Adds each transaction of a batch that is to be printed. With `needs_one`, the first is printed whatever it changes.
 fn select<'a>(
     stored: &'a StoredBatch,
     selection: &mut Selection,
+    mut needs_one: bool,
     selected: &mut Vec<Selected<'a>>,
 ) -> Result<()> {
     let StoredBatch { shard, batch, wanted_from, .. } = stored;
@@ -284,12 +305,13 @@ fn select<'a>(
     let mut stories = (batch.first.0..).zip(batch.stories());
     for (position, txn) in (batch.first.0..).map(Position).zip(batch.txns()) {
         let mut txn = txn?;
-        txn.changes = txn.changes.into_iter().filter_map(|change| selection.select(*shard, change)).collect();
-        if position < *wanted_from || txn.changes.is_empty() && !selection.is_everything() {
+        let numbers = selection.select(*shard, &mut txn);
+        if position < *wanted_from || numbers.is_empty() && !selection.is_everything() && !needs_one {
             continue;
         }
+        needs_one = false;
         let (_, story) = stories.find(|(at, _)| *at == position.0).context("a transaction has no cause")?;
-        selected.push(Selected { stored, position, txn, story: story? });
+        selected.push(Selected { stored, position, txn, story: story?, numbers, games: Vec::new() });
     }
     Ok(())
 }

@@ -1,6 +1,9 @@
 //! The file in which `zonedb log --from` keeps its place between runs.
 
+use super::log_selection::NamedTables;
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::os::fd::AsFd;
@@ -8,8 +11,19 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 use zonedb_backup::Cursor;
 
+/// What the file holds. Release 0.5 wrote only the first field.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Bookmark {
+    #[serde(flatten)]
+    pub cursor: Cursor,
+    pub tables: Option<NamedTables>,
+    /// The versions of the games that some line before the cursor has described.
+    #[serde(default)]
+    pub described: BTreeSet<u64>,
+}
+
 /// It is `None` if there is no such file yet.
-pub fn load(path: &Path) -> Result<Option<Cursor>> {
+pub fn load(path: &Path) -> Result<Option<Bookmark>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         other => other.with_context(|| format!("cannot read the cursor {}", path.display()))?,
@@ -21,7 +35,7 @@ pub fn load(path: &Path) -> Result<Option<Cursor>> {
 /// Replaces the file in one step. The standard output must have been flushed, and is synced first if it is a file.
 ///
 /// The rename is not synced, because an earlier cursor only repeats lines.
-pub fn save(path: &Path, cursor: &Cursor) -> Result<()> {
+pub fn save(path: &Path, bookmark: &Bookmark) -> Result<()> {
     let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     if output.metadata()?.is_file() {
         output.sync_data().context("cannot sync the output")?;
@@ -29,7 +43,7 @@ pub fn save(path: &Path, cursor: &Cursor) -> Result<()> {
     let replace = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let mut file = NamedTempFile::new_in(path.parent().context("it is not a file's name")?)?;
-        file.write_all(&serde_json::to_vec(cursor)?)?;
+        file.write_all(&serde_json::to_vec(bookmark)?)?;
         file.as_file().sync_data()?;
         Ok(file.persist(path).map(drop)?)
     };

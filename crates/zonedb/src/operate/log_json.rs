@@ -1,15 +1,25 @@
 //! A shard's log for people and scripts: tables and columns by name, and points in metres.
 
+use super::log_tables::{Past, revisions};
 use serde_json::{Value as Json, json};
 use zonedb_format::feed::Outline;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Story, Transit, Txn};
 use zonedb_format::request::Outcome;
 use zonedb_model::codec::Malformed;
-use zonedb_model::schema::{Enum, Field, Schema};
+use zonedb_model::schema::{Enum, Field, Revision, Schema, Table};
 use zonedb_model::{Cells, ColumnId, ColumnSet, Position, Row, RowId, ShardId, Value};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
+
+/// Which game's schema names a transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub enum NamedBy {
+    /// The game that ran it.
+    ItsGame,
+    /// That game or a later one.
+    AnyLater,
+}
 
 pub fn feed_snapshot(schema: &Schema, shard: ShardId, rows: &[Row], outline: &Outline) -> Vec<Json> {
     let rows = rows.iter().map(|it| json!({ "shard": shard, "row": row(schema, it.id, &it.cells) }));
@@ -29,7 +39,7 @@ pub fn batch(
     batch: &Batch,
 ) -> Result<Vec<Json>, Malformed> {
     let line = |(position, (txn, story)): (u64, (Result<Txn, _>, Result<Story, _>))| {
-        Ok(transaction(schema, signatures, (shard, Position(position)), &txn?, &story?))
+        Ok(transaction(schema, signatures, NamedBy::AnyLater, (shard, Position(position)), &txn?, &story?))
     };
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
 }
@@ -37,11 +47,12 @@ pub fn batch(
 pub fn transaction(
     schema: &Schema,
     signatures: &Signatures,
+    named_by: NamedBy,
     (shard, position): (ShardId, Position),
     txn: &Txn,
     story: &Story,
 ) -> Json {
-    let changes: Json = txn.changes.iter().filter_map(|it| change(schema, it)).collect();
+    let changes: Json = txn.changes.iter().filter_map(|it| change(schema, named_by, it)).collect();
     let cause = cause(schema, signatures, &story.cause);
     let mut line = json!({ "shard": shard, "position": position, "time": story.time, "cause": cause, "changes": changes });
     line["stamp"] = json!(txn.stamp);
@@ -72,7 +83,7 @@ pub fn dead_letter(schema: &Schema, signatures: &Signatures, shard: ShardId, dea
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })
 }
 
-fn change(schema: &Schema, change: &Change) -> Option<Json> {
+fn change(schema: &Schema, named_by: NamedBy, change: &Change) -> Option<Json> {
     let (op, body) = match change {
         Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => return None,
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
@@ -83,23 +94,82 @@ fn change(schema: &Schema, change: &Change) -> Option<Json> {
         Change::Complete(it) => ("complete", with(row_id(schema, it.owner), "from", json!(it.from))),
         Change::Arrive(it) => ("arrive", row(schema, it.id, &it.cells)),
         Change::Release(it) => ("release", transit(schema, it)),
-        Change::Update { id, old, new } => {
-            // An update has a mark only if it migrates its row.
-            let had = |column: ColumnSet| match new.view().marks().next() {
-                Some(_) => schema.filled_from(id.table(), column).is_none(),
-                None => schema.min_revision(id.table(), column).is_none(),
-            };
-            let old =
-                with_defaults(schema, *id, old, |it| !(new.view().columns() & it).is_empty() && had(it));
-            let changed = with(row_id(schema, *id), "columns", columns(schema, *id, new));
-            ("update", with(changed, "old", columns(schema, *id, &old)))
-        }
+        Change::Update { id, old, new } => ("update", update(schema, named_by, *id, old, new)),
         Change::Depart { transit: it, old } => {
             let old = old.as_ref().map_or(Json::Null, |old| all_columns(schema, it.row.id, old));
             ("depart", with(transit(schema, it), "old", old))
         }
     };
     Some(with(body, "op", json!(op)))
+}
+
+fn update(schema: &Schema, named_by: NamedBy, id: RowId, old: &Cells, new: &Cells) -> Json {
+    let (was, is) = match (schema.table(id.table()), new.view().marks().next()) {
+        (Some(table), Some((carrier, mark))) => {
+            let revisions = revisions(schema, table);
+            let passed = revisions.get(old.view().mark(carrier)..mark).unwrap_or_default();
+            migrated_columns(schema, (id, table), (old, new), passed, mark >= revisions.len())
+        }
+        (Some(table), None) => updated_columns(schema, named_by, table, old, new),
+        (None, _) => (columns(schema, id, old), columns(schema, id, new)),
+    };
+    with(with(row_id(schema, id), "columns", is), "old", was)
+}
+
+/// The old and new columns of an update that leaves its row's revision alone, and so has no mark.
+fn updated_columns(
+    schema: &Schema,
+    named_by: NamedBy,
+    table: &Table,
+    old: &Cells,
+    new: &Cells,
+) -> (Json, Json) {
+    // A later game may have retyped the column, which then has another id, or have given its id to another.
+    let field = |id: ColumnId| match table.column(id) {
+        Some(column) => {
+            let is_sure =
+                named_by == NamedBy::ItsGame || schema.min_revision(table.id, ColumnSet::of(id)).is_none();
+            is_sure.then_some((&column.name, column))
+        }
+        None => table.columns.iter().find_map(|column| {
+            let forms = Past::of(column, revisions(schema, table)).forms;
+            Some((&column.name, forms.into_iter().find(|it| it.id == id)?))
+        }),
+    };
+    let (mut was, mut is) = (json!({}), json!({}));
+    for (id, value) in new.view().iter() {
+        let (name, field) = field(id).unzip();
+        let name = name.map_or_else(|| id.to_string(), String::clone);
+        if let Some(before) = old.get(id).or_else(|| field?.default.clone()) {
+            was[&name] = shown(schema, field, &before);
+        }
+        is[name] = shown(schema, field, &value);
+    }
+    (was, is)
+}
+
+/// The old and new columns of an update with a mark, which takes its row through the `passed` revisions. If those are the
+/// game's last, a retyped column has both its values under its name, although they have different ids and may lack cells.
+fn migrated_columns(
+    schema: &Schema,
+    (id, table): (RowId, &Table),
+    (old, new): (&Cells, &Cells),
+    passed: &[Revision],
+    are_last: bool,
+) -> (Json, Json) {
+    let had =
+        |it: ColumnSet| !(new.view().columns() & it).is_empty() && schema.filled_from(table.id, it).is_none();
+    let (mut was, mut is) =
+        (columns(schema, id, &with_defaults(schema, id, old, had)), columns(schema, id, new));
+    for column in table.columns.iter().filter(|_| are_last) {
+        let Some(former) = Past::of(column, passed).forms.pop() else { continue };
+        was[&column.name] = shown(schema, Some(former), &former.read(old));
+        is[&column.name] = shown(schema, Some(column), &column.read(new));
+        for members in [&mut was, &mut is].into_iter().filter_map(Json::as_object_mut) {
+            members.remove(&former.id.to_string());
+        }
+    }
+    (was, is)
 }
 
 fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
@@ -265,11 +335,15 @@ fn named<'a>(
     cells: &Cells,
 ) -> Json {
     let name = |id| name_of(id).map_or_else(|| id.to_string(), str::to_owned);
-    let shown = |id, value| match fields.iter().find(|field| field.id == id && field.admits(&value)) {
-        Some(field) => field_value_to_json(schema, field, &value),
-        None => value_to_json(schema, &value),
-    };
-    cells.view().iter().map(|(id, value)| (name(id), shown(id, value))).collect()
+    let field = |id| fields.iter().find(|field| field.id == id);
+    cells.view().iter().map(|(id, value)| (name(id), shown(schema, field(id), &value))).collect()
+}
+
+fn shown(schema: &Schema, field: Option<&Field>, value: &Value) -> Json {
+    match field.filter(|field| field.admits(value)) {
+        Some(field) => field_value_to_json(schema, field, value),
+        None => value_to_json(schema, value),
+    }
 }
 
 fn with(mut object: Json, name: &str, value: Json) -> Json {

@@ -1,8 +1,9 @@
 //! Which changes `zonedb log --from` prints: those of some tables, or those of one row and what it owns.
 
-use anyhow::{Context, Result, ensure};
-use std::collections::BTreeSet;
-use zonedb_format::log::Change;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_format::log::{Change, Txn};
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{ColumnId, Key, Place, RowId, ShardId, TableId};
 use zonedb_server::printing::one_line;
@@ -24,27 +25,72 @@ impl NamedRow {
     }
 }
 
+/// The tables of `--tables`. A name stands for every table that has had it while the feed ran, whatever that is called now.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct NamedTables {
+    ids: BTreeMap<String, BTreeSet<TableId>>,
+    /// The names have been looked up in the games up to this version.
+    pub game_version: u64,
+}
+
+fn find_table<'a>(schema: &'a Schema, name: &str) -> Option<&'a Table> {
+    schema.table_named(name).or_else(|| schema.table_formerly_named(name))
+}
+
+fn no_such_table(schema: &Schema, name: &str) -> String {
+    let names = Vec::from_iter(schema.declared_tables().map(|table| &*table.name));
+    one_line(&format!("the backup's newest game has no table `{name}`. It has: {}", names.join(", ")))
+}
+
+impl NamedTables {
+    /// For a feed that begins with the game of this version.
+    pub fn from_game(game_version: u64) -> Self {
+        Self { ids: BTreeMap::new(), game_version }
+    }
+
+    /// Takes this run's names. Those of the last run keep their tables.
+    pub fn choose(&mut self, names: &[String]) {
+        let earlier = |name: &String| (name.clone(), self.ids.get(name).cloned().unwrap_or_default());
+        self.ids = names.iter().map(earlier).collect();
+    }
+
+    /// Adds the tables that have the names in a game. Returns a note for each name that has passed to another table.
+    pub fn look_up(&mut self, version: u64, schema: &Schema) -> Vec<String> {
+        self.game_version = self.game_version.max(version);
+        let note = |(name, ids): (&String, &mut BTreeSet<TableId>)| {
+            (ids.insert(find_table(schema, name)?.id) && ids.len() > 1).then(|| {
+                one_line(&format!(
+                    "Game {version} has another table `{name}`. The feed prints that and the earlier one."
+                ))
+            })
+        };
+        self.ids.iter_mut().filter_map(note).collect()
+    }
+
+    /// Fails unless each name stands for some table.
+    pub fn check(&self, newest: &Schema) -> Result<()> {
+        let unknown = self.ids.iter().find(|(_, ids)| ids.is_empty());
+        unknown.map_or(Ok(()), |(name, _)| Err(anyhow!(no_such_table(newest, name))))
+    }
+
+    /// Without any name, all tables are wanted.
+    pub fn has(&self, table: TableId) -> bool {
+        self.ids.is_empty() || self.ids.values().any(|ids| ids.contains(&table))
+    }
+}
+
 pub struct Selection {
-    /// It is empty if all are wanted.
-    tables: Vec<TableId>,
+    pub tables: NamedTables,
     row: Option<RowId>,
     /// The rows that `row` owns in each shard. An update names no owner, and each shard's own log is enough to keep this.
     owned: BTreeSet<(ShardId, RowId)>,
 }
 
-fn table_named<'a>(schema: &'a Schema, name: &str) -> Result<&'a Table> {
-    schema.table_named(name).or_else(|| schema.table_formerly_named(name)).with_context(|| {
-        let names = Vec::from_iter(schema.declared_tables().map(|table| &*table.name));
-        one_line(&format!("the backup's newest game has no table `{name}`. It has: {}", names.join(", ")))
-    })
-}
-
 impl Selection {
-    /// A table keeps its id through every publish, so any game that has these names will do.
-    pub fn new(schema: &Schema, tables: &[String], row: Option<&NamedRow>) -> Result<Self> {
-        let tables = tables.iter().map(|name| Ok(table_named(schema, name)?.id)).collect::<Result<_>>()?;
+    /// `row` is named as in the `newest` game.
+    pub fn new(tables: NamedTables, row: Option<&NamedRow>, newest: &Schema) -> Result<Self> {
         let find = |row: &NamedRow| {
-            let table = table_named(schema, &row.table)?;
+            let table = find_table(newest, &row.table).with_context(|| no_such_table(newest, &row.table))?;
             ensure!(!table.is_event(), "`{}` is an event, which has no key: use --tables", table.name);
             Ok(RowId::new(table.id, row.key))
         };
@@ -53,7 +99,7 @@ impl Selection {
 
     /// Whether every transaction is printed, even one that changes nothing.
     pub fn is_everything(&self) -> bool {
-        self.tables.is_empty() && self.row.is_none()
+        self.tables.ids.is_empty() && self.row.is_none()
     }
 
     /// Whether it must be shown every change since the snapshots, even those that are too early to print.
@@ -76,11 +122,21 @@ impl Selection {
         self.owned.extend(owned);
     }
 
-    /// Takes a shard's next change, and returns what is to be printed for it.
-    pub fn select(&mut self, shard: ShardId, change: Change) -> Option<Change> {
-        let is_in_table = self.tables.is_empty() || self.tables.contains(&change.row().table());
-        let concerns_row = self.row.is_none_or(|row| self.track(row, shard, &change) || change.row() == row);
-        if is_in_table && concerns_row { without_moves(change) } else { None }
+    /// Takes the changes of a shard's next transaction, and leaves those that are to be printed. Returns the number of each
+    /// among those that would be printed if all were wanted.
+    pub fn select(&mut self, shard: ShardId, txn: &mut Txn) -> Vec<usize> {
+        let (mut numbers, mut count) = (Vec::new(), 0);
+        for change in std::mem::take(&mut txn.changes) {
+            let concerns_row =
+                self.row.is_none_or(|row| self.track(row, shard, &change) || change.row() == row);
+            let Some(change) = without_moves(change) else { continue };
+            if concerns_row && self.tables.has(change.row().table()) {
+                txn.changes.push(change);
+                numbers.push(count);
+            }
+            count += 1;
+        }
+        numbers
     }
 
     /// Keeps `owned` up to date. Returns whether `owner` had the changed row before the change, or has it now.

@@ -1,5 +1,6 @@
 //! `zonedb log --from`: tracing a row, a feed with a cursor, and each way in which transactions can be missing.
 
+use super::warehouse::{feed, gains};
 use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
 use crate::harness::{Cluster, Crowd, Shape, eventually, take_turn, zonedb};
 use crate::ticks::code_of;
@@ -343,26 +344,83 @@ fn bad_flags_are_refused_before_any_line() {
 
 #[test]
 fn the_guides_warehouse_has_each_change_once_after_a_run_that_was_killed() {
-    const GUIDE: &str = include_str!("../../../../../docs/guides/warehouse.md");
-    let block =
-        |language| GUIDE.split_once(&format!("```{language}\n")).unwrap().1.split("```").next().unwrap();
     let store = Store::golden("3");
-    let folder = store.folder.path();
-    std::fs::write(folder.join("load.py"), block("python")).unwrap();
+    let spool = store.folder.path().join("spool");
     let printed = store.printed(&["--tables", "player"]);
-    std::fs::create_dir(folder.join("spool")).unwrap();
-    std::fs::write(folder.join("spool/killed"), &printed[..printed.len() - 20]).unwrap();
+    std::fs::create_dir(&spool).unwrap();
+    std::fs::write(spool.join("killed"), &printed[..printed.len() - 20]).unwrap();
+    feed(&store, "player");
+    assert_eq!(gains(&feed(&store, "player"), "player", "gold"), [(1, -30), (2, 30)]);
+    assert_eq!(std::fs::read_dir(spool).unwrap().count(), 0);
+}
 
-    let binaries = Path::new(env!("CARGO_BIN_EXE_zonedb")).parent().unwrap();
-    let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
-    for _ in 0..2 {
-        let mut script = Command::new("sh");
-        script.args(["-c", block("sh")]).env("PATH", &path).env("BACKUP", &store.location);
-        stdout(script.current_dir(folder).output().unwrap());
+const SEASON: &str = "import { call, t, table } from 'zonedb';
+    export const hero = table({ id: t.key(), wins: t.u32() });
+    export const win = call(hero, { points: t.u32() }, (ctx, { points }) => {
+        ctx.insert(hero, { id: ctx.key, wins: 1 });
+        ctx.insert(score, { points });
+    });
+    export const score = table({ id: t.key(), points: t.u32() });";
+
+/// Bugs season-16, desk-3, trails-3 and reports-12.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_keeps_its_table_when_another_takes_its_name_and_prints_both() {
+    let source = SEASON;
+    let game = Some(zonedb_script::compile(&Sources::single(source), None).unwrap());
+    let (cluster, store) = (Cluster::start(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    let mut agent = store.agent(&cluster);
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    let win = async |points: u64| {
+        cluster.client(Key(points)).await.call("win", json!({ "points": points })).await.unwrap()
+    };
+    let publish = async |source: &str| {
+        std::fs::write(cluster.folder().join("index.ts"), source).unwrap();
+        stdout(cluster.cli(&["publish"]).await);
+    };
+    let flags = |cursor| ["--tables", "score", "--cursor", cursor];
+    win(1).await;
+    backed_up_past(&cluster, now()).await;
+    let first = lines(&store.printed(&flags("cursor")));
+    assert_eq!(lines(&store.printed(&["--tables", "hero,score"]))[0]["numbers"], json!([0, 1]));
+    assert_eq!(first[0]["numbers"], json!([1]));
+    let mut released: Json = serde_json::from_slice(&std::fs::read(store.cursor()).unwrap()).unwrap();
+    released.as_object_mut().unwrap().retain(|name, _| name != "tables" && name != "described");
+    std::fs::write(store.folder.path().join("released"), released.to_string()).unwrap();
+    let followed = store.folder.path().join("followed");
+    std::fs::copy(store.cursor(), store.folder.path().join("follower")).unwrap();
+    let mut follower = tokio::process::Command::from(store.log(&flags("follower")));
+    let _follower =
+        follower.arg("--follow").stdout(File::create(&followed).unwrap()).kill_on_drop(true).spawn().unwrap();
+
+    win(2).await;
+    let renamed = source.replace("score", "past");
+    publish(
+        &renamed
+            .replace("points: t.u32() });", "points: t.u32(), rank: t.u32().default(4711) }).was('score');"),
+    )
+    .await;
+    win(3).await;
+    publish(&format!(
+        "{source} export const past = table({{ id: t.key(), points: t.u32(), rank: t.u32().default(4711) }});"
+    ))
+    .await;
+    win(4).await;
+    backed_up_past(&cluster, now()).await;
+
+    let scores = |text: &str| {
+        let mut all = Vec::from_iter(
+            changes(text).iter().map(|it| format!("{} {}", it["columns"]["points"], it["table"])),
+        );
+        all.sort();
+        all
+    };
+    let expected = [r#"2 "score""#, r#"3 "past""#, r#"4 "score""#];
+    for cursor in ["cursor", "released"] {
+        let printed = store.printed(&flags(cursor));
+        assert_eq!(scores(&printed), expected, "{cursor}");
+        assert!(printed.contains(r#""default":4711"#), "{printed}");
     }
-    let warehouse = rusqlite::Connection::open(folder.join("warehouse.sqlite")).unwrap();
-    let mut query = warehouse.prepare(block("sql")).unwrap();
-    let gains = query.query_map([], |row| <(i64, i64)>::try_from(row)).unwrap();
-    assert_eq!(Vec::from_iter(gains.map(Result::unwrap)), [(1, -30), (2, 30)]);
-    assert_eq!(std::fs::read_dir(folder.join("spool")).unwrap().count(), 0);
+    let has_all = async || (scores(&std::fs::read_to_string(&followed).unwrap()) == expected).then_some(());
+    eventually("the follower to print both tables", has_all).await;
 }

@@ -15,6 +15,7 @@ mod operating;
 mod relatives;
 mod rooms;
 mod undoing;
+mod warehouse;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};
 use serde_json::Value as Json;
@@ -75,6 +76,9 @@ impl Store {
         store.environment = vec![
             ("AWS_ENDPOINT", format!("http://{address}").into()),
             ("AWS_ALLOW_HTTP", "true".into()),
+            // As in the container image, the system trusts no authority.
+            ("SSL_CERT_FILE", "/dev/null".into()),
+            ("SSL_CERT_DIR", store.folder.path().join("no-certificates")),
             ("AWS_ACCESS_KEY_ID", S3_KEY.into()),
             ("AWS_SECRET_ACCESS_KEY", S3_KEY.into()),
         ];

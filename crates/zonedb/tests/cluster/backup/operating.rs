@@ -1,7 +1,9 @@
 //! A backup through its own troubles, and the restores that must be refused.
 
 use super::{Store, backed_up_past, now, parse_time, stderr_of_failure, stdout};
-use crate::harness::{Cluster, Crowd, GOLD, Process, Shape, Tally, eventually, send_signal, take_turn};
+use crate::harness::{
+    Cluster, Crowd, GOLD, Process, Shape, Tally, eventually, node_id, send_signal, take_turn,
+};
 use nix::sys::signal::Signal;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -54,14 +56,15 @@ async fn a_frozen_store_delays_no_call_and_an_outage_is_reported_as_a_gap() {
     let last_before = backed_up_past(&cluster, now()).await;
     assert_eq!(store.verify().await["gaps"], serde_json::json!([]));
 
-    // An agent that is away for longer than the nodes keep their logs has to start over.
+    // The moments of an agent's absence are lost. Its transactions are not, although the retention has passed.
     agent.kill();
     eventually("the backup to fall behind", async || is_old(15.0).await).await;
     assert!(status_text(&cluster).await.contains("has not been heard from"));
     let in_gap = now();
     agent.start();
     backed_up_past(&cluster, in_gap).await;
-    assert!(agent.log().contains("starting over"), "{}", agent.log());
+    assert!(!agent.log().contains("starting over"), "{}", agent.log());
+    stdout(store.cli(None, &["log", "--tables", "npc"]).await);
     let gaps = store.verify().await["gaps"].clone();
     assert_eq!(gaps.as_array().unwrap().len(), 1);
     assert!(
@@ -79,6 +82,53 @@ async fn a_frozen_store_delays_no_call_and_an_outage_is_reported_as_a_gap() {
         refusal.contains("is in a gap") && refusal.contains(gaps[0]["from"].as_str().unwrap()),
         "{refusal}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_disks_give_up_an_absent_agents_logs_before_they_fill_and_the_gap_is_reported() {
+    const SCRIBES: &str = "import { everyZone, t, table } from 'zonedb';
+        export const page = table({ id: t.key(), text: t.string() });
+        export const write = everyZone(50, (ctx) => {
+            ctx.all(page).forEach(({ id }) => ctx.delete(page, id));
+            ctx.insert(page, { text: 'x'.repeat(10000) });
+        });";
+    let game = Some(zonedb_script::compile(&zonedb_script::Sources::single(SCRIBES), None).unwrap());
+    let shape = Shape { game, retention: Duration::from_secs(1), gateways: 0, ..Shape::default() };
+    let (mut cluster, store) = (Cluster::start(shape).await, Store::in_folder());
+    cluster.nodes.iter_mut().for_each(|node| node.switch("disk_size 100"));
+    let mut agent = store.agent(&cluster);
+    agent.start();
+    let last_before = backed_up_past(&cluster, now()).await;
+    agent.kill();
+    let stored = cluster.operator.status().await.unwrap().position(ShardId(0));
+    for node in &cluster.nodes {
+        node.wait_for_log("no room to keep logs for the backup").await;
+    }
+    for node in 0..cluster.nodes.len() {
+        let has_trimmed = async || {
+            let status = cluster.operator.status().await.ok()?;
+            let trimmed = &status.reports.get(&node_id(node))?.trimmed;
+            trimmed
+                .iter()
+                .any(|(shard, position)| *shard == ShardId(0) && Some(*position) > stored)
+                .then_some(())
+        };
+        eventually("the logs to be trimmed", has_trimmed).await;
+    }
+    let in_gap = now();
+    agent.start();
+    backed_up_past(&cluster, in_gap).await;
+    assert!(agent.log().contains("starting over"), "{}", agent.log());
+    assert!(cluster.nodes.iter().all(|node| !node.log().contains("nearly full")));
+
+    let gaps = store.verify().await["gaps"].clone();
+    let last = gaps.as_array().unwrap().last().unwrap();
+    assert!((last_before..in_gap).contains(&parse_time(&last["from"])) && parse_time(&last["to"]) > in_gap);
+    assert!(status_text(&cluster).await.contains(&format!("GAP: from {}", last["from"].as_str().unwrap())));
+    let empty = Cluster::unfounded(Shape::default());
+    let refusal = stderr_of_failure(store.cli(Some(&empty), &["restore", "--at", &show_time(in_gap)]).await);
+    assert!(refusal.contains("is in a gap"), "{refusal}");
+    assert!(stderr_of_failure(store.cli(None, &["log", "--row", "page:1"]).await).contains("has a gap"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
