@@ -235,6 +235,7 @@ export class Core {
     if (this.link.isWelcomed) return;
     if (this.link.isMoving) this.events.push({ type: "disconnected", why: "closed" });
     this.link.isMoving = false;
+    this.link.onQueued();
     this.setQueuePlace(place);
   }
 

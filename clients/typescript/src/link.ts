@@ -62,7 +62,7 @@ export class Link {
   renewsCredential = false;
   /** Whether the client has been welcomed since it went online. */
   private wasWelcomed = false;
-  /** When the first credential since then, or since the last welcome, was refused. */
+  /** When the first credential since then, or since the last that was accepted, was refused. */
   private firstRefused?: number;
   private connections = 0;
   private movedAt = -Infinity;
@@ -168,6 +168,11 @@ export class Link {
   isRefusedForGood(now: number): boolean {
     const patience = this.wasWelcomed ? STALE_CREDENTIAL_FOR : this.config.connectLimit;
     return !this.renewsCredential || now - (this.firstRefused ??= now) >= patience;
+  }
+
+  /** Only a credential that has been accepted gets a place in the queue of logins. */
+  onQueued(): void {
+    this.firstRefused = undefined;
   }
 
   onWelcome(): void {

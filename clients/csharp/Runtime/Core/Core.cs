@@ -241,6 +241,7 @@ namespace ZoneDb
             if (Link.IsWelcomed) return;
             if (Link.IsMoving) Tell(EventKind.Disconnected, Disconnect.Closed);
             Link.IsMoving = false;
+            Link.OnQueued();
             SetQueuePlace(place);
         }
 

@@ -156,6 +156,9 @@ namespace ZoneDb
             return !RenewsCredential || now - firstRefused.Value >= (wasWelcomed ? StaleCredentialFor : options.ConnectLimit);
         }
 
+        /// <summary>Only a credential that has been accepted gets a place in the queue of logins.</summary>
+        public void OnQueued() => firstRefused = null;
+
         public void OnWelcome()
         {
             wasWelcomed = true;

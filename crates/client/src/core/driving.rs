@@ -276,6 +276,7 @@ impl Core {
         if std::mem::take(&mut self.link.is_moving) {
             self.events.push_back(Event::Disconnected(Disconnect::Closed));
         }
+        self.link.on_queued();
         self.set_queue_place(Some(place));
     }
 

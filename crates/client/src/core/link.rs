@@ -39,7 +39,7 @@ pub(super) struct Link {
     pub renews_credential: bool,
     /// Whether the client has been welcomed since it went online.
     was_welcomed: bool,
-    /// When the first credential since then, or since the last `Welcome`, was refused.
+    /// When the first credential since then, or since the last that was accepted, was refused.
     first_refused: Option<Moment>,
     connection: Option<Connection>,
     connections: u64,
@@ -220,6 +220,11 @@ impl Link {
     pub fn is_refused_for_good(&mut self, now: Moment, config: &Config) -> bool {
         let patience = if self.was_welcomed { STALE_CREDENTIAL_FOR } else { config.connect_limit };
         !self.renews_credential || now - *self.first_refused.get_or_insert(now) >= patience
+    }
+
+    /// Only a credential that has been accepted gets a place in the queue of logins.
+    pub fn on_queued(&mut self) {
+        self.first_refused = None;
     }
 
     pub fn on_welcome(&mut self) {

@@ -40,6 +40,22 @@ fn move_into_the_queue() -> Scene {
     scene
 }
 
-pub fn scenes() -> [Scene; 3] {
-    [long_wait(), lost_place(), move_into_the_queue()]
+/// The bug sockets-10.
+fn expiries() -> Scene {
+    let mut scene = Scene::connected("a JWT may expire in the queue any number of times", true);
+    scene.replace_client().step("renewing").credential("a JWT").step("online");
+    for _ in 0..3 {
+        scene.step("open");
+        for _ in 0..3 {
+            queued(scene.wait(1000), 5);
+        }
+        scene.receive(ServerMessage::Goodbye(Error::new(ErrorCode::Unauthorized, "the JWT has expired")));
+        assert!(!has_event(&scene, json!(["stopped", "unauthorized"])));
+        scene.wait(0);
+    }
+    scene
+}
+
+pub fn scenes() -> [Scene; 4] {
+    [long_wait(), lost_place(), move_into_the_queue(), expiries()]
 }
