@@ -87,3 +87,33 @@ fn pieces_make_the_message_again() {
         }
     }
 }
+
+/// The bug sockets-11.
+#[test]
+fn arguments_count_as_wrong_only_if_the_welcomes_game_has_the_parameters_that_judged_them() {
+    use zonedb_protocol::{Answer, Error, ErrorCode, ServerMessage, SubscriptionId};
+    let told = examples::schema();
+    let mut behind = zonedb_model::schema::Schema::clone(&told);
+    behind.calls[0].params.pop().unwrap();
+    behind.queries[0].params.pop().unwrap();
+    let welcome = examples::from_gateway().into_iter().find(|it| matches!(it, ServerMessage::Welcome(_)));
+    let args = serde_json::json!({ "newer": 1 });
+    let requests = [
+        serde_json::json!({ "type": "call", "number": 1, "name": told.calls[0].name, "args": args }),
+        serde_json::json!({ "type": "subscribe", "id": 1, "query": told.queries[0].name, "args": args }),
+    ];
+    for (edges, code) in [(&behind, "unavailable"), (&told, "bad_arguments")] {
+        let mut translator = zonedb_protocol::json::Translator::new(examples::SESSION);
+        for request in &requests {
+            translator.decode(request.to_string().as_bytes(), Some(edges), examples::TIME).unwrap();
+        }
+        translator.encode(welcome.as_ref().unwrap(), &told, &mut Vec::new());
+        let error = Error::new(ErrorCode::UnknownName, "the stand-in");
+        let refusal = ServerMessage::Answer { number: 1, answer: Answer::Refused(error.clone()) };
+        for reply in [refusal, ServerMessage::SubscriptionFailed { id: SubscriptionId(1), error }] {
+            let mut text = Vec::new();
+            translator.encode(&reply, &told, &mut text);
+            assert_eq!(serde_json::from_slice::<serde_json::Value>(&text).unwrap()["error"]["code"], code);
+        }
+    }
+}

@@ -102,11 +102,11 @@ impl Translator {
                 let (query, args) =
                     match pack(schema, &query, &args, |schema| Some(&schema.query_named(&query)?.params)) {
                         Ok(args) => (query, args),
-                        Err(error) if schema.is_none() => {
-                            return Err(Box::new(ServerMessage::SubscriptionFailed { id, error }));
-                        }
                         Err(error) => {
-                            self.objections.add(Request::Subscription(id), &query, error);
+                            let Some(schema) = schema else {
+                                return Err(Box::new(ServerMessage::SubscriptionFailed { id, error }));
+                            };
+                            self.objections.add(Request::Subscription(id), &query, schema, error);
                             (STAND_IN.into(), Cells::default())
                         }
                     };
@@ -129,10 +129,10 @@ impl Translator {
         (number, name, args): (u64, &str, &Json),
         error: Error,
     ) -> Result<(CallName, Cells), Box<ServerMessage>> {
-        if schema.is_none() {
+        let Some(game) = schema else {
             return Err(Box::new(ServerMessage::Answer { number, answer: Answer::Refused(error) }));
-        }
-        self.objections.add(Request::Call(number), name, error);
+        };
+        self.objections.add(Request::Call(number), name, game, error);
         Ok(inquiry(schema, name, args)
             .filter(|_| self.may_resend)
             .unwrap_or_else(|| (STAND_IN.into(), Cells::default())))

@@ -2,6 +2,8 @@
 
 use crate::{Error, ErrorCode, SubscriptionId};
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use zonedb_model::codec;
 use zonedb_model::schema::Schema;
 
 /// No more of an unknown name is kept. A longer one is not looked for in a later game.
@@ -13,28 +15,46 @@ pub(super) enum Request {
     Subscription(SubscriptionId),
 }
 
-/// Each with the name that its request gave. The edge's limits on unanswered requests bound their number.
+impl Request {
+    /// A hash of the parameters that this game has under `name`, or `None` if it lacks that name.
+    fn signature(self, schema: &Schema, name: &str) -> Option<u64> {
+        let params = match self {
+            Self::Call(_) => &schema.call_named(name)?.params,
+            Self::Subscription(_) => &schema.query_named(name)?.params,
+        };
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&codec::encode(params));
+        Some(hasher.finish())
+    }
+}
+
+struct Objection {
+    /// The name that the request gave.
+    name: String,
+    /// That of the game which has judged the request.
+    signature: Option<u64>,
+    error: Error,
+}
+
+/// The edge's limits on unanswered requests bound their number.
 #[derive(Default)]
-pub(super) struct Objections(BTreeMap<Request, (String, Error)>);
+pub(super) struct Objections(BTreeMap<Request, Objection>);
 
 impl Objections {
-    pub fn add(&mut self, request: Request, name: &str, error: Error) {
-        self.0.insert(request, (name[..name.floor_char_boundary(NAME_BYTES_MAX)].into(), error));
+    pub fn add(&mut self, request: Request, name: &str, schema: &Schema, error: Error) {
+        let signature = request.signature(schema, name);
+        let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].into();
+        self.0.insert(request, Objection { name, signature, error });
     }
 
     pub fn take(&mut self, request: Request) -> Option<Error> {
-        self.0.remove(&request).map(|(_, error)| error)
+        self.0.remove(&request).map(|objection| objection.error)
     }
 
     /// Withdraws the objections that this game might not make. Their arguments are gone, so the client must send them again.
-    /// A `Welcome`'s game is most likely the one that has judged them, and so is not `is_new`.
-    pub fn review(&mut self, schema: &Schema, is_new: bool) {
-        for (request, (name, error)) in &mut self.0 {
-            let has_name = match request {
-                Request::Call(_) => schema.call_named(name).is_some(),
-                Request::Subscription(_) => schema.query_named(name).is_some(),
-            };
-            if has_name && (is_new || error.code == ErrorCode::UnknownName) {
+    pub fn review(&mut self, schema: &Schema) {
+        for (request, Objection { name, signature, error }) in &mut self.0 {
+            if request.signature(schema, name).is_some_and(|now| Some(now) != *signature) {
                 *error = Error::new(ErrorCode::Unavailable, "the game was published meanwhile: try again");
             }
         }

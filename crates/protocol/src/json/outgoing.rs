@@ -38,11 +38,11 @@ impl Translator {
             }
             ServerMessage::Heartbeat => ("heartbeat", json!({})),
             ServerMessage::Welcome(welcome) => {
-                self.objections.review(schema, false);
+                self.objections.review(schema);
                 ("welcome", self.welcome(welcome, schema))
             }
             ServerMessage::Game { version, schema } => {
-                self.objections.review(schema, true);
+                self.objections.review(schema);
                 self.known.iter_mut().for_each(|known| known.game_version = *version);
                 ("game", json!({ "game_version": version, "schema": schema_to_json(schema) }))
             }
