@@ -33,8 +33,15 @@ async fn each_payment_is_delivered_once_or_refunded_through_repeats_a_crossing_a
 
     assert!(stderr_of_failure(report("gm", 7, order, "free", 199).await).contains("`service`"));
     for (who, order, cents) in [(7, order, 1), (8, order, 199), (7, 12345, 199)] {
-        assert_eq!(stdout(report("service", who, order, "wrong", cents).await), "refund\n");
+        let payment = format!("wrong {who} {order} {cents}");
+        assert_eq!(stdout(report("service", who, order, &payment, cents).await), "refund\n");
     }
+
+    // The bug sockets-13. A refunded payment stays so once an order fits it, also if its player had yet to join.
+    let late = cluster.client(Key(8)).await;
+    eventually("the late player", async || late.call("join", json!({})).await.ok()).await;
+    let fitting = late.call("buy", json!({ "pack": "pouch" })).await.unwrap().value.as_int().unwrap();
+    assert_eq!(stdout(report("service", 8, fitting, &format!("wrong 8 {order} 199"), 199).await), "refund\n");
 
     // The player has paid twice for one order, and each payment is reported three times.
     let payments = ["first", "second"].repeat(3);
