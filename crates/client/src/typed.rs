@@ -34,9 +34,25 @@ pub struct Point {
 
 /// The place of a row that travels with another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "ShownOwner")]
 pub struct Owned {
-    #[serde(rename = "key")]
     pub owner: Key,
+}
+
+#[derive(Deserialize)]
+struct ShownOwner {
+    key: Key,
+    /// See [`parse_owned`].
+    #[serde(default)]
+    is_ambiguous: bool,
+}
+
+impl TryFrom<ShownOwner> for Owned {
+    type Error = &'static str;
+
+    fn try_from(ShownOwner { key, is_ambiguous }: ShownOwner) -> Result<Self, Self::Error> {
+        if is_ambiguous { Err("its owner may now be of another table") } else { Ok(Self { owner: key }) }
+    }
 }
 
 /// The same in a column that has owners of several tables.
@@ -106,12 +122,13 @@ pub struct Table<'a, R> {
     subscription: &'a Subscription,
     name: &'static str,
     strings: Strings,
+    owner: Option<&'static str>,
     rows: PhantomData<R>,
 }
 
 impl<'a, R: DeserializeOwned> Table<'a, R> {
     pub fn new(subscription: &'a Subscription, name: &'static str) -> Self {
-        Self { subscription, name, strings: &[], rows: PhantomData }
+        Self { subscription, name, strings: &[], owner: None, rows: PhantomData }
     }
 
     /// Has each reading pass [`check_strings`].
@@ -119,14 +136,19 @@ impl<'a, R: DeserializeOwned> Table<'a, R> {
         Self { strings, ..self }
     }
 
+    /// Has each row read by [`parse_owned`].
+    pub fn with_owner(self, table: &'static str) -> Self {
+        Self { owner: Some(table), ..self }
+    }
+
     /// Its rows as of the last frame, in the query's order, or by key if the query has none.
     pub fn rows(&self) -> Result<Vec<R>, Outdated> {
-        self.read(None)?.iter().map(parse).collect()
+        self.read(None)?.iter().map(|row| parse_owned(row, self.owner)).collect()
     }
 
     /// The row with this key, if the result has it.
     pub fn get(&self, key: Key) -> Result<Option<R>, Outdated> {
-        self.read(Some(key))?.first().map(parse).transpose()
+        self.read(Some(key))?.first().map(|row| parse_owned(row, self.owner)).transpose()
     }
 
     fn read(&self, key: Option<Key>) -> Result<Vec<Row>, Outdated> {
@@ -168,6 +190,12 @@ pub enum RowChange<R> {
 impl<R: DeserializeOwned> RowChange<R> {
     /// Gives a change its table's type.
     pub fn of(change: &Change) -> Result<Self, Outdated> {
+        Self::of_owned(change, None)
+    }
+
+    /// The same, by [`parse_owned`].
+    pub fn of_owned(change: &Change, owner: Option<&str>) -> Result<Self, Outdated> {
+        let parse = |row| parse_owned(row, owner);
         Ok(match change {
             Change::Insert(row) | Change::Event(row) => Self::Insert(parse(row)?),
             Change::Update { old, new } => Self::Update { old: parse(old)?, new: parse(new)? },
@@ -178,7 +206,25 @@ impl<R: DeserializeOwned> RowChange<R> {
 
 /// Gives a row or an event its type.
 pub fn parse<R: DeserializeOwned>(row: &Row) -> Result<R, Outdated> {
-    row.parse().map_err(|error| Outdated { table: row.table().into(), problem: error.to_string() })
+    parse_owned(row, None)
+}
+
+/// The same, with the one table whose rows could own it when the bindings were generated.
+///
+/// An [`Owned`] is only a key, which rows of two tables may share. So it cannot be read if the owner is of another table,
+/// unless that is the only one left, which is the same under a new name.
+/// Bindings of release 0.5 name none, and cannot read one once the column has several.
+pub fn parse_owned<R: DeserializeOwned>(row: &Row, owner: Option<&str>) -> Result<R, Outdated> {
+    let mut json = row.to_json();
+    if let Some(place) = row.place_name().and_then(|name| json.get_mut(name)?.as_object_mut())
+        && place.contains_key("key")
+        && place.get("table").and_then(|it| it.as_str()) != owner
+        && (row.has_several_owners() || owner.is_some_and(|table| row.game_has(table)))
+    {
+        place.insert("is_ambiguous".into(), true.into());
+    }
+    serde_json::from_value(json)
+        .map_err(|error| Outdated { table: row.table().into(), problem: error.to_string() })
 }
 
 /// Arguments for [`Client::call`](crate::Client::call) or a subscription.

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
 use zonedb_model::schema::{Field, Schema};
-use zonedb_model::{Cells, CellsRef, ColumnSet, Key, RowId, Value};
+use zonedb_model::{Cells, CellsRef, ColumnId, ColumnSet, Key, RowId, Value};
 use zonedb_protocol::{Subscription, SubscriptionId, json};
 
 /// A row as a query shows it.
@@ -56,6 +56,20 @@ impl Row {
     /// The columns of its table.
     pub(crate) fn columns(&self) -> &[Field] {
         self.schema.table(self.id.table()).map_or(&[], |table| &table.columns)
+    }
+
+    /// The name of the column that says where it is.
+    pub(crate) fn place_name(&self) -> Option<&str> {
+        Some(&self.schema.table(self.id.table())?.column(ColumnId::PLACE)?.name)
+    }
+
+    /// Whether rows of more than one table can own those of its table.
+    pub(crate) fn has_several_owners(&self) -> bool {
+        self.schema.table(self.id.table()).is_some_and(|table| self.schema.has_several_owners(table))
+    }
+
+    pub(crate) fn game_has(&self, table: &str) -> bool {
+        self.schema.table_named(table).is_some()
     }
 
     pub fn id(&self) -> RowId {

@@ -156,19 +156,29 @@ impl Module<'_> {
                 self.row(&row, table, is_shown);
             }
             let (name, variant) = (&table.name, taken.claim(pascal(&table.name)));
-            let (content, parse) = match table.is_event() {
-                true => (row.clone(), "typed::parse(change.row())"),
-                false => (format!("typed::RowChange<{row}>"), "typed::RowChange::of(change)"),
+            let owner = match self.schema.owners(table) {
+                [only] => self.schema.table(*only).map(|it| it.name.as_str()),
+                _ => None,
+            };
+            let (content, parse) = match (table.is_event(), owner) {
+                (true, None) => (row.clone(), "typed::parse(change.row())".into()),
+                (true, _) => (row.clone(), format!("typed::parse_owned(change.row(), {owner:?})")),
+                (false, None) => (format!("typed::RowChange<{row}>"), "typed::RowChange::of(change)".into()),
+                (false, _) => (
+                    format!("typed::RowChange<{row}>"),
+                    format!("typed::RowChange::of_owned(change, {owner:?})"),
+                ),
             };
             let strings =
                 Vec::from_iter(table.columns.iter().filter(|it| is_shown(it)).flat_map(Field::strings));
-            let (parse, checked) = match strings.is_empty() {
-                true => (parse.into(), String::new()),
+            let (parse, mut checked) = match strings.is_empty() {
+                true => (parse, String::new()),
                 false => (
                     format!("typed::check_strings(change.row(), &{strings:?}).and_then(|()| {parse})"),
                     format!(".with_strings(&{strings:?})"),
                 ),
             };
+            checked.extend(owner.map(|owner| format!(".with_owner({owner:?})")));
             tables.push(name);
             variants += &format!("    {variant}({content}),\n");
             arms += &format!("            {name:?} => on_change({parse}.map({change}::{variant})),\n");

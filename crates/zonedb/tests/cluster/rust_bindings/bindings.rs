@@ -65,7 +65,7 @@ impl Game {
         mut on_change: impl FnMut(Result<MineChange, typed::Outdated>) + Send + 'static,
     ) -> Result<MineQuery, Error> {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
-            "thing" => on_change(typed::check_strings(change.row(), &[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)]).and_then(|()| typed::RowChange::of(change)).map(MineChange::Thing)),
+            "thing" => on_change(typed::check_strings(change.row(), &[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)]).and_then(|()| typed::RowChange::of_owned(change, Some("walker"))).map(MineChange::Thing)),
             _ => typed::check_tables(change.row(), &["thing"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("mine", typed::arguments(())?, listen).await.map(MineQuery)
@@ -308,7 +308,7 @@ pub struct MineQuery(pub Subscription);
 
 impl MineQuery {
     pub fn thing(&self) -> typed::Table<'_, ThingRow> {
-        typed::Table::new(&self.0, "thing").with_strings(&[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)])
+        typed::Table::new(&self.0, "thing").with_strings(&[("crate", true), ("hit_points", false), ("order.carry.load.grade", false), ("order", false)]).with_owner("walker")
     }
 }
 

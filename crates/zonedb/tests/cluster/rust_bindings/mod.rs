@@ -254,6 +254,34 @@ async fn old_bindings_are_outdated_by_a_column_of_bytes_that_has_become_text() {
     assert_eq!(patiently("a change", changes.recv()).await, Some(Err(error)));
 }
 
+/// Bug trails-5.
+#[tokio::test]
+async fn old_bindings_do_not_take_an_owner_of_another_table_for_their_own() {
+    let later = GAME.replace("export const stall = table({ id: t.key() });", "").replace(
+        "export const thing = table({ serial: t.key(), at: t.positionOrOwner(walker)",
+        "export const stall = table({ id: t.key() });
+        export const thing = table({ serial: t.key(), at: t.positionOrOwner(walker, stall)",
+    );
+    let later = later
+        .replace("{ owner: ctx.caller }", "{ owner: 1, table: args.type ? walker : stall }")
+        .replace("ownedBy(walker, q.caller).orderBy(\"hitPoints\", \"desc\")", "ownedBy(OWNER, 1)");
+    for (owner, is_known) in [("walker", true), ("stall", false)] {
+        let cluster = crate::types::start(&later.replace("OWNER", owner)).await;
+        let game = Game(cluster.client(Key(1)).await);
+        let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
+        eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+        let mine = game.mine_with(move |change| _ = sender.send(change)).await.unwrap();
+        game.0
+            .call("make", json!({ "type": is_known, "crate": "", "order": { "kind": "idle" } }))
+            .await
+            .unwrap();
+        assert_eq!(patiently("a change", changes.recv()).await.unwrap().is_ok(), is_known);
+        assert_eq!(mine.thing().rows().is_ok(), is_known);
+        // The bindings of release 0.5 do not name the owner's table.
+        assert!(zonedb_client::typed::Table::<ThingRow>::new(&mine.0, "thing").rows().is_err());
+    }
+}
+
 fn with_walkers_renamed() -> String {
     let end = "default(\"mine\"),\n})";
     GAME.replace("walker", "hiker").replace(end, &format!(r#"{end}.was("walker")"#))

@@ -1,0 +1,27 @@
+# trails-5: Older Rust bindings read an item of market 1 as an item of hero 1
+
+**Status:** fixed
+
+**Class:** wrong answer
+
+Found by an independent tester who followed earlier testers' leads (a model).
+
+## How it showed
+
+After a publish had changed `t.owner(hero)` to `t.owner(hero, market)`, both items read as `Owned { owner: Key(1) }`.
+
+## Cause
+
+`Owned` ignored the owner's table, and bindings did not record which one they knew.
+
+## Fix
+
+Bindings record the one table of an `Owned`, and an owner of any other gives `Outdated`, also within a `Place` or an `OrIn`. Bindings of 0.5 record none, so with this library they give `Outdated` for every owner once the column has several tables. TypeScript and C# give a game the owner's table, whatever its bindings know.
+
+## Cost
+
+None. A first version also outdated bindings when the owner's table was renamed, which an earlier test caught.
+
+## Test
+
+`old_bindings_do_not_take_an_owner_of_another_table_for_their_own` in `crates/zonedb/tests/cluster/rust_bindings/mod.rs`. It was not run without the fix. The finder's script holds, in a copy that links the debug libraries.
