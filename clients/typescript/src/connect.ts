@@ -13,7 +13,12 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   if (options.token) return welcomed(new Client({ ...options, gateways }), gateways);
 
   const open = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
-  return asGuest(new Guests(options.storage), gateways, open, options.mayReplaceGuest ?? onlyIfDisowned);
+  return asGuest(
+    new Guests(options.storage, gateways),
+    gateways,
+    open,
+    options.mayReplaceGuest ?? onlyIfDisowned,
+  );
 }
 
 /** A world that has not vouched for this address may yet do so. All that a new guest played would then be out of reach. */

@@ -31,8 +31,8 @@ export class Guests {
   /** The storage has given a promise, so another client could write between a read and its write. */
   private givesPromises = false;
 
-  constructor(storage: Store) {
-    this.lasting = storage === undefined ? defaultStorage() : storage;
+  constructor(storage: Store, gateways: string[]) {
+    this.lasting = storage === undefined ? defaultStorage(gateways) : storage;
     this.ofTab = storage === undefined ? globalThis.window?.sessionStorage : undefined;
   }
 

@@ -13,9 +13,14 @@ export function cannotKeep(cause: unknown): Error {
   });
 }
 
-/** A program on a server keeps no guests by default. On a player's device, having nowhere to keep one is an error. */
-export function defaultStorage(): GuestStorage | null {
-  if (!globalThis.window && !("WorkerGlobalScope" in globalThis)) return null;
+const LOOPBACK = /^\w+:\/\/(localhost|127(\.\d+){3}|\[::1\])(:\d+)?([/?]|$)/i;
+
+/** Having nowhere to keep a guest is an error. Only in Node, a world on this machine is taken for a test's, whose guests need not last. */
+export function defaultStorage(gateways: string[]): GuestStorage | null {
+  if (!globalThis.window && !("WorkerGlobalScope" in globalThis)) {
+    if (gateways.every((url) => LOOPBACK.test(url))) return null;
+    throw cannotKeep("its character would be lost when this program ends, so give a `storage`");
+  }
   try {
     const storage = globalThis.window?.localStorage ?? (globalThis.indexedDB && DATABASE);
     if (storage) return storage;

@@ -44,7 +44,7 @@ export class FakeServer {
     }
     // The test may be held up for any time without the client giving its server up.
     const patience = { silenceLimit: 1e9, connectLimit: 1e9, attemptsAtOnce: 1 };
-    const client = connect({ gateways: ["ws://fake"], WebSocket, ...patience, ...options });
+    const client = connect({ gateways: ["ws://fake"], WebSocket, storage: null, ...patience, ...options });
     await this.accept(welcome);
     return client;
   }

@@ -59,3 +59,17 @@ test("a client is told its place in the queue of logins, and gives up only once 
   await assert.rejects(connecting, { code: "unavailable" });
   assert.equal(places[30], 0);
 });
+
+// Bug k-guest-not-kept.
+test("in Node, a new guest of another machine's world needs a word on where it is kept", async () => {
+  for (const url of ["wss://play.example", "ws://127.0.0.1.example", "ws://localhost@play.example"])
+    await assert.rejects(
+      connect({ gateways: ["ws://127.0.0.1", url] }),
+      /cannot keep this guest.*storage: null/,
+    );
+  // These get as far as the next thing that is missing.
+  const lacksSocket = (options: object) =>
+    assert.rejects(connect({ ...options, WebSocket: null as never }), /there is no WebSocket/);
+  await lacksSocket({ gateways: ["ws://localhost:7420", "ws://[::1]/", "ws://127.1.2.3"] });
+  await lacksSocket({ gateways: ["wss://play.example"], storage: null });
+});

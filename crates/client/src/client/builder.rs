@@ -1,6 +1,6 @@
 //! A client's settings, and its first connection.
 
-use super::socket::Dialler;
+use super::socket::{Dialler, is_on_loopback};
 use super::task::Task;
 use super::{AbortOnDrop, Client, Error, Shared, State};
 use crate::{Config, Core, Event};
@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use zonedb_protocol::{ClientMessage, ServerMessage};
+use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Traffic<'a> {
@@ -21,6 +21,8 @@ pub struct Builder {
     config: Config,
     authorities: Vec<u8>,
     patience: Duration,
+    /// The application has said who the player is, if only that it is a new guest.
+    has_credential: bool,
     hooks: Hooks,
 }
 
@@ -46,13 +48,15 @@ impl Builder {
             config: Config::new(gateways, u64::from_le_bytes(super::socket::random())),
             authorities: Vec::new(),
             patience: Duration::from_secs(30),
+            has_credential: false,
             hooks: Hooks { on_event: Box::new(|_| {}), tap: Box::new(|_| {}), renew: None },
         }
     }
 
-    /// A JWT, or what [`Client::credential`] gave a guest. Without one, the client is a new guest.
+    /// A JWT, or what [`Client::credential`] gave a guest. An empty one asks for a new guest, whose character is lost unless
+    /// the application keeps its credential. So this may be left out only if the gateways are on loopback, as in tests.
     pub fn credential(mut self, credential: impl Into<String>) -> Self {
-        self.config.credential = credential.into();
+        (self.config.credential, self.has_credential) = (credential.into(), true);
         self
     }
 
@@ -99,6 +103,13 @@ impl Builder {
         // Other players choose some of the keys that a client holds. An earlier client may have drawn the seed.
         let _ = zonedb_model::seed_tables([(); 2].map(|()| u64::from_le_bytes(super::socket::random())));
         let dialler = Dialler::new(&self.config.gateways, &self.authorities).map_err(Error::Unreachable)?;
+        let is_named =
+            self.has_credential || self.hooks.renew.is_some() || !self.config.credential.is_empty();
+        if !is_named && !self.config.gateways.iter().all(|url| is_on_loopback(url)) {
+            let why = "a new guest's character would be lost when this program ends: give `Builder::credential` what \
+                `Client::credential` gave last time, or an empty text to begin a new guest";
+            return Err(Error::Refused(zonedb_protocol::Error::new(ErrorCode::Unauthorized, why)));
+        }
         let mut core = Core::new(self.config);
         if self.hooks.renew.is_some() {
             core.expect_renewals();

@@ -52,6 +52,13 @@ impl<'a> Url<'a> {
     }
 }
 
+pub fn is_on_loopback(url: &str) -> bool {
+    Url::parse(url).is_ok_and(|Url { host, .. }| {
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|it: std::net::IpAddr| it.is_loopback())
+    })
+}
+
 impl Dialler {
     pub fn new(gateways: &[String], authorities_pem: &[u8]) -> Result<Arc<Self>, String> {
         gateways.first().ok_or("no gateway was named")?;

@@ -55,3 +55,26 @@ async fn a_call_that_is_made_while_the_history_changes_has_the_ids_that_the_core
         std::thread::yield_now();
     }
 }
+
+/// The bug k-guest-not-kept.
+#[tokio::test]
+async fn a_new_guest_of_another_machines_world_must_be_asked_for() {
+    let refusal = Client::builder(["ws://127.0.0.1:1", "ws://play.invalid"])
+        .patience(Default::default())
+        .connect()
+        .await;
+    assert!(matches!(refusal, Err(Error::Refused(why)) if why.message.contains("would be lost")));
+    for url in ["ws://localhost:7420", "ws://[::1]/", "ws://127.1.2.3"] {
+        assert!(socket::is_on_loopback(url));
+    }
+}
+
+/// What is left of k-guest-not-kept.
+#[tokio::test]
+#[should_panic = "a guest on loopback is made unasked"]
+async fn a_new_guest_of_this_machines_world_must_be_asked_for() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let builder = Client::builder([format!("ws://{}", silent.local_addr().unwrap())]);
+    let outcome = builder.patience(Default::default()).connect().await;
+    assert!(matches!(outcome, Err(Error::Refused(_))), "a guest on loopback is made unasked");
+}
