@@ -34,6 +34,8 @@ pub enum Bug {
     GroupWatchesOnlyItsFirst,
     /// Each member of a group is sent the changes since the earliest of their frames.
     GroupStartsAllTogether,
+    /// A group takes a nearest K's rim along, although its window lacks some of the changes around that.
+    GroupKeepsUnwatchedRim,
     /// A view in a room matches the rows at the same points of other rooms.
     RoomsOverlap,
     /// A move from one room to another counts as a step within a view.
@@ -192,7 +194,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 91] = [
+    pub const ALL: &[Self] = &[
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -209,6 +211,7 @@ impl Bug {
         Self::JoinZoneAtItsFloor,
         Self::GroupWatchesOnlyItsFirst,
         Self::GroupStartsAllTogether,
+        Self::GroupKeepsUnwatchedRim,
         Self::RoomsOverlap,
         Self::StepsPassWalls,
         Self::GroupSeesThroughWalls,

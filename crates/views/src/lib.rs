@@ -2,11 +2,14 @@
 //!
 //! This is a core: it does no I/O and has no clock. A gateway keeps the mirrors up, and gives each stream its turns.
 
+mod broken;
 pub mod mirror;
 pub mod plan;
 pub mod ring;
 pub mod stream;
 pub mod work;
+
+pub use broken::Broken;
 
 use mirror::Mirror;
 use work::Work;

@@ -4,6 +4,7 @@
 //! profiles of loaded gateways, and need only be right to within a small factor: they decide where long work is cut
 //! into slices, and how identities rank against each other.
 
+use crate::Broken;
 use std::cell::Cell;
 use std::time::Duration;
 use zonedb_format::feed::{FeedEvent, Part};
@@ -48,6 +49,7 @@ impl Step {
 pub struct Work {
     nanos: Cell<u64>,
     bytes: Cell<u64>,
+    broken: Cell<Option<Broken>>,
 }
 
 impl Work {
@@ -61,6 +63,26 @@ impl Work {
     #[inline]
     pub fn add_bytes(&self, bytes: usize) {
         self.bytes.set(self.bytes.get() + bytes as u64);
+    }
+
+    /// Notes that the stream which is being served has broken an invariant. The first such note is kept.
+    #[cold]
+    pub fn note_broken(&self, broken: Broken) {
+        self.broken.set(self.broken.get().or(Some(broken)));
+    }
+
+    /// Passes on a value that an invariant promises, and notes its absence.
+    #[inline(always)]
+    pub(crate) fn expect<T>(&self, value: Option<T>, broken: Broken) -> Option<T> {
+        if value.is_none() {
+            self.note_broken(broken);
+        }
+        value
+    }
+
+    #[inline]
+    pub(crate) fn take_broken(&self) -> Option<Broken> {
+        self.broken.take()
     }
 
     /// The estimated time of all that has been counted since the last `take`.

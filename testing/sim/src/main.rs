@@ -52,7 +52,7 @@ fn bug(name: &str) -> Result<Bug, String> {
         return Err("a release build has no planted bugs: build with --profile sim".into());
     }
     let named =
-        Bug::ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name.replace('-', "")));
+        Bug::ALL.iter().copied().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name.replace('-', "")));
     named.ok_or_else(|| format!("choose one of {:?}", Bug::ALL))
 }
 

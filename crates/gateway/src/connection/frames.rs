@@ -13,6 +13,7 @@ use zonedb_format::request::Ask;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Moment, Point, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
+use zonedb_views::Broken;
 use zonedb_views::stream::Stream;
 use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
@@ -366,6 +367,7 @@ impl Connection {
                 (std::mem::take(&mut progress.waits), Some(progress))
             }
             Outcome::Wait(waits) => (waits, None),
+            Outcome::Broken(broken) => return Err(give_up(broken)),
             Outcome::Unfinished => {
                 self.state.want_turn();
                 // Until the frame has all that it needs, an earlier wait may not be over.
@@ -754,4 +756,12 @@ pub fn count_frame(cx: &mut Context, work: &Work, op_bytes: usize, head_bytes: u
     work.add(Step::Frame, 1);
     work.add_bytes(op_bytes + head_bytes);
     cx.metrics.frame_wait += age;
+}
+
+/// Ends the connection of a stream that has broken an invariant. Its client resumes from its token, which has no cache.
+#[cold]
+fn give_up(broken: Broken) -> Farewell {
+    debug_assert!(false, "{broken}");
+    let why = format!("the gateway has found a fault of its own in this stream: {broken}");
+    Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into()))
 }

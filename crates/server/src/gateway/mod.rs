@@ -154,6 +154,7 @@ pub async fn run(args: Args) -> Result<()> {
     config.shortest_tick = args.shortest_tick.map_or(config.shortest_tick, Duration::from_millis);
     let usual_longest = config.longest_tick.max(config.shortest_tick);
     config.longest_tick = args.longest_tick.map_or(usual_longest, Duration::from_millis);
+    anyhow::ensure!(!config.longest_tick.is_zero(), "--longest-tick must be at least 1");
     anyhow::ensure!(config.shortest_tick <= config.longest_tick, "--shortest-tick is above --longest-tick");
     config.limits.zones = args.query_zones.unwrap_or(config.limits.zones);
     config.guest_limits.zones =

@@ -179,6 +179,7 @@ impl Gateway {
                     }
                 }
                 Outcome::Unfinished => {}
+                Outcome::Broken(broken) => panic!("{broken}"),
                 Outcome::Wait(waits) => panic!("a stream waits for {waits:?}"),
             }
             self.costs.estimate += self.zones.work.take().time;

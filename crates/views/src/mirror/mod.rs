@@ -29,7 +29,7 @@ pub use census::Tally;
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
 pub use index::{Clue, Watch};
 pub use lifetimes::Whose;
-pub use plane::{PLANE, Room, on_plane, plane_of};
+pub use plane::{PLANE, Room, is_on_plane_of, on_plane, plane_of};
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
 pub use unmigrated::Unmigrated;

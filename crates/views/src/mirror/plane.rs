@@ -1,6 +1,6 @@
 //! Where rooms are, for a view.
 //!
-//! Views place all rooms on one [`PLANE`], further from the open world than any radius reaches. A row in a room thus has a
+//! Views place all rooms on one [`PLANE`], further from any point of the open world than a radius reaches. A row in a room thus has a
 //! point like any other, which no area of the open world covers. All rooms overlap on that plane, so whatever reads it
 //! by points must first have narrowed its rows or changes to one [`Room`].
 
@@ -20,10 +20,23 @@ pub fn on_plane(Point { x, y }: Point) -> Point {
     Point { x: WEST + x, y }
 }
 
-/// The plane that a centre is on. A fixed centre may be outside the world, but never that far.
+/// A fixed centre may be outside the world, but never this far.
+#[inline(always)]
+fn is_among_rooms(point: Point) -> bool {
+    point.x < -Point::LIMIT_MM
+}
+
+/// The plane that a centre is on.
 #[inline]
 pub fn plane_of(centre: Point, grid: &Grid) -> Rect {
-    if centre.x < -Point::LIMIT_MM { PLANE } else { grid.world() }
+    if is_among_rooms(centre) { PLANE } else { grid.world() }
+}
+
+/// Whether a row's point is on a centre's plane. A circle around a fixed centre far west of the world reaches both
+/// planes, so a distance alone does not tell. A point north of the world stands for none.
+#[inline(always)]
+pub fn is_on_plane_of(centre: Point, point: Point) -> bool {
+    (point.y >= 0) & (is_among_rooms(point) == is_among_rooms(centre))
 }
 
 /// A room's id, in a form that makes an `Option` of it one word.

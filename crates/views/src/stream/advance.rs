@@ -2,12 +2,13 @@
 
 use super::cut::Cut;
 use super::draft::{Draft, Terms, has_moved};
+use super::kept::{FrontierHash, Kept};
 use super::request::Stop;
 use super::resolution::Resolution;
 use super::wants::merge;
 use super::{Query, Request, Stream, Wait, Workbench};
-use crate::Mirrors;
 use crate::work::Step;
+use crate::{Broken, Mirrors};
 use zonedb_format::feed::Since;
 use zonedb_model::{Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Reset, Section, SubscriptionId};
@@ -26,6 +27,8 @@ pub enum Outcome {
     Unfinished,
     /// The stream cannot move on for these reasons. There are none if it only waits for the searches of a reset.
     Wait(Vec<Wait>),
+    /// The stream is of no more use, and its client must resume from its token.
+    Broken(Broken),
 }
 
 /// How a stream has moved on.
@@ -83,6 +86,9 @@ impl Stream {
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         self.starting.release_snapshots(|zone| !request.mirrors.is_late(zone));
         let mut outcome = self.try_frame(request, workbench);
+        if let Some(broken) = request.mirrors.work().take_broken().or(self.broken) {
+            return Outcome::Broken(broken);
+        }
         if let Outcome::Wait(waits) | Outcome::Frame(Progress { waits, .. }) = &mut outcome {
             waits.extend(self.starting.waits_of_held(request.mirrors));
         }
@@ -97,6 +103,9 @@ impl Stream {
             return Outcome::Wait(waits);
         }
         let mut underway = match self.underway.take() {
+            Some(underway) if underway.draft.iter().any(|draft| draft.has_ended_part(self)) => {
+                return Outcome::Broken(Broken::NoSuchSubscription);
+            }
             Some(underway) => *underway,
             None if self.awaits_snapshots() && !self.starting.choose_snapshots(&self.cut, &self.answered) => {
                 return Outcome::Wait(waits);
@@ -408,7 +417,7 @@ impl Stream {
             for (index, walk) in part.walks.iter_mut().enumerate() {
                 if let Some(band) = walk.band.take_if(|band| band.rim().is_some() && !is_reshaped) {
                     bands.resize_with(bands.len().max(index + 1), Default::default);
-                    bands[index].set(Some(band));
+                    bands[index].set(Kept::new(band, FrontierHash::of(draft.end.iter())));
                 }
             }
             if part.is_snapshot || !part.ops.is_empty() {

@@ -8,8 +8,10 @@ use super::binding::{Binding, Target};
 use super::nearest::Rim;
 use super::rooms::seen_by;
 use super::section::Change;
+use crate::Broken;
 use crate::mirror::Kind;
 use crate::plan::Selection;
+use crate::work::Work;
 use zonedb_model::Grid;
 use zonedb_model::order::Rank;
 use zonedb_model::planted::Bug;
@@ -87,12 +89,12 @@ impl Band {
 
     /// Gives the binding its last row. The band must be able to tell.
     #[inline]
-    pub fn set_last(&self, binding: &mut Binding, selection: &Selection, grid: &Grid) {
-        const KNOWN: &str = "the band has the last row";
-        match self {
-            Self::Nearest(rim) => binding.set_reach(selection, rim.last().expect(KNOWN), grid),
-            Self::Ordered(ranks) => binding.cutoff = ranks.last().expect(KNOWN).cloned(),
-        }
+    pub fn set_last(&self, binding: &mut Binding, selection: &Selection, grid: &Grid, work: &Work) {
+        let is_set = match self {
+            Self::Nearest(rim) => rim.last().map(|reach| binding.set_reach(selection, reach, grid)),
+            Self::Ordered(ranks) => ranks.last().map(|rank| binding.cutoff = rank.cloned()),
+        };
+        work.expect(is_set, Broken::NoLastRow);
     }
 
     #[inline]

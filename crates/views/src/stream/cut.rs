@@ -2,6 +2,7 @@
 
 use super::site::site_of;
 use super::{Closing, Wait};
+use crate::Broken;
 use crate::Mirrors;
 use crate::mirror::{Clue, Event, History, Mark, Mirror, Room};
 use crate::work::{Step, Work};
@@ -131,7 +132,21 @@ impl<'a> Cut<'a> {
     /// For a shard that is known to be in the cut.
     #[inline]
     pub fn at(&self, shard: ShardId) -> (&'a Mirror, Position) {
-        self.get(shard).expect("the shard is in the cut")
+        let found = self.work.expect(self.get(shard), Broken::NoSuchShard);
+        found.or_else(|| self.iter().next()).expect("no shard is read of an empty cut")
+    }
+
+    /// The same cut, whose reading is counted elsewhere.
+    pub fn charged_to<'w>(&self, work: &'w Work) -> Cut<'w>
+    where
+        'a: 'w,
+    {
+        Cut {
+            frontier: self.frontier.clone(),
+            mirrors: self.mirrors.iter().copied().collect(),
+            work,
+            ..*self
+        }
     }
 
     /// The same mirrors at an earlier frontier, which has no other shards.

@@ -6,6 +6,7 @@
 
 use super::cut::Cut;
 use super::follow::Anchor;
+use super::kept::FrontierHash;
 use super::part::Part;
 use super::reader::{Findings, Reader, Time};
 use super::request::Stop;
@@ -203,6 +204,11 @@ impl Draft {
         self.anchors = steady.anchors(stream);
         for query in queries {
             if !steady.concerns(query) {
+                for band in &query.bands {
+                    let mut kept = band.take();
+                    kept.pass([&self.start, &self.end].map(|it| FrontierHash::of(it.iter())), |_| true);
+                    band.set(kept);
+                }
                 continue;
             }
             self.has_stepped |= steady.has_steps(query);
@@ -250,6 +256,12 @@ impl Draft {
     /// The memory that its sections hold.
     pub fn bytes(&self) -> usize {
         self.parts.iter().map(Part::bytes).sum()
+    }
+
+    /// Whether it has a part for a subscription that the stream lacks.
+    pub fn has_ended_part(&self, stream: &Stream) -> bool {
+        let is_starting = |id| stream.starting.queries.iter().any(|query| query.subscription.id == id);
+        self.parts.iter().any(|part| !stream.live.has(part.id) && !is_starting(part.id))
     }
 
     /// Leaves out a subscription.

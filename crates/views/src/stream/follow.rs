@@ -152,10 +152,10 @@ enum After {
 }
 
 impl Trace {
-    /// For a row with these whereabouts at `frontier`.
-    pub fn from(frontier: &Frontier, row: RowId, whereabouts: Whereabouts, grid: &Grid) -> Self {
-        let position = frontier.get(whereabouts.next_in(row, grid)).expect("a frontier has its anchors");
-        Self { row, whereabouts, after: After::Position(position) }
+    /// For a row with these whereabouts at `frontier`, if that has the shard of the row's next change.
+    pub fn from(frontier: &Frontier, row: RowId, whereabouts: Whereabouts, grid: &Grid) -> Option<Self> {
+        let position = frontier.get(whereabouts.next_in(row, grid))?;
+        Some(Self { row, whereabouts, after: After::Position(position) })
     }
 
     pub fn after(event: &Event) -> Self {

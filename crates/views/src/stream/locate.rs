@@ -7,6 +7,7 @@ use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Trace, Whereabouts};
 use super::reader::{Reader, Time};
 use super::{Closing, Sighting, Wait};
+use crate::Broken;
 use crate::mirror::{Clue, Kind};
 use crate::work::Step;
 use zonedb_format::FeedFilter;
@@ -21,7 +22,12 @@ impl<'a> Reader<'_, 'a> {
         let (stream, grid) = (self.stream, self.request.mirrors.grid());
         let sighting = stream.starting.goal.sightings.get(&row).copied().filter(|_| time == Time::END);
         let located = if let Some(anchor) = stream.anchor(row) {
-            self.trace_forward(anchor, Trace::from(self.start, row, anchor.whereabouts, grid), cut)?
+            let trace = Trace::from(self.start, row, anchor.whereabouts, grid);
+            self.trace_forward(
+                anchor,
+                cut.work.expect(trace, Broken::NoSuchShard).ok_or(Wait::Search(row))?,
+                cut,
+            )?
         } else if let Some(sighting) = sighting.or_else(|| stream.starting.named_sighting(row)) {
             self.trace_from_search(row, sighting, time, cut)?
         } else {
@@ -73,7 +79,7 @@ impl<'a> Reader<'_, 'a> {
         let anchor = Anchor::new(row, whereabouts, mirror.row_at(position, row, cut.work));
         let found_at = [(shard, position)].into_iter().collect();
         let trace = Trace::from(&found_at, row, whereabouts, self.request.mirrors.grid());
-        self.trace_forward(anchor, trace, cut).map_err(|_| Wait::Search(row))
+        self.trace_forward(anchor, trace.expect("that is its shard"), cut).map_err(|_| Wait::Search(row))
     }
 
     /// Follows a row's changes up to `cut`.

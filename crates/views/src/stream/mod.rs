@@ -27,6 +27,7 @@ mod draft;
 mod follow;
 pub mod group;
 mod heard;
+mod kept;
 mod leaving;
 mod live;
 mod locate;
@@ -67,10 +68,10 @@ pub use workbench::Workbench;
 
 use crate::plan::{Plan, Selection};
 use advance::Underway;
-use band::Band;
 use binding::Binding;
 use draft::{Draft, Terms};
 use follow::Anchor;
+use kept::Kept;
 use searches::Sighting;
 use smallvec::SmallVec;
 use starting::Turn;
@@ -138,6 +139,8 @@ pub struct Stream {
     awaited: Option<Box<Terms>>,
     /// A subscription that has met a row which lacks a migration. The next frame must reach beyond that row's rewrite.
     spans_migration: Option<SubscriptionId>,
+    /// What its group found to be wrong while it was parked.
+    broken: Option<crate::Broken>,
 }
 
 /// One subscription, and how its query is evaluated.
@@ -146,8 +149,8 @@ pub struct Query {
     pub plan: Plan,
     /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
     bindings: Vec<Binding>,
-    /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
-    bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
+    /// By selection: the band of a nearest K. A draft takes it, so it is lost if the draft is discarded.
+    bands: SmallVec<[Cell<Kept>; 2]>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
     /// Until then too: the stream's round when it was started.
@@ -212,7 +215,7 @@ impl Stream {
         let live =
             self.live.binary_search_by_key(&id, |query| query.subscription.id).map(|index| &self.live[index]);
         let starting = || self.starting.queries.iter().find(|query| query.subscription.id == id);
-        live.ok().or_else(starting).expect("a draft has no ended subscription")
+        live.ok().or_else(starting).expect("a draft is checked before it goes on")
     }
 
     #[inline]

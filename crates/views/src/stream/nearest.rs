@@ -3,9 +3,10 @@
 use super::area::{Reach, Region, search, top_strip};
 use super::cut::Cut;
 use super::section::{Change, Side};
-use crate::mirror::{Kind, Spot, plane_of};
+use crate::mirror::{Kind, Spot, is_on_plane_of, plane_of};
 use crate::plan::Selection;
 use crate::ring::{Ring, distance};
+use crate::work::Work;
 use std::ops::RangeInclusive;
 use zonedb_model::{Grid, Point, Rect, RowId, TableId, prefetch};
 
@@ -66,9 +67,7 @@ impl Nearest {
         let cut = &*cut.facing(self.whole.room);
         let rows = if selection.is_filtered { rows } else { rows * UNFILTERED_TIMES }.max(STRIP_ROWS_MIN);
         let (strip, squared) = (top_strip(selection, self.rest, rows, cut, grid), self.squared);
-        let is_near = |point: Point| {
-            (centre.distance_squared(point) <= squared) & (point.y >= strip.min.y) & (point.y < strip.max.y)
-        };
+        let is_near = |point: Point| (centre.distance_squared(point) <= squared) & strip.contains(point);
         let ring = Ring { centre, inner: 0.0, outer: (squared as f64).sqrt() };
         search(selection, (strip, &ring), is_near, cut, |found, _| {
             self.near.push(((centre.distance_squared(found.point), found.id), found.point))
@@ -139,7 +138,8 @@ impl Edge {
     /// A point north of the world stands for none.
     #[inline(always)]
     pub fn covers(&self, id: RowId, point: Point) -> bool {
-        (point.y >= 0) & (wide((self.centre.distance_squared(point), id)) <= wide(self.last))
+        is_on_plane_of(self.centre, point)
+            & (wide((self.centre.distance_squared(point), id)) <= wide(self.last))
     }
 }
 
@@ -268,6 +268,27 @@ impl Rim {
         Rect::around(self.ring.centre, self.ring.outer as i32 + 1).within(plane_of(self.ring.centre, grid))
     }
 
+    /// Whether it has just the rows that a new search finds at `cut`. That search does not count as work.
+    pub fn is_true(&self, selection: &Selection, cut: &Cut, grid: &Grid) -> bool {
+        let (work, mut core, mut listed) = (Work::default(), 0, Vec::new());
+        let (bounds, ring) = (self.bounds(grid), Ring { inner: 0.0, ..self.ring });
+        search(
+            selection,
+            (bounds, &ring),
+            |point| bounds.contains(point),
+            &cut.charged_to(&work),
+            |found, _| {
+                let (is_in_core, is_listed) = self.part_of(found.id, found.point);
+                core += usize::from(is_in_core);
+                listed.extend(
+                    is_listed.then(|| ((self.centre.distance_squared(found.point), found.id), found.point)),
+                );
+            },
+        );
+        listed.sort_unstable_by_key(key);
+        (core, &listed) == (self.core, &self.rows)
+    }
+
     /// The reach of the K-th row, if there is one. The outer `None` says that it cannot tell.
     #[inline]
     pub fn last(&self) -> Option<Option<Reach>> {
@@ -328,8 +349,9 @@ impl Rim {
     #[inline(always)]
     fn part_of(&self, id: RowId, point: Point) -> (bool, bool) {
         let reach = wide((self.ring.centre.distance_squared(point), id));
-        let is_in_core = (point.y >= 0) & (reach < wide(self.low));
-        (is_in_core, (point.y >= 0) & !is_in_core & (reach <= wide(self.high)))
+        let is_placed = is_on_plane_of(self.ring.centre, point);
+        let is_in_core = is_placed & (reach < wide(self.low));
+        (is_in_core, is_placed & !is_in_core & (reach <= wide(self.high)))
     }
 
     #[inline(never)]

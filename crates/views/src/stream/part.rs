@@ -2,6 +2,7 @@
 
 use super::band::Band;
 use super::binding::Binding;
+use super::kept::FrontierHash;
 use super::reader::{Reader, Time};
 use super::request::Stop;
 use super::scan::{Cuts, Scan};
@@ -11,7 +12,6 @@ use super::{Query, Request, Stream, Workbench};
 use crate::plan::Selection;
 use crate::work::Step;
 use bytes::Bytes;
-use std::cell::Cell;
 use zonedb_model::Position;
 use zonedb_protocol::SubscriptionId;
 
@@ -118,7 +118,11 @@ impl Part {
                 let cursor = if self.is_snapshot { Time::END } else { cursor };
                 self.walks.extend(std::iter::once_with(|| Walk::new(query.bindings[*next].clone(), cursor)));
                 if !self.is_snapshot {
-                    self.walks[*next].start(selection, query.bands.get(*next).and_then(Cell::take), reader);
+                    let band = query
+                        .bands
+                        .get(*next)
+                        .and_then(|it| it.take().take(FrontierHash::of(reader.start.iter())));
+                    self.walks[*next].start(selection, band, reader);
                 }
             }
             let (walk, cx) = (

@@ -15,12 +15,14 @@ use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
 use super::viewer::refilter_strip;
+use crate::Broken;
 use crate::mirror::{Found, Spot};
 use crate::plan::{Limit, Selection};
 use crate::ring::Ring;
 use crate::work::Step;
 use smallvec::{SmallVec, smallvec};
 use std::ops::ControlFlow;
+use std::sync::LazyLock;
 use std::time::Duration;
 use zonedb_model::order::Rank;
 use zonedb_model::{Cells, Frontier, Grid, Point, Rect, RowId, prefetch, rare};
@@ -269,8 +271,8 @@ fn read_keys(anchors: &[Anchor], base: &Binding, next: &mut Binding, cuts: Cuts,
     cuts.after.work.add(Step::Lookup, anchors.len());
     let existing = || anchors.iter().filter(|it| !matches!(it.whereabouts, Whereabouts::Gone(_)));
     let found = find_all(existing().map(|it| (it.row, it.whereabouts)), cuts.after);
-    let rows =
-        existing().map(|it| (it.row, *found.get(&it.row).expect("a row is where its changes have led")));
+    let cells_of = |row| cuts.after.work.expect(found.get(&row), Broken::NoSuchRow);
+    let rows = existing().filter_map(|it| Some((it.row, *cells_of(it.row)?)));
     if let Some(count) = selection.count() {
         let values = rows
             .clone()
@@ -330,7 +332,8 @@ pub fn cells_at<'a>(cut: &Cut<'a>, grid: &Grid, id: RowId, point: Point) -> &'a 
     let zone = cut.shard_at(point, grid).and_then(|zone| cut.get(zone));
     let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, cut.work));
     let moving = || cut.frontier.shards().find_map(|from| Some(&cut.transit_of(from, id)?.row.cells));
-    held.or_else(moving).expect("a search lists only rows that exist")
+    static NO_CELLS: LazyLock<Cells> = LazyLock::new(Cells::default);
+    cut.work.expect(held.or_else(moving), Broken::NoSuchRow).unwrap_or_else(|| &NO_CELLS)
 }
 
 /// Whether the rows that enter and leave as a circle moves can be read in one turn, with this budget.

@@ -13,6 +13,7 @@ use super::reader::Time;
 use super::scan::{fits_in_turn, read_step};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::{Query, Request, Stream};
+use crate::Broken;
 use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Room, Spot};
 use crate::plan::Selection;
 use crate::work::Step;
@@ -179,7 +180,8 @@ impl<'c, 'a> Steady<'c, 'a> {
                 [old, new],
                 &mut Section { is_closing: true, ..Section::new(selection, out, room, &mut exceptions) },
             )?,
-            None => assert_eq!(exceptions.len(), 0, "there are exceptions only once a binding has changed"),
+            None if exceptions.len() > 0 => self.end.work.note_broken(Broken::StrayExceptions),
+            None => {}
         }
         (out.bytes.len() <= room).then_some(())
     }

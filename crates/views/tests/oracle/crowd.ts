@@ -21,3 +21,10 @@ export const mill = call(player, {}, (ctx) => {
 });
 
 export const gather = call(player, {}, (ctx) => shuffle(ctx, player));
+
+// Guilds are few and far apart, so the band of the nearest one is much wider than its result.
+export const nudge = call(player, {}, (ctx) => {
+  const row = oneOf(ctx, ctx.all(guild));
+  if (row) ctx.update(guild, row.id, { at: walled(ctx, row.at, { x: 924 + below(ctx, 200), y: below(ctx, 120) }) });
+  else shuffle(ctx, thing);
+});

@@ -11,6 +11,7 @@ mod judge;
 mod neighbours;
 mod play;
 mod queries;
+mod quiet;
 #[allow(dead_code)]
 #[path = "../../../gateway/tests/gateway/rig.rs"]
 mod rig;

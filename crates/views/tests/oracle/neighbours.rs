@@ -3,7 +3,7 @@
 use crate::feeds::Feeds;
 use crate::judge::{Counts, judge};
 use crate::play::{Client, Kind, Play};
-use crate::queries::{queries_around, queries_in_throng};
+use crate::queries::{Select, queries_around, queries_in_throng};
 use crate::rig::{EDGE, Rig};
 use crate::world::{GRID, KEYS, SHARDS};
 use rand::rngs::SmallRng;
@@ -22,12 +22,18 @@ use zonedb_protocol::{Expander, Frame};
 const CLIENTS: u64 = 16;
 const ROUNDS: usize = 150;
 
+/// The queries among which a client that watches one row chooses.
+type Repertoire = fn(&'static str, u64, &mut SmallRng) -> Vec<Vec<Select>>;
+
 impl Play {
     /// Each client watches the surroundings of one player or thing.
     fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
+        Self::asking(if kind.is_dense { queries_in_throng } else { queries_around }, kind, seed, configure)
+    }
+
+    pub fn asking(queries: Repertoire, kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let anchors = (1..=KEYS).flat_map(|key| [("player", key), ("thing", key)]);
-        let queries = if kind.is_dense { queries_in_throng } else { queries_around };
         let mut repertoires = Vec::from_iter(anchors.map(|(table, key)| queries(table, key, &mut random)));
         let selects = repertoires.iter_mut().flatten().flatten().filter(|_| kind.has_viewers);
         selects.for_each(|select| select.add_viewer(true, &mut random));
@@ -86,12 +92,17 @@ impl Play {
         }
         play.rig.gateway.on_edge_input(play.rig.now, Input::Congested(EDGE, false));
         blocked.into_iter().for_each(|id| play.rig.gateway.on_drained(play.rig.now, id));
-        play.world.settle();
-        play.is_lagging = [false; SHARDS];
-        while !play.for_all(|play| play.has_caught_up()).all(|it| it) && play.rig.now < Moment(50_000_000) {
-            play.settle();
-        }
+        play.let_all_catch_up();
         play
+    }
+
+    pub fn let_all_catch_up(&mut self) {
+        self.world.settle();
+        self.is_lagging = [false; SHARDS];
+        let limit = self.rig.now.max(Moment(45_000_000)) + Duration::from_secs(5);
+        while !self.for_all(|play| play.has_caught_up()).all(|it| it) && self.rig.now < limit {
+            self.settle();
+        }
     }
 
     /// The client comes back at once. It misses what was on its way to it, and the others miss nothing.
@@ -110,7 +121,7 @@ impl Play {
     }
 
     /// The first objections of the evaluator and of the checker to any client's frames.
-    fn objections(&mut self, is_verbose: bool) -> [Option<String>; 2] {
+    pub fn objections(&mut self, is_verbose: bool) -> [Option<String>; 2] {
         let evaluator =
             self.for_all(|it| judge(it, &mut Counts::default(), is_verbose).err()).flatten().next();
         [evaluator, self.for_all(crate::first_violation).flatten().next().map(|it| format!("{it:?}"))]
@@ -139,7 +150,7 @@ impl Play {
     }
 }
 
-fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+pub fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
     let chosen = std::env::var("ORACLE_SEEDS").ok();
     let chosen = chosen.as_ref().and_then(|seeds| seeds.split_once(".."));
     chosen.map_or(usual, |(first, end)| first.parse().unwrap()..end.parse().unwrap())

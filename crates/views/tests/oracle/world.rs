@@ -3,6 +3,7 @@
 use crate::host::{NoPlayers, context, new_call};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use zonedb_format::log::{Batch, Receipt};
 use zonedb_format::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::logic::Logic;
@@ -34,6 +35,11 @@ pub struct World {
     /// How far each writer's clock is ahead, in microseconds.
     skews: Vec<u64>,
     calls: u64,
+}
+
+/// A key whose calls run in this shard.
+fn absent_player(shard: ShardId) -> Key {
+    (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap()
 }
 
 impl World {
@@ -88,7 +94,7 @@ impl World {
             (14, _) if self.has_rooms && random.random() => self.use_room(random.random(), key),
             (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
             _ => {
-                let absent = (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap();
+                let absent = absent_player(shard);
                 if !self.is_crowded || !self.is_dense && random.random_bool(0.1) {
                     return self.call(shard, "stir", "player", absent, []);
                 }
@@ -96,6 +102,12 @@ impl World {
                 (0..4).for_each(|_| self.call(shard, name, "player", absent, []));
             }
         }
+    }
+
+    /// Moves one guild or thing of the crowd, and no player.
+    pub fn nudge(&mut self, random: &mut SmallRng) {
+        let shard = ShardId(*[0, 1, 1, 1, 2, 2, 2, 3].choose(random).unwrap());
+        self.call(shard, "nudge", "player", absent_player(shard), []);
     }
 
     pub fn spawn(&mut self, table: &str, key: Key) {

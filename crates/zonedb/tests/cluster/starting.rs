@@ -185,3 +185,13 @@ async fn an_empty_node_joins_only_a_cluster_that_its_seeds_belong_to() {
         node.wait_ready().await;
     }
 }
+
+/// Bug trails-4.
+#[tokio::test]
+async fn a_gateway_refuses_a_longest_tick_of_zero() {
+    let mut cluster = Cluster::unfounded(Shape { nodes: 1, replicas: 1, game: None, ..no_gateways() });
+    let gateway = cluster.add_gateway();
+    gateway.set("--shortest-tick", 0);
+    gateway.set("--longest-tick", 0);
+    assert_refuses(gateway, "--longest-tick must be at least 1").await;
+}

@@ -4,14 +4,15 @@ use super::super::area::{Reach, Region};
 use super::super::band::Band;
 use super::super::binding::Target;
 use super::super::follow::Whereabouts;
+use super::super::kept::Kept;
 use super::super::wants::LOOKAHEADS_A_ZONE;
 use super::super::{Query, Stream, TokenKeys};
 use super::Groups;
 use super::seal::Seal;
 use super::shape::Shape;
-use crate::Mirrors;
 use crate::mirror::{PLANE, Room};
 use crate::ring::distance;
+use crate::{Broken, Mirrors};
 use smallvec::SmallVec;
 use std::cell::Cell;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub struct Member {
     pub(super) far_zones: u8,
     /// Whether some of `answered` may be beyond `at`.
     pub(super) is_answered_ahead: bool,
+    pub(super) broken: Option<Broken>,
     /// How far from the centre its group's window must reach.
     pub(super) span: i32,
     pub(super) shape: Arc<Shape>,
@@ -71,7 +73,7 @@ pub struct Member {
 /// Where a nearest K ends.
 pub(super) struct Rank {
     pub reach: Option<Reach>,
-    pub band: Option<Box<Band>>,
+    pub band: Kept,
 }
 
 impl Member {
@@ -111,13 +113,13 @@ impl Member {
     /// Announces an `advance`.
     #[inline]
     pub fn prefetch_bands(&self) {
-        self.ranks.iter().filter_map(|rank| rank.band.as_deref()).for_each(prefetch);
+        self.ranks.iter().filter_map(|rank| rank.band.hint()).for_each(prefetch);
     }
 
     /// The same, one pointer deeper.
     #[inline]
     pub fn prefetch_rims(&self) {
-        self.ranks.iter().filter_map(|rank| rank.band.as_deref()?.rim()).for_each(|rim| rim.prefetch());
+        self.ranks.iter().filter_map(|rank| rank.band.hint()?.rim()).for_each(|rim| rim.prefetch());
     }
 
     /// Call it after its stream has noted an answer.
@@ -129,16 +131,11 @@ impl Member {
         }
     }
 
-    /// A frame that has been given up may have taken them part of the way.
-    pub(super) fn forget_rims(&mut self) {
-        self.ranks.iter_mut().for_each(|rank| rank.band = None);
-    }
-
     pub(super) fn measure_span(&mut self) {
         let spans =
             self.ranks.iter().zip(&self.shape.nearest_radii).map(|(Rank { reach, band }, &radius)| {
                 let Some((squared, _)) = reach else { return radius + STEP_MAX };
-                let ring = band.as_deref().and_then(Band::rim).map(|rim| rim.ring());
+                let ring = band.hint().and_then(Band::rim).map(|rim| rim.ring());
                 let watched = ring.map_or(0.0, |ring| ring.outer + distance(ring.centre, self.centre));
                 let reach = (*squared as f64).sqrt();
                 (watched.max(GROWTH_MAX * reach) as i32).min(radius)
@@ -205,6 +202,7 @@ impl Stream {
             home,
             far_zones,
             is_answered_ahead: false,
+            broken: None,
             span: 0,
             ranks: self
                 .live
@@ -229,7 +227,7 @@ impl Stream {
     /// Takes the stream to where its member is, and returns its client's handles.
     pub fn unpark(
         &mut self,
-        Member { shards, shape, centre, room, at, seal, ranks, handles, .. }: Member,
+        Member { shards, shape, centre, room, at, seal, ranks, handles, broken, .. }: Member,
     ) -> Handles {
         // These have left the cache since its last visit, and are waited for together.
         for query in self.live.iter() {
@@ -239,6 +237,7 @@ impl Stream {
         self.last_seal.take_back(seal, shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
         self.anchors[0].point = Some(centre);
+        (self.broken, self.owes_frame) = (broken, self.owes_frame || broken.is_some());
         let mut ranks = ranks.into_iter();
         for Query { plan, bindings, bands, .. } in self.live.iter_mut() {
             for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
@@ -247,9 +246,9 @@ impl Stream {
                 let reach = rank.as_ref().and_then(|rank| rank.reach);
                 binding.target =
                     Target::Area(Region::around(centre, radius, reach, &shape.grid).in_room(room));
-                if let Some(band) = rank.and_then(|rank| rank.band) {
+                if let Some(band) = rank.map(|rank| rank.band).filter(|band| band.hint().is_some()) {
                     bands.resize_with(bands.len().max(index + 1), Default::default);
-                    bands[index].set(Some(band));
+                    bands[index].set(band);
                 }
             }
         }
@@ -261,7 +260,10 @@ impl Query {
     fn take_ranks(&self) -> impl Iterator<Item = Rank> {
         let selections = self.plan.selections.iter().zip(&self.bindings).enumerate();
         selections.filter(|(_, (selection, _))| selection.nearest().is_some()).map(|(index, (_, binding))| {
-            Rank { reach: binding.target.region().reach(), band: self.bands.get(index).and_then(Cell::take) }
+            Rank {
+                reach: binding.target.region().reach(),
+                band: self.bands.get(index).map(Cell::take).unwrap_or_default(),
+            }
         })
     }
 }

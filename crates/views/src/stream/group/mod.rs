@@ -25,6 +25,7 @@ pub use member::{Member, Shards};
 pub use seal::Sealing;
 
 use super::cut::Cut;
+use super::kept::{FrontierHash, check_rim};
 use super::token::Horizons;
 use super::wants::LOOKAHEADS_A_ZONE;
 use super::{Closing, TokenKeys};
@@ -33,7 +34,7 @@ use crate::work::Step;
 use crate::{Limits, Mirrors};
 use member::{Positions, SHARDS_MAX};
 use pass::{Content, Pass, Sheet};
-use shape::{Shape, Shapes};
+use shape::{Kind, Shape, Shapes};
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::Arc;
@@ -175,6 +176,8 @@ pub struct Group<'a> {
 #[derive(Clone, Copy)]
 struct Start {
     at: Positions,
+    /// Those positions, and the cut's.
+    span: [FrontierHash; 2],
     /// The first entry of the window that is after those.
     first: usize,
     oldest_unsent: Option<Moment>,
@@ -258,16 +261,19 @@ impl Group<'_> {
             self.start = Some(Start { readable: shape, ..start });
         }
         self.cut.work.add(Step::Lookup, 1);
-        let (sections, mut has_stepped) = (self.sections.len() as u32, false);
+        let (sections, mut stepped) = (self.sections.len() as u32, Some(false));
         if start.first < self.window.len() {
-            let Some(stepped) = self.make_sections(member, start.first, limits, budget) else {
-                rare!("gateway: a group leaves a frame to its stream");
-                self.sections.truncate(sections as usize);
-                member.forget_rims();
-                return None;
-            };
-            has_stepped = stepped;
+            stepped = self.make_sections(member, &start, limits, budget);
         }
+        if stepped.is_some() && !member.ranks.is_empty() {
+            self.pass_unread_rims(member, start.span);
+        }
+        member.broken = member.broken.or(self.cut.work.take_broken());
+        let (Some(has_stepped), None) = (stepped, member.broken) else {
+            rare!("gateway: a group leaves a frame to its stream");
+            self.sections.truncate(sections as usize);
+            return None;
+        };
         let was_current = std::mem::replace(&mut member.at, self.end) == self.heads;
         if member.is_answered_ahead {
             self.note_answers(member);
@@ -281,6 +287,20 @@ impl Group<'_> {
             oldest: start.oldest_unsent,
             cost: self.cut.work.take(),
         })
+    }
+
+    /// Takes along the rims of the selections that have read no change, if the window would have had any that concerns them.
+    #[inline(never)]
+    fn pass_unread_rims(&self, member: &mut Member, span: [FrontierHash; 2]) {
+        let forms = member.shape.queries.iter().flat_map(|(_, forms)| forms);
+        for (rank, form) in
+            member.ranks.iter_mut().zip(forms.filter(|it| matches!(it.kind, Kind::Nearest(_))))
+        {
+            let is_watched = |rim: &_| self.window.holds_rim(rim) || Bug::GroupKeepsUnwatchedRim.is_planted();
+            if let Some(rim) = rank.band.pass(span, is_watched) {
+                check_rim(rim, &form.selection, &self.cut, self.mirrors.grid());
+            }
+        }
     }
 
     #[inline(never)]
@@ -299,7 +319,9 @@ impl Group<'_> {
         };
         let moved = self.cut.iter().zip(at).filter(|((_, end), at)| at < end);
         let oldest_unsent = moved.filter_map(|((mirror, _), at)| mirror.history.mirrored_after(at)).min();
-        Some(*self.start.insert(Start { at, first, oldest_unsent, readable: 0 }))
+        let frontier = &self.cut.frontier;
+        let span = [FrontierHash::of(frontier.shards().zip(at)), FrontierHash::of(frontier.iter())];
+        Some(*self.start.insert(Start { at, span, first, oldest_unsent, readable: 0 }))
     }
 
     /// Whether all of the zones' transactions up to these positions are earlier than all that follow them in the cut.
@@ -333,7 +355,7 @@ impl Group<'_> {
     fn make_sections(
         &mut self,
         member: &mut Member,
-        first: usize,
+        &Start { first, span, .. }: &Start,
         limits: &Limits,
         budget: Duration,
     ) -> Option<bool> {
@@ -341,8 +363,19 @@ impl Group<'_> {
         let (cut, grid, items) = (&self.cut, self.mirrors.grid(), self.sheet.items.len());
         let room = self.sheet.begin_frame(FRAME_BYTES_MAX.min(limits.snapshot_bytes));
         let (window, sheet) = (&mut self.window, &mut *self.sheet);
-        let mut pass =
-            Pass { cut, grid, window, sheet, at, first, anchor: *anchor, centre: *centre, room, budget };
+        let mut pass = Pass {
+            cut,
+            grid,
+            window,
+            sheet,
+            at,
+            first,
+            span,
+            anchor: *anchor,
+            centre: *centre,
+            room,
+            budget,
+        };
         pass.follow_anchor(member.home, shape)?;
         let mut reaches = SmallVec::<[_; 2]>::new();
         for (id, forms) in &shape.queries {

@@ -6,6 +6,7 @@
 use super::super::area::{Reach, Region};
 use super::super::band::Band;
 use super::super::binding::Binding;
+use super::super::kept::Kept;
 use super::super::nearest::{Edge, Nearest, Rim};
 use super::super::scan::cells_at;
 use super::super::section::{Bindings, Exceptions};
@@ -62,12 +63,12 @@ impl Pass<'_, '_> {
             return Some(rank.reach);
         }
         let base = Edge::new(self.centre, radius, rank.reach);
-        if rank.band.is_none() {
+        let mut band = rank.band.take(self.span[0]).or_else(|| {
             let mut rim = Rim::empty(selection.nearest()?, radius);
             self.load_rim((selection, sight), radius, &mut rim, base, self.first)?;
-            rank.band = Some(Band::Nearest(rim).into());
-        }
-        let Band::Nearest(rim) = &mut **rank.band.as_mut()? else { return None };
+            Some(Band::Nearest(rim).into())
+        })?;
+        let Band::Nearest(rim) = &mut *band else { return None };
         let (ring, exceptions, next) = (rim.ring(), Exceptions::default(), self.first);
         let mut it = Progress {
             selection,
@@ -88,14 +89,15 @@ impl Pass<'_, '_> {
         if it.edge != base || it.exceptions.len() > 0 {
             self.close(&mut it)?;
         }
-        Some(it.edge.reach())
+        let reach = it.edge.reach();
+        rank.band = Kept::new(band, self.span[1]);
+        Some(reach)
     }
 
     /// Reads on as far as the next step, which the rim may not survive. Returns true at the window's end.
     #[inline(always)]
     fn read_while_rim_lasts(&mut self, it: &mut Progress) -> Option<bool> {
-        let watched = it.rim.ring();
-        self.window.holds(watched.centre, watched.outer as i32 + 1).then_some(())?;
+        self.window.holds_rim(it.rim).then_some(())?;
         let step = self.sheet.steps.get(it.next_step).filter(|_| self.window.len() > SIFTED_AT_ONCE);
         let end = step.map_or(usize::MAX, |step| step.entry + 1);
         self.window.sift(it.selection, it.sight, &it.ring.sieve(), it.next..end, &mut self.sheet.hits);

@@ -3,6 +3,7 @@
 use super::super::area::{Reach, Region};
 use super::super::binding::{Binding, Keys, Target};
 use super::super::cut::Cut;
+use super::super::kept::FrontierHash;
 use super::super::reader::Time;
 use super::super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::census::Census;
@@ -139,6 +140,8 @@ pub struct Pass<'p, 'a> {
     /// Where the frame begins, and the first entry after that.
     pub at: &'p Positions,
     pub first: usize,
+    /// The frame's start and end, for the bands that are kept.
+    pub span: [FrontierHash; 2],
     pub anchor: RowId,
     /// As of the frame's start.
     pub centre: Point,

@@ -2,6 +2,7 @@
 
 use super::super::advance::STRIDE_TIMES_LIMIT;
 use super::super::cut::Cut;
+use super::super::nearest::Rim;
 use super::super::reader::Time;
 use super::super::section::Change;
 use super::member::{Positions, SHARDS_MAX};
@@ -174,6 +175,12 @@ impl<'a> Window<'a> {
     pub fn holds(&self, centre: Point, radius: i32) -> bool {
         let area = Rect::around(centre, radius).within(self.world);
         area.within(self.watch.area) == area
+    }
+
+    /// Whether it has every change that can concern a rim.
+    #[inline]
+    pub fn holds_rim(&self, rim: &Rim) -> bool {
+        self.holds(rim.ring().centre, rim.ring().outer as i32 + 1)
     }
 
     /// Entries among which are all that are of this row, or of a row that it owns, in order. One may come twice.

@@ -306,7 +306,12 @@ impl Walk {
                 Some(true) => {}
                 Some(false) => {
                     before = Some(self.binding.clone());
-                    band.set_last(&mut self.binding, selection, cx.reader.request.mirrors.grid());
+                    band.set_last(
+                        &mut self.binding,
+                        selection,
+                        cx.reader.request.mirrors.grid(),
+                        cx.reader.end.work,
+                    );
                     self.has_stepped = true;
                 }
                 None => {

@@ -51,7 +51,7 @@ impl Walk {
     ) -> Result<(), Stop> {
         let (selection, reader, grid) = (cx.selection, &*cx.reader, cx.reader.request.mirrors.grid());
         if let Some(band) = &self.band {
-            band.set_last(&mut self.binding, selection, grid);
+            band.set_last(&mut self.binding, selection, grid, reader.end.work);
             return Ok(());
         }
         let region = self.binding.target.region();
@@ -75,7 +75,7 @@ impl Walk {
                 return Err(Stop::Budget);
             }
         };
-        band.set_last(&mut self.binding, selection, grid);
+        band.set_last(&mut self.binding, selection, grid, reader.end.work);
         band.rim().inspect(|rim| self.watch(rim.bounds(grid), rim.ring()));
         (self.band, self.loads) = (Some(band.into()), self.loads + 1);
         Ok(())

@@ -6,10 +6,12 @@ use super::super::band::Band;
 use super::super::binding::{Binding, Keys, Target};
 use super::super::cut::{Cut, counted_marks};
 use super::super::follow::{Anchor, Trace, Whereabouts, find_all};
+use super::super::kept::check_rim;
 use super::super::reader::{Reader, Time};
 use super::super::request::Stop;
 use super::state::Followed;
 use super::{Context, Walk};
+use crate::Broken;
 use crate::mirror::{Clue, Event, Kind, Mirror};
 use crate::plan::{Resolved, Selection};
 use crate::ring::Ring;
@@ -87,14 +89,18 @@ impl Walk {
     pub fn start(&mut self, selection: &Selection, band: Option<Box<Band>>, reader: &Reader) {
         if let Some(rim) = band.as_deref().and_then(Band::rim) {
             rim.prefetch();
+            if cfg!(debug_assertions) {
+                let cut = reader.end.back_to(reader.start).into_room(self.base.target.room());
+                check_rim(rim, self.base.aimed(selection), &cut, reader.request.mirrors.grid());
+            }
             (self.watched, self.ring) = (rim.bounds(reader.request.mirrors.grid()), rim.ring());
         }
         let (binding, rows) = (&self.base, &mut self.binding_row);
-        let anchor = |row| reader.stream.anchor(row).expect("a query's anchors are its stream's");
+        let anchor = |row| reader.end.work.expect(reader.stream.anchor(row), Broken::NoSuchAnchor);
         if let Target::Keys(keys) = &binding.target {
             reader.end.work.add(Step::Change, 2 * keys.len());
-            keys.iter()
-                .for_each(|row| self.keys.push(Followed { anchor: anchor(*row), changed: Time::START }));
+            let anchors = keys.iter().filter_map(|row| anchor(*row));
+            anchors.for_each(|anchor| self.keys.push(Followed { anchor, changed: Time::START }));
         }
         reader.end.work.add(Step::Change, 2);
         let read = binding.named.as_ref().map_or(&[][..], |named| &named.through);
@@ -103,7 +109,7 @@ impl Walk {
             .chain(&binding.aimed(selection).walks_with().map(|(row, _)| row).or(binding.target.owner()))
         {
             if rows.iter().all(|other| other.anchor.row != row) {
-                rows.push(BindingRow { anchor: anchor(row), next: None });
+                rows.extend(anchor(row).map(|anchor| BindingRow { anchor, next: None }));
             }
         }
         for row in rows.iter_mut().filter(|_| !reader.findings.anchors_rest) {
