@@ -118,6 +118,8 @@ pub struct News {
     gateways: BTreeMap<GatewayId, (Moment, GatewayReport)>,
     /// The latest version of the game that each of those has had.
     gateway_games: BTreeMap<GatewayId, u64>,
+    /// When each of those last said that it is fetching many mirrors.
+    gateway_loadings: BTreeMap<GatewayId, Moment>,
     /// The backup agent's release, when a node last heard it, and until when the agent counts as running.
     backup: Option<(Release, Moment, Moment)>,
 }
@@ -130,6 +132,7 @@ impl News {
             groups: FastMap::default(),
             gateways: BTreeMap::new(),
             gateway_games: BTreeMap::new(),
+            gateway_loadings: BTreeMap::new(),
             signs_of_life: BTreeMap::new(),
             backup: None,
         }
@@ -251,6 +254,17 @@ impl News {
         }
     }
 
+    pub fn on_gateway_loading(&mut self, now: Moment, gateway: GatewayId) {
+        if self.gateway_loadings.len() < REPORTERS_MAX {
+            self.gateway_loadings.insert(gateway, now);
+        }
+    }
+
+    /// The threads that have said that they are fetching many mirrors, each with when it last did.
+    pub fn loading_gateways(&self) -> impl Iterator<Item = (GatewayId, Moment)> {
+        self.gateway_loadings.iter().map(|(id, heard)| (*id, *heard))
+    }
+
     /// A gateway that has lately reported, is not stopping, and is not known to have this version of the game.
     pub fn gateway_without(&self, now: Moment, game_version: u64) -> Option<&GatewayReport> {
         let heard =
@@ -364,12 +378,17 @@ impl News {
 
     /// Whether a node has lately reported, or has had too little time to.
     pub fn hears(&self, now: Moment, node: NodeId) -> bool {
-        now - self.nodes.get(&node).map_or(self.listening_since, |news| news.heard) <= SILENT_AFTER
+        self.node_silence(now, node) <= SILENT_AFTER
+    }
+
+    pub fn node_silence(&self, now: Moment, node: NodeId) -> Duration {
+        now - self.nodes.get(&node).map_or(self.listening_since, |news| news.heard)
     }
 
     pub fn forget_gateways(&mut self, now: Moment, silent_for: Duration, map: &Map) {
         self.gateways.retain(|_, (heard, _)| now - *heard <= silent_for);
         self.gateway_games.retain(|id, _| self.gateways.contains_key(id));
+        self.gateway_loadings.retain(|_, heard| now - *heard <= silent_for);
         self.signs_of_life.retain(|id, heard| now - *heard <= silent_for || map.gateways.contains_key(id));
     }
 }

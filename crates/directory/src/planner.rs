@@ -174,6 +174,10 @@ impl Planner {
         self.news.on_gateway_game(gateway, game_version);
     }
 
+    pub fn on_gateway_loading(&mut self, now: Moment, gateway: GatewayId) {
+        self.news.on_gateway_loading(now, gateway);
+    }
+
     /// Whether it has heard of a gateway that is not on `map` yet.
     pub fn has_gateway_to_list(&self, map: &Map) -> bool {
         map.version < self.listing_version

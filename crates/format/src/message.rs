@@ -114,6 +114,9 @@ pub enum Message {
     /// From the directory's writer to a node that has heard no backup agent since it started: the world has a backup, for
     /// which the node is to keep its logs. It takes cluster version 4.
     BackedUp,
+    /// Goes the same way, before a `GatewayReport` whose thread has lately been fetching many of its zones' mirrors. That
+    /// report says nothing of its speed. It takes cluster version 4.
+    GatewayLoading(GatewayId),
 }
 
 #[test]

@@ -63,8 +63,8 @@ pub struct Config {
     pub history: HistoryBudget,
     /// Beyond this many mirrors of far zones, idle ones go sooner and new ones queue. A mirror of a few rows counts as an eighth.
     pub far_mirrors: usize,
-    /// One node is asked for this many feed snapshots at a time, which are counted likewise.
-    pub snapshots_a_node: usize,
+    /// This many feed snapshots are under way at a time, and half as many from one node. They are counted likewise.
+    pub snapshots_at_once: usize,
     // Warm mirrors halved the p99.9 around a gateway's loss. They are off because they double the copies of each transaction,
     // and the calm p99 was worse in three of four noisy runs. Try 70 where failovers matter most and the nodes have room.
     // See journal/warm-standbys.md.
@@ -110,7 +110,7 @@ impl Config {
             pinned_bytes: PINNED_BYTES,
             history: HistoryBudget::new(HISTORY_BYTES_A_THREAD),
             far_mirrors: 32,
-            snapshots_a_node: 8,
+            snapshots_at_once: 4,
             warm_mirrors: 0,
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),

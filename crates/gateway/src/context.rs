@@ -6,6 +6,7 @@ use crate::cluster::Cluster;
 use crate::edges::Edges;
 use crate::effects::Effects;
 use crate::feeds::Feeds;
+use crate::first_plan::FirstPlan;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
@@ -41,6 +42,7 @@ pub struct Context {
     /// The last reading of each node's clock, and when that came.
     pub node_clocks: FastMap<NodeId, (NodeClock, Moment)>,
     pub edges: Edges,
+    pub first_plan: FirstPlan,
     pub scheduler: Scheduler,
     /// The schema of the map's game, which every `Welcome` shares.
     pub schema: Arc<Schema>,
@@ -72,6 +74,7 @@ impl Context {
             warnings: Warnings::default(),
             node_clocks: FastMap::default(),
             edges: Edges::default(),
+            first_plan: FirstPlan::default(),
             schema: Arc::default(),
             effects: Effects::default(),
             marks: Default::default(),

@@ -63,9 +63,14 @@ impl Edges {
         self.usable.insert(edge, gateways);
     }
 
-    /// Every gateway counts as usable until the edge has said otherwise.
-    pub fn can_use(&self, edge: EdgeId, gateway: GatewayId) -> bool {
-        self.usable.get(&edge).is_none_or(|usable| usable.binary_search(&gateway).is_ok())
+    /// The gateways to which an edge could move a client, in order, once it has said so.
+    pub fn usable(&self, edge: EdgeId) -> Option<&[GatewayId]> {
+        self.usable.get(&edge).map(Vec::as_slice)
+    }
+
+    /// The same for each edge that has said so.
+    pub fn usable_lists(&self) -> impl Iterator<Item = &[GatewayId]> {
+        self.usable.values().map(Vec::as_slice)
     }
 
     pub fn set_silent(&mut self, edge: EdgeId, is_silent: bool) {

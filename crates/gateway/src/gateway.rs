@@ -14,6 +14,7 @@ use crate::context::{Context, Services};
 use crate::door::Door;
 use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;
+use crate::first_plan::FirstPlan;
 use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
@@ -28,6 +29,7 @@ use zonedb_edge::{Dismissal, EdgeLinks, Input, Places, Reach};
 use zonedb_format::map::{GatewayReport, Map, MapUpdate, Pace};
 use zonedb_format::memory::Memory;
 use zonedb_format::request::{Ask, Relay, Relayed};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::schema::Schema;
@@ -411,6 +413,9 @@ impl Gateway {
         if admitted.is_guest {
             self.signing_record.on_guest();
         }
+        if hello.redirected {
+            self.cx.first_plan.note_sent_client(self.cx.now);
+        }
         self.close_earlier(admitted.caller, hello.session, hello.connection);
         let client = self
             .clients
@@ -550,7 +555,12 @@ impl Gateway {
             Input::Released { id, has_left } => self.presences.release(now, id, has_left),
             Input::FrameWindow(edge, frames) => self.cx.edges.set_frame_window(edge, frames),
             Input::Congested(edge, is_congested) => self.cx.edges.set_congested(edge, is_congested),
-            Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
+            Input::Usable(edge, gateways) => {
+                self.cx.edges.set_usable(edge, gateways);
+                if self.cx.first_plan == FirstPlan::Unjudged {
+                    self.tend_first_plan();
+                }
+            }
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
             Input::OthersFull(edge, are_full) => self.cx.edges.set_others_full(edge, are_full),
             Input::Silent(edge, is_silent) => self.cx.edges.set_silent(edge, is_silent),
@@ -608,7 +618,21 @@ impl Gateway {
         due.into_iter().flatten().fold(next_ping.min(self.next_upkeep), Moment::min).max(now)
     }
 
+    fn tend_first_plan(&mut self) {
+        let cx = &mut self.cx;
+        let (Some(map), Some(services)) = (cx.cluster.map(), &mut self.services) else { return };
+        let held_fetches = cx.first_plan.holds_fetches();
+        if cx.config.steers && !map.is_small() {
+            cx.first_plan.upkeep(cx.now, cx.config.id, map, &cx.edges, self.clients.len());
+        } else {
+            cx.first_plan = FirstPlan::Over;
+        }
+        // A stream that waits for a mirror has its next turn only after some news of the feeds.
+        services.feeds.version += u64::from(held_fetches && !cx.first_plan.holds_fetches());
+    }
+
     fn upkeep(&mut self) {
+        self.tend_first_plan();
         if !self.kicks.is_empty() {
             self.carry_out_kicks();
         }
@@ -706,6 +730,12 @@ impl Gateway {
             crowds,
             heaviest,
         };
+        let has_queued =
+            self.services.as_mut().is_some_and(|it| std::mem::take(&mut it.feeds.has_had_long_queue));
+        let is_loading = has_queued || self.cx.first_plan.holds_fetches();
+        if is_loading && self.cx.map().cluster_version >= ClusterVersion::FOURTH {
+            self.cx.effects.send(node, Message::GatewayLoading(report.id));
+        }
         self.cx.effects.send(node, Message::GatewayReport(report));
     }
 

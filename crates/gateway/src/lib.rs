@@ -21,6 +21,7 @@ mod door;
 mod edges;
 mod effects;
 mod feeds;
+mod first_plan;
 mod gateway;
 mod history_budget;
 pub mod hub;

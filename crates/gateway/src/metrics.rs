@@ -54,6 +54,8 @@ pub struct Metrics {
     pub kicks: u64,
     pub mirrored_txns: u64,
     pub feed_snapshots: u64,
+    /// Those that nodes have been asked for, including the ones that were refused or given up.
+    pub feed_snapshots_begun: u64,
     pub feeds_reopened: u64,
     /// How often a mirror has given up history within the retention, for the budget.
     pub history_cuts: u64,
@@ -97,7 +99,7 @@ impl AddAssign<&Self> for Metrics {
             connections, mirrors, unanswered_calls, stalled_connections, full_threads, calls, refusals, answer_time, answers,
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams,
-            queued_snapshots, history_bytes, history_cuts,
+            queued_snapshots, feed_snapshots_begun, history_bytes, history_cuts,
             frames_in_groups, groups
         }
     }

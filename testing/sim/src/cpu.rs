@@ -68,8 +68,8 @@ pub fn shrink_budgets(config: &mut zonedb_gateway::Config) {
     let pick = |shift: u32| (config.id.0 >> shift) as usize % 3;
     config.warm_mirrors = [0, 70, 70][pick(28)];
     config.history = HistoryBudget::new([0, 100_000, config.history.bytes][pick(20)]);
-    (config.far_mirrors, config.snapshots_a_node) =
-        [(0, 1), (2, 2), (config.far_mirrors, config.snapshots_a_node)][pick(24)];
+    (config.far_mirrors, config.snapshots_at_once) =
+        [(0, 1), (2, 2), (config.far_mirrors, config.snapshots_at_once)][pick(24)];
 }
 
 impl Sim {

@@ -60,6 +60,8 @@ pub struct Verdict {
     pub has_changed: bool,
     /// The highest [`Survey::usual_need`] of the last seconds.
     pub usual_need: f64,
+    /// Whether most threads are [excused](super::excuses).
+    pub are_most_loading: bool,
 }
 
 struct Thread {
@@ -108,11 +110,17 @@ impl Capacities {
     }
 
     /// Some thread that serves always has a capacity above 0. `serving` is in order.
-    pub fn update(&mut self, now: Moment, serving: &[&GatewayReport]) -> Verdict {
+    pub fn update(
+        &mut self,
+        now: Moment,
+        serving: &[&GatewayReport],
+        is_excused: impl Fn(GatewayId) -> bool,
+    ) -> Verdict {
         // A thread that misses a few reports is no faster for it.
         let is_serving = |id| serving.binary_search_by_key(&id, |report| report.id).is_ok();
         self.threads.retain(|id, it| is_serving(*id) || now - it.capacity.changed_at() < LONGEST_REST);
-        let Survey { threads, usual_need, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
+        let Survey { mut threads, usual_need, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
+        let excused = threads.iter_mut().filter(|it| is_excused(it.id)).map(Vitals::excuse).count();
         let processes = threads.chunk_by(|a, b| a.id.process() == b.id.process()).count();
         let emptied_max = (threads.len() * (processes / 3).max(1) / processes.max(2)).min(threads.len() - 1);
         let mut emptied = threads.iter().filter(|it| self.of(it.id) == 0.0).count();
@@ -147,6 +155,7 @@ impl Capacities {
         self.usual_needs.retain(|(at, _)| now - *at < LULL);
         Verdict {
             has_changed,
+            are_most_loading: excused * 2 > threads.len(),
             usual_need: self.usual_needs.iter().map(|(_, need)| *need).fold(0.0, f64::max),
         }
     }

@@ -5,22 +5,27 @@
 //! shift, and the world is cut afresh only while the gateways are nearly idle.
 //!
 //! Nothing else moves load between gateways. The plans are made on a *goal*, which the map follows in small `steps`. They
-//! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`.
+//! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`. The loss of
+//! many gateways at once is a matter of `succession`.
 
 mod capacities;
+mod excuses;
 mod loads;
 mod mirrors;
 mod standbys;
 mod steps;
+mod succession;
 mod territory;
 mod vitals;
 
 use crate::news::{News, SILENT_AFTER};
 use capacities::{Capacities, Verdict};
+use excuses::Excuses;
 use loads::ZoneCosts;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
+use succession::{Outlook, Succession};
 use territory::{Limits, Territory};
 use zonedb_format::map::{Edit, GatewayCapacities, GatewayReport, Map, Share};
 use zonedb_model::{GatewayId, Moment, ShardId, rare};
@@ -63,6 +68,8 @@ const STEP_EVERY: Duration = Duration::from_millis(900);
 pub struct Surveyor {
     capacities: Capacities,
     costs: ZoneCosts,
+    excuses: Excuses,
+    succession: Succession,
     /// The regions that the map is to have. A new writer of the directory begins with those that it has.
     goal: Regions,
     next_step: Moment,
@@ -87,9 +94,24 @@ impl Surveyor {
         };
         let (serving, gone): (Vec<_>, Vec<_>) = news.gateways().partition(is_open);
         if serving.is_empty() || map.gateways.keys().copied().any(awaited) {
+            self.succession.postpone();
             return Vec::new();
         }
-        let verdict = self.capacities.update(now, &serving);
+        let serving_ids = Vec::from_iter(serving.iter().map(|it| it.id));
+        let mut owners: Regions =
+            map.regions.keys().map(|zone| (*zone, map.owners(*zone).collect())).collect();
+        match self.succession.judge(now, map, news, &owners, &serving_ids) {
+            _ if map.is_small() => {}
+            Outlook::Usual => {}
+            Outlook::Wait => return Vec::new(),
+            Outlook::Inherited(goal) => {
+                tracing::info!("gave the regions of the lost gateways to new ones");
+                (self.goal, self.capacities, self.least_total) = (goal, Capacities::default(), None);
+                owners.clear();
+            }
+        }
+        self.excuses.update(now, news);
+        let verdict = self.capacities.update(now, &serving, |id| self.excuses.covers(now, id));
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
         if map.is_small() {
@@ -98,12 +120,9 @@ impl Surveyor {
             return edits(map, map.world.grid.shards().map(|zone| (zone, shares.clone())));
         }
         let loads = self.costs.loads(now, map, &serving, &gone, |id| self.capacities.copes(id));
-        let mut owners: Regions =
-            map.regions.keys().map(|zone| (*zone, map.owners(*zone).collect())).collect();
         if self.goal.is_empty() {
             self.goal.clone_from(&owners);
         }
-        let serving_ids = Vec::from_iter(serving.iter().map(|it| it.id));
         // Under load, a second move would make a failed gateway's clients and their new gateways late again.
         if verdict.usual_need >= AT_PLAY
             && let Some(goal) = left_with_standbys(map, &self.goal, &serving_ids)
@@ -146,7 +165,7 @@ impl Surveyor {
         &mut self,
         now: Moment,
         territory: &Territory<'a>,
-        Verdict { has_changed, usual_need }: Verdict,
+        Verdict { has_changed, usual_need, are_most_loading }: Verdict,
         has_late_report: bool,
     ) -> Option<(&'static str, Territory<'a>)> {
         let least_total = self.least_total.get_or_insert(f64::MAX);
@@ -165,7 +184,10 @@ impl Surveyor {
                 return Some(("orphans adopted", shifted));
             }
         } else {
-            self.uneven_since = (!territory.is_within(limits)).then(|| self.uneven_since.unwrap_or(now));
+            // While most gateways are loading, the zones' loads are mostly those of resumes.
+            let is_uneven =
+                !territory.is_within(limits) && (!are_most_loading || territory.has_idle_gateway());
+            self.uneven_since = is_uneven.then(|| self.uneven_since.unwrap_or(now));
             let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
             self.uneven_since.take_if(|since| has_changed || now - *since >= wait)?;
         }

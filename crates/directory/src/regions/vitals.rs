@@ -34,6 +34,11 @@ impl Vitals {
     pub fn is_idle(&self) -> bool {
         self.need < IDLE
     }
+
+    /// Leaves out all that would count against the thread.
+    pub fn excuse(&mut self) {
+        (self.strain, self.lags, self.process_lags) = (0.0, false, false);
+    }
 }
 
 pub struct Survey {

@@ -8,5 +8,6 @@ mod processes;
 mod regions;
 mod stage;
 mod standbys;
+mod succession;
 mod weights;
 mod whole_world;

@@ -13,7 +13,7 @@ pub fn threads_of(process: u64) -> impl Iterator<Item = GatewayId> {
 }
 
 /// The zones that a process takes from nodes, on average.
-fn feeds(stage: &Stage) -> f64 {
+pub fn feeds(stage: &Stage) -> f64 {
     let (grid, mut taken) = (stage.map().world.grid, BTreeSet::new());
     for zone in stage.map().regions.keys() {
         for near in grid.shards_in(Rect::around(grid.area(*zone).min, grid.zone_mm)) {

@@ -33,6 +33,8 @@ pub struct Stage {
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as long some of them take for the same work.
     pub slowness: BTreeMap<GatewayId, f64>,
+    /// Those that say that they are fetching many mirrors.
+    pub loading: BTreeSet<GatewayId>,
     /// How long edges wait for some of them.
     pub waits: BTreeMap<GatewayId, Duration>,
     /// How long some of them wait for their nodes.
@@ -80,6 +82,7 @@ impl Stage {
             far_nodes: BTreeSet::new(),
             weights: BTreeMap::new(),
             gateways: BTreeSet::new(),
+            loading: BTreeSet::new(),
             waits: BTreeMap::new(),
             node_round_trips: BTreeMap::new(),
             client_work: Duration::from_micros(20),
@@ -286,6 +289,9 @@ impl Stage {
             let edges_wait = self.waits.get(&id).copied().unwrap_or_default();
             let node_round_trip = self.node_round_trips.get(&id).copied().unwrap_or_default();
             let pace = Pace { busy, work: busy.div_f64(slowness), edges_wait, node_round_trip };
+            if self.loading.contains(&id) {
+                self.planner.on_gateway_loading(self.now, id);
+            }
             self.planner.on_gateway_report(self.now, Self::gateway_report(id, pace, crowds));
         }
     }

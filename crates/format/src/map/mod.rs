@@ -8,7 +8,7 @@ mod regions;
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
 pub use issuers::Issuers;
 pub use member::{Host, Member, name_machines};
-pub use regions::{Share, tile_of};
+pub use regions::{PLAN_AWAITED_FOR, Share, tile_of};
 
 use crate::memory::Memory;
 use crate::versions::{ClusterVersion, Release};

@@ -2,12 +2,16 @@
 
 use super::Map;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use zonedb_model::{GatewayId, Grid, SessionId, ShardId};
 
 /// Every gateway can mirror a world this small.
 const SMALL_WORLD_ZONES: usize = 16;
 /// A tile is a square of this many zones a side.
 const TILE_ZONES: u16 = 2;
+
+/// A new gateway waits this long at most for the regions to be given to gateways that run.
+pub const PLAN_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 /// A gateway's part of one zone's clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,8 +95,7 @@ impl Map {
         self.gateway_among(zone, session, |_| true)
     }
 
-    /// The same, among the gateways that are `usable`: the client's own, or else a standby, another owner of the zone,
-    /// or one that is drawn for the tile. Every server picks alike, so a failure makes few gateways mirror each zone.
+    /// The same, among the gateways on the map that are `usable`.
     pub fn gateway_among(
         &self,
         zone: ShardId,
@@ -100,9 +103,21 @@ impl Map {
         usable: impl Fn(GatewayId) -> bool,
     ) -> Option<GatewayId> {
         let usable = |gateway: GatewayId| self.gateways.contains_key(&gateway) && usable(gateway);
+        self.choose_gateway(zone, session, self.gateways.keys().copied(), usable)
+    }
+
+    /// The first that is `usable` of the client's own gateway, a standby, another owner of the zone, and one that is drawn
+    /// from `all` for the tile. Every server picks alike, so a failure makes few gateways mirror each zone.
+    pub fn choose_gateway(
+        &self,
+        zone: ShardId,
+        session: SessionId,
+        all: impl Iterator<Item = GatewayId>,
+        usable: impl Fn(GatewayId) -> bool,
+    ) -> Option<GatewayId> {
         let own = Share::winner(self.owners(zone), session)?;
         let drawn = || {
-            let all = self.gateways.keys().copied().filter(|it| usable(*it)).map(Share::standby);
+            let all = all.filter(|it| usable(*it)).map(Share::standby);
             Share::winner(all, SessionId(tile_of(self.world.grid, zone).0.into()))
         };
         Some(own)

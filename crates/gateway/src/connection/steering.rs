@@ -19,7 +19,7 @@ use crate::context::{Context, Services};
 use crate::effects::Effect;
 use crate::router::Router;
 use std::time::Duration;
-use zonedb_model::{GatewayId, Moment, ShardId, rare};
+use zonedb_model::{EdgeId, GatewayId, Moment, SessionId, ShardId, rare};
 use zonedb_protocol::{ClientMessage, Error, Frame};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
@@ -97,13 +97,11 @@ impl Connection {
 
     /// Where a client in `zone` should be, if not here.
     fn better_gateway(&self, cx: &Context, zone: ShardId) -> Option<Farewell> {
-        let (map, me) = (cx.map(), cx.config.id);
-        if !cx.has_regions() || !map.regions.contains_key(&zone) {
+        if !cx.has_regions() || cx.first_plan.is_awaited() {
             return None;
         }
-        let is_usable = |gateway| gateway == me || cx.edges.can_use(self.edge, gateway);
-        let gateway = map.gateway_among(zone, self.session, is_usable);
-        gateway.filter(|gateway| *gateway != me).map(|gateway| Farewell::HandOver(Ok(gateway)))
+        let gateway = gateway_in(cx, (self.edge, self.session), zone, |_| true);
+        gateway.filter(|gateway| *gateway != cx.config.id).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
     /// Where the client should be, if not here: by its region, or else by its edge's choice.
@@ -159,8 +157,8 @@ impl Connection {
         if std::mem::replace(&mut self.steering.standby_of, (zone, map.version)) == (zone, map.version) {
             return;
         }
-        let is_usable = |it: GatewayId| it.process() != me && cx.edges.can_use(self.edge, it);
-        if let Some(standby) = zone.and_then(|zone| map.gateway_among(zone, self.session, is_usable))
+        if let Some(standby) =
+            zone.and_then(|zone| gateway_in(cx, (self.edge, self.session), zone, |it| it.process() != me))
             && self.steering.standby.replace(standby) != Some(standby)
         {
             cx.effects.0.push(Effect::Standby(self.id, standby));
@@ -171,7 +169,8 @@ impl Connection {
         let (zone, is_astray) = (self.zone(), self.destination(cx).is_some());
         let claimed = self.claimed_zone(cx);
         self.name_standby(cx, claimed);
-        let belongs = zone.is_some() && !is_astray && self.row_to_be_judged().is_none();
+        let is_undecided = self.row_to_be_judged().is_some() || cx.first_plan.is_awaited();
+        let belongs = zone.is_some() && !is_astray && !is_undecided;
         let steering = &mut self.steering;
         if belongs {
             (steering.was_sent, steering.belonged_in) = (false, zone);
@@ -250,4 +249,22 @@ impl Connection {
         self.steering.due = self.steering.due.map(|_| cx.now);
         held.1.into_iter().try_for_each(|message| self.on_message(cx, services, message))
     }
+}
+
+/// A client's gateway in `zone`, among the allowed ones that its edge can use, and this one.
+///
+/// The edge knows better than the map which gateways run. A directory that has just started, or has been cut off,
+/// lists only a few of them, and those would get everybody.
+fn gateway_in(
+    cx: &Context,
+    (edge, session): (EdgeId, SessionId),
+    zone: ShardId,
+    is_allowed: impl Fn(GatewayId) -> bool,
+) -> Option<GatewayId> {
+    let Some(usable) = cx.edges.usable(edge) else {
+        return cx.map().gateway_among(zone, session, is_allowed);
+    };
+    let me = cx.config.id;
+    let is_usable = |id| is_allowed(id) && (id == me || usable.binary_search(&id).is_ok());
+    cx.map().choose_gateway(zone, session, usable.iter().copied().chain([me]), is_usable)
 }

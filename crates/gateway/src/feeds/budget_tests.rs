@@ -94,14 +94,47 @@ impl Rig {
 }
 
 #[test]
-fn a_node_is_asked_for_few_snapshots_at_a_time_and_holds_up_no_other() {
+fn few_snapshots_are_under_way_at_a_time_and_one_node_holds_up_no_other() {
     let mut rig = Rig::new();
     rig.want(0..90, FeedFilter::ALL);
-    assert_eq!(rig.asked.len(), 3 * 8);
+    assert_eq!(rig.asked.len(), 4);
     rig.answer(Some(NodeId(1)));
-    assert_eq!((rig.asked.len(), rig.mirrored(0..90)), (8, 60));
+    assert_eq!((rig.asked.len(), rig.mirrored(0..90)), (2, 60));
     rig.answer(None);
     assert_eq!(rig.mirrored(0..90), 90);
+}
+
+#[test]
+fn tries_at_silent_nodes_take_no_room_from_the_others() {
+    let mut rig = Rig::new();
+    rig.want([0, 3, 1, 4], FeedFilter::ALL);
+    [1, 2].into_iter().for_each(|node| rig.cx.cluster.on_link_down(NodeId(node)));
+    rig.want([2], FeedFilter::ALL);
+    assert_eq!(rig.asked.last().map(|(node, _)| *node), Some(NodeId(3)));
+}
+
+/// Bug peak-1. The thread's input is seconds behind, so it hears nothing of its feeds, though their nodes answer pings.
+#[test]
+fn snapshots_that_are_long_on_the_way_are_begun_only_once() {
+    let mut rig = Rig::new();
+    rig.want(0..90, FeedFilter::ALL);
+    for _ in 0..8 * 20 {
+        rig.cx.now = rig.cx.now + Duration::from_millis(50);
+        rig.feeds.upkeep(&mut rig.cx, CALM);
+        rig.cx.effects.0.clear();
+        rig.want(0..90, FeedFilter::ALL);
+    }
+    rig.answer(None);
+    assert_eq!((rig.mirrored(0..90), rig.cx.metrics.feed_snapshots_begun), (90, 90));
+}
+
+#[test]
+fn snapshots_that_nobody_wants_any_more_are_not_begun() {
+    let mut rig = Rig::new();
+    rig.want(300..900, FeedFilter::ALL);
+    (0..25).for_each(|_| rig.upkeep(CALM));
+    rig.answer(None);
+    assert_eq!(rig.cx.metrics.feed_snapshots_begun, 4);
 }
 
 #[test]
@@ -126,7 +159,7 @@ fn a_thread_with_time_to_spare_makes_them_as_fast_as_they_come() {
     rig.want(300..332, FeedFilter::ALL);
     rig.answer(None);
     rig.want(332..556, FeedFilter::ALL);
-    assert_eq!(rig.asked.len(), 8);
+    assert_eq!(rig.asked.len(), 4);
     rig.answer(None);
     assert_eq!(rig.mirrored(300..556), 256);
 }
@@ -136,12 +169,8 @@ fn far_mirrors_that_do_not_come_soon_give_way_to_others() {
     let mut rig = Rig::new();
     rig.watch(300..332, CALM, 1);
     rig.want((333..357).step_by(3).chain([400]), FeedFilter::ALL);
-    let counts = Vec::from_iter((0..4).map(|_| {
-        rig.upkeep(CALM);
-        rig.answer(Some(NodeId(1)));
-        rig.mirrored([400])
-    }));
-    assert_eq!(counts, [0, 0, 0, 1]);
+    rig.answer(Some(NodeId(1)));
+    assert_eq!(rig.mirrored([400]), 1);
 }
 
 #[test]

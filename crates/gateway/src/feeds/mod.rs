@@ -76,6 +76,8 @@ pub struct Feeds {
     map_version: u64,
     warming: Warming,
     is_short_of_memory: bool,
+    /// Since this was last cleared, a whole window of the zones that the directory has given it has had to wait.
+    pub has_had_long_queue: bool,
     /// The work of the batches that have come since the last chores.
     work_brought: Duration,
     next_renewal: Moment,
@@ -123,6 +125,7 @@ impl Feeds {
             map_version: 0,
             warming: Warming::default(),
             is_short_of_memory: false,
+            has_had_long_queue: false,
             work_brought: Duration::ZERO,
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
@@ -253,11 +256,13 @@ impl Feeds {
         supply.map(|supply| supply.wanted = now).is_some()
     }
 
-    /// Starts, widens or keeps a mirror.
+    /// Starts, widens or keeps a mirror. No zone's is started while the thread awaits its first plan.
     pub fn want(&mut self, cx: &mut Context, Want { shard, since, feed_filter }: Want) {
         if let Some(supply) = self.supply(shard) {
             supply.keep(cx.now, feed_filter);
             supply.widen(cx, feed_filter, since);
+        } else if is_held_for_plan(cx, shard) {
+            return;
         } else {
             self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, shard, feed_filter, since)));
             self.supplied.insert(shard);
@@ -279,12 +284,14 @@ impl Feeds {
     fn begin_fetches(&mut self, cx: &mut Context) {
         let budgets = Budgets::of(&cx.config);
         let mut next = 0;
-        while let Some(&shard) = self.fetches.waiting.get(next) {
+        while let Some(&shard) = self.fetches.waiting.get(next)
+            && self.fetches.has_room(budgets, |node| cx.cluster.is_silent(node))
+        {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
             let Fetch { node, weight, .. } = supply.noted_fetch.expect("it is waiting");
             let added =
                 if supply.distance == Distance::Far { weight.saturating_sub(supply.weight) } else { 0 };
-            if self.fetches.admit(cx.now, budgets, (shard, node), added) {
+            if self.fetches.admit(cx.now, budgets, node, added) {
                 supply.begin_fetch(cx);
                 note_fetch(cx, &mut self.fetches, shard, supply);
             } else {
@@ -413,7 +420,7 @@ impl Feeds {
         let history_bytes = self.supplies().map(Supply::history_bytes).sum();
         let shortage = cx.config.history.weigh(now, &self.world, cx.config.id.thread_index(), history_bytes);
         let has_new_map = std::mem::replace(&mut self.map_version, cx.map().version) != cx.map().version;
-        let mut idle = Vec::new();
+        let (mut idle, mut unbegun) = (Vec::new(), Vec::new());
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
             if has_new_map {
@@ -427,7 +434,12 @@ impl Feeds {
                 supply.earned.saturating_sub(passed)
             };
             let is_spent = !is_read && supply.earned.is_zero() && self.supplied.len() > MANY_MIRRORS;
-            idle.extend((is_spent || now - supply.wanted > linger).then_some(shard));
+            let is_idle = is_spent || now - supply.wanted > linger;
+            if supply.is_only_queued() && (is_idle || is_held_for_plan(cx, shard)) {
+                unbegun.push(shard);
+            } else if is_idle {
+                idle.push(shard);
+            }
             supply.tend(cx);
             supply.trim(now, &self.world, &mut cx.litter);
             shortage.into_iter().for_each(|shortage| supply.cut(cx, shortage));
@@ -438,9 +450,9 @@ impl Feeds {
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one
         // client could open them faster than they are dropped.
         let is_full = self.fetches.far_weight >= Budgets::of(&cx.config).far;
-        for &shard in
-            &idle[..idle.len().div_ceil(if is_full { DROPPED_FOR_ROOM_ONE_IN } else { DROPPED_ONE_IN })]
-        {
+        idle.truncate(idle.len().div_ceil(if is_full { DROPPED_FOR_ROOM_ONE_IN } else { DROPPED_ONE_IN }));
+        // A fetch that has not begun costs nothing to drop, and would otherwise take the turn of one that is wanted.
+        for shard in idle.into_iter().chain(unbegun) {
             self.supplied.remove(&shard);
             self.arrivals.forget(shard);
             let supply = self.supplies[usize::from(shard.0)].take().expect("it was supplied");
@@ -452,6 +464,8 @@ impl Feeds {
         let is_slow = round > STRAINED_TICKS * cx.config.longest_tick;
         self.fetches.upkeep(now, is_slow || shortage.is_some_and(|it| it.is_acute));
         self.begin_fetches(cx);
+        let queued = self.supplies().filter(|it| it.distance != Distance::Far && it.is_only_queued()).count();
+        self.has_had_long_queue |= queued >= cx.config.snapshots_at_once;
         self.is_short_of_memory = shortage.is_some();
         cx.metrics.history_bytes = history_bytes as u64;
         cx.metrics.queued_snapshots = self.fetches.waiting.len() as u64;
@@ -507,6 +521,10 @@ impl Feeds {
     fn supply(&mut self, shard: ShardId) -> Option<&mut Supply> {
         self.supplies.get_mut(usize::from(shard.0))?.as_deref_mut()
     }
+}
+
+fn is_held_for_plan(cx: &Context, shard: ShardId) -> bool {
+    cx.first_plan.holds_fetches() && shard != cx.map().world.grid.shared_shard()
 }
 
 /// Brings the queue up to date with one supply. A fetch that replaces one under way at the same node needs no new turn.

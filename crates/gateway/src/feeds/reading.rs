@@ -9,7 +9,7 @@ use super::lag::Lag;
 use crate::context::Context;
 use std::hash::BuildHasher;
 use std::time::Duration;
-use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
+use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_format::log::{Batch, Lull};
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
@@ -21,8 +21,6 @@ const PAUSED_ONE_IN: u32 = 16;
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
 /// The pause after a refusal doubles with each tour of the replicas, this many times at most.
 const DOUBLINGS_MAX: u32 = 5;
-/// A feed whose node answers pings, and has not spoken of it for this long, is opened again.
-const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 /// A shard counts as stalled for this long after its feed last failed, unless a batch comes.
 const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
 /// A feed that has left a node for being late stays this long where it has gone, since each move loses what is on the way.
@@ -294,7 +292,9 @@ impl Reading {
         match self.state {
             State::Paused { until } if now >= until => self.reopen(cx),
             State::Queued if cx.cluster.is_silent(self.node) => self.fail(cx, None),
-            State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > FORGOTTEN_AFTER => {
+            // A node answers each renewal, also of a feed that it has lost. So while it answers pings, the feed's news is
+            // only queued, and asking again would lengthen that queue. The time limit is a last resort.
+            State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > EXPIRES_AFTER => {
                 self.fail(cx, None)
             }
             State::Open { .. }

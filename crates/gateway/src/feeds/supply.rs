@@ -123,8 +123,14 @@ impl Supply {
         self.coming.as_ref()?.fetch()
     }
 
+    /// Whether it has no mirror, and has yet to ask for one.
+    pub fn is_only_queued(&self) -> bool {
+        self.serving.is_none() && self.fetch().is_some_and(|fetch| !fetch.is_under_way)
+    }
+
     /// Asks the node for the feed snapshot whose turn has come.
     pub fn begin_fetch(&mut self, cx: &mut Context) {
+        cx.metrics.feed_snapshots_begun += 1;
         self.coming.as_mut().expect("it has a fetch").open(cx);
     }
 

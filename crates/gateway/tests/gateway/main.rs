@@ -4,6 +4,7 @@ mod bystanders;
 mod crowds;
 mod cuts;
 mod door;
+mod first_plan;
 mod frame_ends;
 mod histories;
 mod isolation;

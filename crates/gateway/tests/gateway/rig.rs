@@ -7,6 +7,7 @@ use zonedb_format::map::{
     GatewayEntry, GatewayReport, Holds, Map, MapUpdate, Member, Placement, Share, World,
 };
 use zonedb_format::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer, request};
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::schema::{Game, Schema};
@@ -29,13 +30,15 @@ pub struct Rig {
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
+    /// That of the next map.
+    pub cluster_version: ClusterVersion,
     /// Whether the node answers checkups.
     pub vouches: bool,
     pub is_node_full: bool,
     /// How far the node's clock is ahead of `now`, if it is confirmed.
     pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
-    servers: Vec<Option<GatewayId>>,
+    pub servers: Vec<Option<GatewayId>>,
     /// Whether players say that they came by a redirect.
     pub are_redirected: bool,
     /// Whether players are guests.
@@ -52,6 +55,8 @@ pub struct Rig {
     pub features: zonedb_protocol::Features,
     pub answered: Frontier,
     pub reports: Vec<GatewayReport>,
+    /// How many of those the gateway has said that it was loading in.
+    pub loading_reports: usize,
     /// What clients say that their connection's number is.
     pub connection: u64,
     /// Whether the next map lists this gateway, even if it serves no zone.
@@ -106,6 +111,7 @@ impl Rig {
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
+            cluster_version: ClusterVersion::default(),
             vouches: true,
             is_node_full: false,
             clock_error: Some(Duration::ZERO),
@@ -121,6 +127,7 @@ impl Rig {
             floors: Frontier::default(),
             answered: Frontier::default(),
             reports: Vec::new(),
+            loading_reports: 0,
             connection: 1,
             is_listed: false,
             acks_as_directory: None,
@@ -152,7 +159,7 @@ impl Rig {
         let map = Map {
             version: self.map_version,
             ticks_from: None,
-            cluster_version: Default::default(),
+            cluster_version: self.cluster_version,
             issuers: zonedb_format::map::Issuers::Settled,
             world: World { history: HISTORY, grid, replicas: 1, retention: self.retention },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
@@ -241,6 +248,7 @@ impl Rig {
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
+                    Effect::Send(_, Message::GatewayLoading(_)) => self.loading_reports += 1,
                     Effect::Send(_, Message::PresenceReport(report)) => {
                         let PresenceReport { gateway, sent_at, made_after, unconfirmed, .. } = report;
                         if unconfirmed.is_empty() {

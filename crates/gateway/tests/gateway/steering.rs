@@ -13,7 +13,7 @@ use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, Subscrip
 const PLAYERS: usize = 640;
 
 /// Its one query follows the player's own row.
-fn schema() -> Schema {
+pub fn schema() -> Schema {
     let (id, name) = (TableId(0), "me".to_owned());
     let table = Table { id, name: name.clone(), key_name: "id".into(), columns: vec![], indexes: vec![] };
     let sources = vec![Source { table: id, columns: ColumnSet::NONE }];

@@ -489,6 +489,13 @@ impl ReportTaker<'_> {
         }
     }
 
+    pub(super) fn on_gateway_loading(&mut self, from: Peer, gateway: zonedb_model::GatewayId) {
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_loading(self.context.now, gateway),
+            None => self.pass_to_directory(from, Message::GatewayLoading(gateway)),
+        }
+    }
+
     /// A gateway's message is passed on once at most, so that it cannot go round in circles.
     fn pass_to_directory(&mut self, from: Peer, message: Message) {
         if let Peer::Gateway(_) = from

@@ -89,6 +89,7 @@ impl Node {
             (Message::GatewayGame { gateway, game_version }, _) => {
                 self.report_taker().on_gateway_game(from, gateway, game_version)
             }
+            (Message::GatewayLoading(gateway), _) => self.report_taker().on_gateway_loading(from, gateway),
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {

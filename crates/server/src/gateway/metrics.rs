@@ -157,6 +157,7 @@ impl Metrics {
             ("gateway_hand_overs_total", "Clients handed to another gateway's thread", core.redirects),
             ("gateway_redirects_total", "Clients told to connect to another gateway", all.edge.redirects),
             ("gateway_mirrored_transactions_total", "Transactions taken from feeds", core.mirrored_txns),
+            ("gateway_pictures_begun_total", "Pictures that nodes have been asked for, finished or not", core.feed_snapshots_begun),
             ("gateway_pictures_total", "Whole shards taken from feeds", core.feed_snapshots),
             ("gateway_feeds_reopened_total", "Feeds that had to be opened again", core.feeds_reopened),
             ("gateway_history_cuts_total", "Times that a mirror gave up history within the retention, for lack of memory", core.history_cuts),
