@@ -5,7 +5,8 @@
 //!
 //! One client's calls to one row form a line. They are sent without waiting for answers, but never past
 //! one that is waiting, and each names the one before it so that the shard keeps the order too.
-//! Only the head of a line tries again by itself, since whatever stopped it would stop the rest.
+//! Only the head of a line tries again by itself, since whatever stopped it would stop the rest. The attempts behind a
+//! declined one are *doomed*, and no call is sent past those either, or each would be declined in turn for ever.
 //!
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
@@ -76,6 +77,7 @@ const MISSES_BEFORE_A_CHASE: u8 = 3;
 /// A chase may be a loop too, so it pauses once in this many attempts.
 const ATTEMPTS_IN_A_SPRINT: u16 = 6;
 /// How many of the calls that waited behind another are sent when it ends. Any of them may move the row again.
+/// Each further burst is twice as long, so that a line catches up with a client that calls at any rate.
 const BURST: usize = 16;
 /// The room for lines that is never given back.
 const TAILS_KEPT: usize = 512;
@@ -91,7 +93,7 @@ pub struct Router {
     tails: FastMap<(ClientId, RowId), u64>,
     /// The lines of which a node has lately refused a call for overload.
     backoffs: FastMap<(ClientId, RowId), Backoff>,
-    /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
+    /// The clients for whom the head of a line has lately had to wait for another attempt, each with when that is due.
     declined: FastMap<ClientId, Moment>,
     awaited_verdicts: FastMap<ClientId, verdicts::AwaitedVerdict>,
     routes: Routes,
@@ -237,6 +239,10 @@ struct Dispatch {
     objection: Option<Box<Error>>,
     /// The last attempt, until it is declined or thought lost.
     flying: Option<(ShardId, NodeId, Moment)>,
+    /// That attempt follows one that has been declined.
+    is_doomed: bool,
+    /// How many calls are sent, from this one on, when the one before it ends.
+    burst: usize,
     /// The archives that are still to be searched for its call. The last is next.
     archives_to_search: Vec<(ShardId, Position)>,
 }
@@ -319,7 +325,7 @@ impl Router {
             .map(|route| route.shard)
     }
 
-    /// Whether one of a client's calls has lately found no writer that would take it.
+    /// Whether the first of a client's calls to some row has lately found no writer that would take it.
     pub fn is_declining(&self, client: ClientId) -> bool {
         self.declined.contains_key(&client)
     }
@@ -443,6 +449,8 @@ impl Router {
             was_early: false,
             objection: None,
             flying: None,
+            is_doomed: false,
+            burst: BURST,
             archives_to_search: Vec::new(),
         };
         self.dispatches.push(dispatch);
@@ -508,7 +516,7 @@ impl Router {
                 return;
             };
             let previous = dispatch.previous.map(|previous| &self.dispatches[previous]);
-            if previous.is_some_and(|previous| previous.flying.is_none()) {
+            if previous.is_some_and(|previous| previous.flying.is_none() || previous.is_doomed) {
                 return;
             }
             next = dispatch.next;
@@ -516,6 +524,19 @@ impl Router {
                 if let Ask::Call(call) = &previous.ask { Some(call.id.number) } else { None }
             });
             self.send(cx, serial, after);
+        }
+        if let Some(first_left) = next.and_then(|serial| self.dispatches.get_mut(serial)) {
+            first_left.burst = BURST.max(2 * most);
+        }
+    }
+
+    /// Marks the attempts that are under way behind a dispatch whose own has been declined.
+    fn doom_followers(&mut self, serial: u64) {
+        let mut next = self.dispatches[serial].next;
+        while let Some(follower) =
+            next.map(|serial| self.dispatch(serial)).filter(|it| it.flying.is_some() && !it.is_doomed)
+        {
+            (follower.is_doomed, next) = (true, follower.next);
         }
     }
 
@@ -559,7 +580,7 @@ impl Router {
         }
         dispatch.attempts += 1;
         dispatch.open.push(dispatch.attempts);
-        dispatch.flying = Some((shard, node, cx.now));
+        (dispatch.flying, dispatch.is_doomed, dispatch.burst) = (Some((shard, node, cx.now)), false, BURST);
         let ticket = serial << ATTEMPT_BITS | u64::from(dispatch.attempts);
         let ask = match (&dispatch.ask, archive) {
             (Ask::Call(call), Some((_, position))) => {
@@ -582,6 +603,8 @@ impl Router {
         let is_last = attempt == dispatch.attempts;
         dispatch.late_declines += usize::from(!is_last && decline == Decline::Early);
         let Some((shard, node, sent)) = dispatch.flying.take_if(|_| is_last) else { return };
+        self.doom_followers(serial);
+        let dispatch = self.dispatches.get_mut(serial).expect("the dispatch is under way");
         let has_missed_again = dispatch.has_missed_again(&decline);
         if dispatch.takes_lead(shard, node, &decline)
             && let Some(route) = self.routes.get_mut(&dispatch.row)
@@ -737,15 +760,13 @@ impl Router {
 
     fn pause_for(&mut self, now: Moment, serial: u64, pause: Duration) {
         let dispatch = self.dispatch(serial);
-        if dispatch.is_paused {
+        // One that is behind another waits for that to end, and its decline says nothing of its shard.
+        if dispatch.is_paused || dispatch.previous.is_some() {
             return;
         }
         let caller = matches!(dispatch.ask, Ask::Call(_)).then_some(dispatch.client);
-        // One that is behind another waits for that to end, however long or short the pause would be.
-        if dispatch.previous.is_none() {
-            (dispatch.is_paused, dispatch.pauses) = (true, dispatch.pauses + 1);
-            self.pauses.push(Reverse((now + pause, serial)));
-        }
+        (dispatch.is_paused, dispatch.pauses) = (true, dispatch.pauses + 1);
+        self.pauses.push(Reverse((now + pause, serial)));
         self.declined.extend(caller.map(|client| (client, now + pause)));
     }
 
@@ -795,7 +816,7 @@ impl Router {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
         self.finished.push_back(Finished { client, ask, began, result, sent, undeclined });
-        next.into_iter().for_each(|next| self.resume(cx, next, BURST));
+        next.into_iter().for_each(|next| self.resume(cx, next, self.dispatches[next].burst));
     }
 
     pub fn next_pause(&self) -> Option<Moment> {

@@ -456,3 +456,70 @@ fn a_first_answer_that_a_follower_repeats_late_puts_off_no_refusal() {
         answer_as_followers(&mut cx, &mut router);
     }
 }
+
+/// A client calls every `gap` ms for 20 s. The node is `round_trip` ms away, declines the tenth call once, and declines any
+/// call whose predecessor it has not run. Returns the last call's wait in ms, and for how many ms the client was declining.
+fn after_one_decline(round_trip: u64, gap: u64) -> (u64, u64) {
+    let (mut cx, mut router) = one_request();
+    let (client, row) = (ClientId { slot: 1, serial: 1 }, RowId::new(TableId(0), Key(2)));
+    let (mut replies, mut ran, mut has_declined) = (VecDeque::new(), 0, false);
+    let (mut wait, mut declining) = (Duration::ZERO, 0);
+    for millis in 0..20_000 {
+        cx.now = Moment(millis * 1000);
+        cx.cluster.on_pong(cx.now, NodeId(1), 1, None, &mut cx.effects);
+        while let Some((_, reply)) = replies.pop_front_if(|(due, _)| *due <= millis) {
+            router.on_reply(&mut cx, reply);
+        }
+        if millis % gap == 0 {
+            let call = Call {
+                id: CallId { caller: Key(2), session: SessionId(1), number: 1 + millis / gap },
+                row,
+                name: "".into(),
+                args: Cells::default(),
+                after: None,
+                arrival: None,
+                settled_below: 0,
+                born: Timestamp(0),
+                searched: None,
+                game_version: 1,
+                claims: None,
+            };
+            router.start(&mut cx, client, row, Ask::Call(call));
+        }
+        router.poll(&mut cx);
+        if millis % 50 == 0 {
+            router.upkeep(&mut cx);
+        }
+        for effect in cx.effects.0.drain(..) {
+            let Effect::Send(_, Message::Request(Request { ticket, ask: Ask::Call(call), .. })) = effect
+            else {
+                continue;
+            };
+            let result = if call.id.number == 10 && !std::mem::replace(&mut has_declined, true) {
+                Err(Decline::Elsewhere { shard: ShardId(0), awaiting: None })
+            } else if call.after > Some(ran) {
+                Err(Decline::Early)
+            } else {
+                ran = call.id.number.max(ran);
+                let outcome = Outcome::Committed(zonedb_model::Value::Bool(true));
+                Ok(Answer::Done { shard: ShardId(0), position: Position(ran), outcome })
+            };
+            replies.push_back((millis + round_trip, Reply::new(ticket, result)));
+        }
+        while let Some(finished) = router.next_finished() {
+            assert!(finished.is_done() || finished.client != client);
+            wait = cx.now - finished.began;
+        }
+        declining += u64::from(router.is_declining(client));
+    }
+    (wait.as_millis() as u64, declining)
+}
+
+/// Bugs trails-2 and trails-1. A client that counts as declining is not handed over.
+#[test]
+fn one_decline_neither_slows_a_clients_later_calls_nor_keeps_it_declining() {
+    for (round_trip, gap) in [(80, 33), (25, 16), (300, 100), (300, 10), (40, 1)] {
+        let (wait, declining) = after_one_decline(round_trip, gap);
+        assert!(wait == round_trip && declining < 1000, "{round_trip}, {gap}: {wait} and {declining} ms");
+    }
+}
