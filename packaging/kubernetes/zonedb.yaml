@@ -120,6 +120,10 @@ metadata:
   name: zonedb-gateway
 spec:
   replicas: 2
+  # Edges use only gateways that are ready, so a new one gets its share of the players in the half minute after that.
+  minReadySeconds: 60
+  strategy:
+    rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
   selector:
     matchLabels: { app: zonedb-gateway }
   template:

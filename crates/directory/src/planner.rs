@@ -280,7 +280,9 @@ impl Planner {
             let is_lost = |node| self.news.health(now, node, self.settings.repair_after) == Health::Lost;
             let is_down = |node| !self.news.hears(now, node) || is_lost(node);
             let verdict = match &open.order {
-                DirectoryOrder::Overview | DirectoryOrder::AwaitGateways { .. }
+                DirectoryOrder::Overview
+                | DirectoryOrder::CheckShares
+                | DirectoryOrder::AwaitGateways { .. }
                     if self.expects_gateway_report(now, map) =>
                 {
                     Verdict::Wait("the gateways have not yet reported to the directory's new writer".into())
@@ -291,6 +293,12 @@ impl Planner {
                         Some(gateway) => Verdict::Wait(format!("the gateway at {} lacks it", gateway.url)),
                         None => Verdict::Answer(Response::Done { map_version: map.version }),
                     }
+                }
+                DirectoryOrder::CheckShares => {
+                    Verdict::Answer(match self.surveyor.unfilled(now, map, &self.news) {
+                        Some(why) => Response::Waiting(why),
+                        None => Response::Done { map_version: map.version },
+                    })
                 }
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),

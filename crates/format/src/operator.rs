@@ -78,6 +78,9 @@ pub enum DirectoryOrder {
     Finalize(ClusterVersion),
     /// Answered with `Done` once every gateway that reports has this version of the game. It takes cluster version 2.
     AwaitGateways { game_version: u64 },
+    /// Answered with `Done` if every gateway carries its share of the players, and otherwise with `Waiting`. It is sent only
+    /// to a node whose release has cluster version 4, but at any version, since an upgrade is when it is needed.
+    CheckShares,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use zonedb_format::map::{Group, Map, Member};
 use zonedb_format::operator::{
     DirectoryOrder, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::MigrationProgress;
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{FastMap, NodeId, Position, ShardId};
@@ -32,6 +33,8 @@ pub struct Status {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// `None` while the directory is down.
     pub overview: Option<Overview>,
+    /// Why the gateways are still taking over players from each other, if the directory says that they are.
+    pub unfilled_gateway: Option<String>,
     replicas: FastMap<Group, Vec<(NodeId, ReplicaReport)>>,
 }
 
@@ -43,7 +46,7 @@ impl Status {
                 replicas.entry(replica.group).or_default().push((*node, replica.clone()));
             }
         }
-        Self { map, reports, overview, replicas }
+        Self { map, reports, overview, unfilled_gateway: None, replicas }
     }
 
     /// What the nodes that answered say of a group.
@@ -298,7 +301,7 @@ impl Operator {
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
         let of_directory =
             map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
-        let (mut reports, mut overview) = (BTreeMap::new(), None);
+        let (mut reports, mut overview, mut planner) = (BTreeMap::new(), None, None);
         let orders = Vec::from_iter(of_nodes.chain(of_directory).filter(|(node, _)| !silent.contains(node)));
         let asked = Instant::now();
         let mut responses = self.order_each(orders.iter().cloned(), limit).await;
@@ -311,7 +314,7 @@ impl Operator {
         for (node, response) in responses {
             match response {
                 Some(Response::Report(report)) => _ = reports.insert(node, *report),
-                Some(Response::Overview(heard)) => overview = Some(heard),
+                Some(Response::Overview(heard)) => (overview, planner) = (Some(heard), Some(node)),
                 _ => {}
             }
         }
@@ -320,7 +323,27 @@ impl Operator {
         {
             map = self.hub.map(latest).await.unwrap_or(map);
         }
-        Ok(Status::new(map, reports, overview))
+        let unfilled_gateway = match planner.and_then(|node| reports.get(&node)) {
+            Some(report) => self.unfilled_gateway(report, limit).await,
+            None => None,
+        };
+        Ok(Status { unfilled_gateway, ..Status::new(map, reports, overview) })
+    }
+
+    /// Asks the directory's writer, whose report this is. One of release 0.5 cannot tell.
+    async fn unfilled_gateway(&self, writer: &NodeReport, limit: Duration) -> Option<String> {
+        if writer.release.newest < ClusterVersion::FOURTH {
+            return None;
+        }
+        match self
+            .hub
+            .order(Peer::Node(writer.id), Order::Directory(DirectoryOrder::CheckShares), limit)
+            .await
+        {
+            Some(Response::Done { .. }) => None,
+            Some(Response::Waiting(why)) => Some(why),
+            _ => Some("the directory's writer has not said whether the gateways have their shares".into()),
+        }
     }
 
     /// Until every group has all its replicas and its intended writer, and `gateways` are on the map.

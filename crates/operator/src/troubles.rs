@@ -17,7 +17,7 @@ pub struct Check {
 
 impl Check {
     /// In the order in which an operator should put things right.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self { name: "stalled", bars_readiness: true, finding: stalled },
         Self { name: "node", bars_readiness: true, finding: unfit_node },
         Self { name: "no_writer", bars_readiness: true, finding: lack_of_writer },
@@ -26,6 +26,7 @@ impl Check {
         Self { name: "cut_link", bars_readiness: false, finding: |it| it.cut_links().into_iter().next() },
         Self { name: "no_gateway", bars_readiness: false, finding: lack_of_any_gateway },
         Self { name: "gateways", bars_readiness: false, finding: Status::lack_of_gateways },
+        Self { name: "shares", bars_readiness: false, finding: |it| it.unfilled_gateway.clone() },
         Self { name: "migration", bars_readiness: false, finding: failed_migration },
         Self::UNANSWERED,
     ];

@@ -44,6 +44,8 @@ const LAG_LASTS: Duration = Duration::from_secs(4);
 const FEW_CLIENTS: (u32, Duration) = (500, Duration::from_millis(1400));
 /// That of a slow process must outlast the relief that its speed brings it.
 const SLOW_LAG_LASTS: Duration = Duration::from_secs(15);
+/// A new thread has a whole capacity after two rests. If it has none by this time, it has been found slow.
+const JOINED_WITHIN: Duration = Duration::from_secs(30);
 /// Gateways have little to do while the nodes stall, so the load has ended only after so long.
 const LULL: Duration = Duration::from_secs(5);
 
@@ -52,6 +54,7 @@ pub struct Capacities {
     threads: BTreeMap<GatewayId, Thread>,
     /// The latest is last.
     usual_needs: VecDeque<(Moment, f64)>,
+    at_play_until: Moment,
 }
 
 /// What an update has found.
@@ -60,6 +63,8 @@ pub struct Verdict {
     pub has_changed: bool,
     /// The highest [`Survey::usual_need`] of the last seconds.
     pub usual_need: f64,
+    /// Whether players have lately kept the mean thread busy. The idlest third may be threads that have just started.
+    pub is_at_play: bool,
     /// Whether most threads are [excused](super::excuses).
     pub are_most_loading: bool,
 }
@@ -70,6 +75,8 @@ struct Thread {
     samples: VecDeque<Sample>,
     lags_since: Option<Moment>,
     copes: bool,
+    /// When it was first heard, until it has a whole capacity or has been found slow.
+    joined_at: Option<Moment>,
 }
 
 /// One report's need and strain, and the capacities that its thread's speed and its process's call for.
@@ -85,17 +92,23 @@ impl Capacities {
     /// Takes on what an earlier writer of the directory had found.
     pub fn recall(now: Moment, lowered: &GatewayCapacities) -> Self {
         let threads = lowered.threads.iter().map(|(id, weight)| (*id, Thread::new(now, weight.part())));
-        Self { threads: threads.collect(), usual_needs: VecDeque::new() }
+        Self { threads: threads.collect(), ..Self::default() }
     }
 
+    /// The threads that have been found slow.
     pub fn lowered(&self) -> GatewayCapacities {
-        let lowered = self.threads.keys().filter(|id| self.of(**id) < 1.0);
+        let lowered = self.threads.keys().filter(|id| self.of(**id) < 1.0 && !self.is_joining(**id));
         GatewayCapacities { threads: lowered.map(|id| (*id, Weight::of_part(self.of(*id)))).collect() }
     }
 
     /// From 0 to 1.
     pub fn of(&self, thread: GatewayId) -> f64 {
         self.threads.get(&thread).map_or(1.0, |it| it.capacity.value())
+    }
+
+    /// Whether a thread has less than a whole capacity only because it is new.
+    pub fn is_joining(&self, thread: GatewayId) -> bool {
+        self.threads.get(&thread).is_some_and(|it| it.joined_at.is_some())
     }
 
     /// Whether a thread carries what it has: it does not lag, and has not been strained or weary.
@@ -119,7 +132,8 @@ impl Capacities {
         // A thread that misses a few reports is no faster for it.
         let is_serving = |id| serving.binary_search_by_key(&id, |report| report.id).is_ok();
         self.threads.retain(|id, it| is_serving(*id) || now - it.capacity.changed_at() < LONGEST_REST);
-        let Survey { mut threads, usual_need, has_room } = Survey::of(serving, |id| self.of(id) > 0.0);
+        let Survey { mut threads, usual_need, mean_need, has_room } =
+            Survey::of(serving, |id| self.of(id) > 0.0);
         let excused = threads.iter_mut().filter(|it| is_excused(it.id)).map(Vitals::excuse).count();
         let processes = threads.chunk_by(|a, b| a.id.process() == b.id.process()).count();
         let emptied_max = (threads.len() * (processes / 3).max(1) / processes.max(2)).min(threads.len() - 1);
@@ -127,14 +141,17 @@ impl Capacities {
         // A thread that joins a full world has yet to reach its nodes and edges. So it starts empty, and is filled as if it
         // had been emptied, unless the others need it at once. A new writer of the directory cannot tell who has joined.
         let clients: usize = threads.iter().map(|it| it.clients as usize).sum();
-        let is_peopled = clients > threads.len() * FEW_CLIENTS.0 as usize && usual_need >= AT_PLAY;
+        let is_peopled = clients > threads.len() * FEW_CLIENTS.0 as usize && mean_need >= AT_PLAY;
         let first = if is_peopled && has_room && !self.usual_needs.is_empty() { 0.0 } else { 1.0 };
         let mut has_changed = false;
         for vitals in &threads {
             let thread = self.threads.entry(vitals.id).or_insert_with(|| {
                 let capacity = if emptied < emptied_max { first } else { 1.0 };
                 emptied += usize::from(capacity == 0.0);
-                Thread::new(now, capacity)
+                Thread {
+                    joined_at: (!self.usual_needs.is_empty()).then_some(now),
+                    ..Thread::new(now, capacity)
+                }
             });
             let before = thread.capacity.value();
             thread.note(now, vitals, has_room);
@@ -145,16 +162,22 @@ impl Capacities {
                 thread.follow(now, vitals, emptied < emptied_max);
             }
             let after = thread.capacity.value();
+            let is_held_back = after < before || thread.lags_since.is_some_and(|it| now - it >= LAG_LASTS);
+            thread.joined_at.take_if(|it| before == 1.0 || is_held_back || now - *it >= JOINED_WITHIN);
             if after != before {
                 rare!("a gateway's capacity changes");
                 emptied = emptied + usize::from(after == 0.0) - usize::from(before == 0.0);
                 has_changed = true;
             }
         }
+        if mean_need >= AT_PLAY {
+            self.at_play_until = now + LULL;
+        }
         self.usual_needs.push_back((now, usual_need));
         self.usual_needs.retain(|(at, _)| now - *at < LULL);
         Verdict {
             has_changed,
+            is_at_play: now < self.at_play_until,
             are_most_loading: excused * 2 > threads.len(),
             usual_need: self.usual_needs.iter().map(|(_, need)| *need).fold(0.0, f64::max),
         }
@@ -164,7 +187,7 @@ impl Capacities {
 impl Thread {
     fn new(now: Moment, capacity: f64) -> Self {
         let capacity = Capacity::new(now, capacity);
-        Self { capacity, samples: VecDeque::new(), lags_since: None, copes: true }
+        Self { capacity, samples: VecDeque::new(), lags_since: None, copes: true, joined_at: None }
     }
 
     fn last(&self, now: Moment, span: Duration, of: fn(&Sample) -> f64) -> impl Iterator<Item = f64> {
@@ -178,6 +201,9 @@ impl Thread {
             speed.unwrap_or(value)
         } else if vitals.lags {
             value
+        } else if self.joined_at.is_some() && value > 0.0 {
+            // A thread that is taking clients in seems slow for that.
+            1.0
         } else if vitals.is_idle() {
             // A thread with little to do seems slow for its overhead, and would never get its share back.
             speed.unwrap_or(0.0).max(GROWTH * value).clamp(0.5, 1.0)

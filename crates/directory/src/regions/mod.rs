@@ -10,6 +10,7 @@
 
 mod capacities;
 mod excuses;
+mod filling;
 mod loads;
 mod mirrors;
 mod standbys;
@@ -21,6 +22,7 @@ mod vitals;
 use crate::news::{News, SILENT_AFTER};
 use capacities::{Capacities, Verdict};
 use excuses::Excuses;
+use filling::Filling;
 use loads::ZoneCosts;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -33,9 +35,9 @@ use zonedb_model::{GatewayId, Moment, ShardId, rare};
 /// The owners of each zone.
 type Regions = BTreeMap<ShardId, Vec<Share>>;
 
-/// Shares of the usual thread's time. From the first on, players are at play, so no plan may move most of them.
-/// From the second on, hand-overs make threads late, so only those that are in trouble are relieved.
+/// From this share of the mean thread's time on, players are at play, so no plan may move most of them.
 const AT_PLAY: f64 = 0.15;
+/// From this share of the usual thread's time on, hand-overs make threads late, so only those in trouble are relieved.
 const BUSY: f64 = 0.32;
 /// How closely the gateways are evened out, in parts of the mean load.
 const TOO_BUSY: f64 = 1.10;
@@ -69,6 +71,7 @@ pub struct Surveyor {
     capacities: Capacities,
     costs: ZoneCosts,
     excuses: Excuses,
+    filling: Filling,
     succession: Succession,
     /// The regions that the map is to have. A new writer of the directory begins with those that it has.
     goal: Regions,
@@ -85,6 +88,11 @@ impl Surveyor {
 
     pub fn capacities(&self) -> GatewayCapacities {
         self.capacities.lowered()
+    }
+
+    /// Says why no further gateway should be stopped yet, if that is so.
+    pub fn unfilled(&self, now: Moment, map: &Map, news: &News) -> Option<String> {
+        self.filling.finding(now, map, news)
     }
 
     pub fn plan(&mut self, now: Moment, map: &Map, news: &News) -> Vec<Edit> {
@@ -114,7 +122,10 @@ impl Surveyor {
         let verdict = self.capacities.update(now, &serving, |id| self.excuses.covers(now, id));
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
+        let joining =
+            Vec::from_iter(serving_ids.iter().copied().filter(|id| self.capacities.is_joining(*id)));
         if map.is_small() {
+            self.filling.update(now, verdict.is_at_play, joining.into_iter());
             let share = |(id, capacity): (&GatewayId, &f64)| Share::of_part(*id, *capacity);
             let shares: Vec<_> = capacities.iter().map(share).collect();
             return edits(map, map.world.grid.shards().map(|zone| (zone, shares.clone())));
@@ -124,7 +135,7 @@ impl Surveyor {
             self.goal.clone_from(&owners);
         }
         // Under load, a second move would make a failed gateway's clients and their new gateways late again.
-        if verdict.usual_need >= AT_PLAY
+        if verdict.is_at_play
             && let Some(goal) = left_with_standbys(map, &self.goal, &serving_ids)
             && Territory::new(map.world.grid, &goal, &capacities, &loads).is_compact(owner_count(&self.goal))
         {
@@ -141,6 +152,7 @@ impl Surveyor {
             );
         }
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
+        let too_idle = territory.too_idle_processes(limits(&territory, TOO_BUSY));
         if let Some((kind, redrawn)) = self.redraw(now, &territory, verdict, has_late_report) {
             log_plan(kind, &territory, &redrawn);
             (self.goal, self.uneven_since) = (redrawn.regions(), None);
@@ -154,6 +166,8 @@ impl Surveyor {
             self.next_step = if step.is_empty() { now } else { now + STEP_EVERY };
             owners.extend(step);
         }
+        let behind = filling::behind_goal(&owners, &self.goal, &loads.clients);
+        self.filling.update(now, verdict.is_at_play, [joining, too_idle, behind].into_iter().flatten());
         for (zone, standbys) in standbys::choose(map, &owners, &loads.clients, &capacities) {
             owners.entry(zone).or_default().extend(standbys.into_iter().map(Share::standby));
         }
@@ -165,7 +179,7 @@ impl Surveyor {
         &mut self,
         now: Moment,
         territory: &Territory<'a>,
-        Verdict { has_changed, usual_need, are_most_loading }: Verdict,
+        Verdict { has_changed, usual_need, is_at_play, are_most_loading }: Verdict,
         has_late_report: bool,
     ) -> Option<(&'static str, Territory<'a>)> {
         let least_total = self.least_total.get_or_insert(f64::MAX);
@@ -194,7 +208,7 @@ impl Surveyor {
         // While hand-overs are cheap, all gateways are evened out at once.
         let strict = self::limits(territory, TOO_BUSY);
         shifted.shift_borders(if is_busy { strict } else { strict.narrowed() });
-        if let Some(cut) = (usual_need < AT_PLAY && !territory.has_orphans()).then(|| territory.cut())
+        if let Some(cut) = (!is_at_play && !territory.has_orphans()).then(|| territory.cut())
             && (territory.total() > OUTGROWN * *least_total || is_better(&cut, &shifted, territory))
         {
             rare!("regions cut afresh");

@@ -46,6 +46,7 @@ pub struct Survey {
     pub threads: Vec<Vitals>,
     /// The need of the idlest third.
     pub usual_need: f64,
+    pub mean_need: f64,
     /// Whether the threads that do not lag could take the load of all.
     pub has_room: bool,
 }
@@ -91,7 +92,9 @@ impl Survey {
         threads.sort_by_key(|thread| thread.id.process());
         let prompt = Vec::from_iter(threads.iter().filter(|it| in_use(it.id) && !it.lags).map(|it| it.need));
         let need_of_all = prompt.iter().sum::<f64>() / prompt.len() as f64 * used().count() as f64;
-        Self { threads, usual_need, has_room: need_of_all < FULL * prompt.len() as f64 }
+        let mean_need =
+            used().map(|report| need(report).min(1.0)).sum::<f64>() / used().count().max(1) as f64;
+        Self { threads, usual_need, mean_need, has_room: need_of_all < FULL * prompt.len() as f64 }
     }
 }
 

@@ -6,6 +6,7 @@ mod orders;
 mod placement;
 mod processes;
 mod regions;
+mod restarts;
 mod stage;
 mod standbys;
 mod succession;

@@ -50,6 +50,8 @@ pub struct Summary {
     cut_links: Vec<String>,
     /// Why too few gateways are running, if that is so.
     lack_of_gateways: Option<String>,
+    /// Why the gateways are still taking over players from each other, if that is so.
+    unfilled_gateway: Option<String>,
     /// The clients in the queues of logins, as the gateway that hears most of them reports it.
     logins_waiting: Option<u32>,
     directory: Quorum,
@@ -172,6 +174,7 @@ impl Summary {
             wait_for_clock: status.wait_for_clock(),
             cut_links: status.cut_links(),
             lack_of_gateways: status.lack_of_gateways(),
+            unfilled_gateway: status.unfilled_gateway.clone(),
             logins_waiting: status
                 .overview
                 .iter()
@@ -225,6 +228,7 @@ impl Summary {
             parts.push(table("gateway url zones clients mirrors", self.gateways.iter().map(gateway)));
         }
         parts.extend(self.lack_of_gateways.iter().map(|why| format!("GATEWAYS MISSING: {why}.")));
+        parts.extend(self.unfilled_gateway.iter().map(|why| format!("Stop no gateway now: {why}.")));
         parts.extend(self.memory.text());
         parts.extend(self.memory.shortages());
         parts.extend(self.queue_of_logins());

@@ -136,6 +136,15 @@ impl<'a> Territory<'a> {
         self.gateways.iter().any(|gateway| gateway.region.is_empty())
     }
 
+    /// The processes whose threads all have less than the limits allow.
+    pub fn too_idle_processes(&self, limits: Limits) -> Vec<GatewayId> {
+        let (mean, mut processes) = (self.mean(), BTreeMap::new());
+        for gateway in &self.gateways {
+            *processes.entry(gateway.id.process()).or_insert(true) &= gateway.fill(mean) < limits.least;
+        }
+        processes.into_iter().filter(|(_, is_too_idle)| *is_too_idle).map(|(id, _)| id).collect()
+    }
+
     /// The heaviest load, as it would be for a gateway of the mean capacity.
     pub fn busiest(&self) -> f64 {
         let mean = self.mean();

@@ -1,0 +1,32 @@
+# peak-2: The documented rolling restart piles players on a few gateways, and calls fail
+
+**Status:** fixed
+
+**Class:** other broken promise
+
+## How it showed
+
+An independent tester of faults at full size (a model) restarted gateways one at a time, and waited for `zonedb status --check` after each, as the manual says. With 400,000 players, 10.6% of calls failed and 15,203 streams were reset.
+
+## Cause
+
+The check was content once half of the gateways ran, but the directory takes over 20 s to fill a new one. So gateways were emptied faster than they were filled.
+The half-empty ones were then the idlest third, by which the directory judged whether players were at play, and it cut the regions afresh at peak. The first stop also began the storm of [peak-1](peak-1-world-does-not-return-from-a-power-cut.md).
+
+## Fix
+
+- The check `shares` asks the directory's writer, which alone knows whether a gateway is empty because it is new or because it is slow. The check fails while a gateway is new, has under 85% of what is planned for it, or has just stopped. An idle world passes.
+- Whether players are at play goes by the mean thread.
+- A new gateway gets a whole share after its half, unless it is strained or lags. A new writer of the directory no longer takes it for a slow one.
+- The Kubernetes Deployment replaces one gateway a minute. `/ready` cannot wait for the share, since edges use only ready gateways.
+
+A prototype compared each gateway's clients with the mean, in the command. A gateway that was emptied on purpose would have failed that for good.
+
+## Cost
+
+A roll under load takes about 20 s a gateway, and a minute on Kubernetes. The status takes one more round trip.
+The order `CheckShares` is new. It goes only to a node of release 0.6, at any cluster version. While release 0.5 writes the directory the check passes as before, and the manual says what to do.
+
+## Test
+
+The directory's module `restarts`.
