@@ -23,5 +23,6 @@ None.
 ## Test
 
 `a_feed_keeps_its_table_when_another_takes_its_name_and_prints_both`, in `crates/zonedb/tests/cluster/backup/history.rs`.
+It was seen to fail with the names looked up afresh at each start, before it reaches its follower. So only the script was seen to fail for a follower.
 
 The finder's script failed on `5362233a`, and now holds: the two runs print all five scores.

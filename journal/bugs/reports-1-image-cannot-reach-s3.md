@@ -23,5 +23,6 @@ The binary has the authorities' certificates, about 150 KB.
 ## Test
 
 The tests in S3 run their commands without the system's certificates.
+One of them was seen to fail in a build that lacked this fix and others.
 
 The finder's script failed on `5362233a`, and now holds: the agent stores moments with the certificates hidden. No container engine was run.

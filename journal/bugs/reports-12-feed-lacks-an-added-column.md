@@ -23,5 +23,6 @@ With `--tables`, a publish that changes those tables prints one line that may ha
 ## Test
 
 `the_guides_warehouse_equals_the_world_after_publishes_restarts_and_kills`, and `a_feed_keeps_its_table_when_another_takes_its_name_and_prints_both`, in `crates/zonedb/tests/cluster/backup/history.rs`.
+They were not run with only this fix taken out. Release 0.5 prints no default, which both need.
 
 The finder's script failed on `5362233a`, and now holds: it only asks that the guide speak of added columns, so the tests above look for the value.

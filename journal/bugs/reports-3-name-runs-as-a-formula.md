@@ -24,5 +24,6 @@ More texts have an apostrophe in the CSV. Programs should read `--format json`.
 ## Test
 
 `any_text_comes_back_and_begins_no_formula_with_any_separator` tries over 100,000 texts.
+It was seen to fail with only the start guarded.
 
 The finder's script failed on `5362233a`, and now holds: LibreOffice runs neither name.

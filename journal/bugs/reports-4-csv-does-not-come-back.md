@@ -26,5 +26,6 @@ A designer's own cell `'+5` is now read as `+5`, as a spreadsheet reads it when 
 ## Test
 
 `the_csv_of_sql_gives_the_rows_that_it_was_printed_from`, and the tests in `spreadsheet/text.rs`.
+The first was seen to fail without the decoding.
 
 The finder's script failed on `5362233a`, and now holds: `share` finds the table unchanged.

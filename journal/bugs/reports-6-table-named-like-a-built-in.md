@@ -25,5 +25,6 @@ A string in double quotes is still refused, as in SQLite's shell, because a miss
 ## Test
 
 `exactly_the_tables_that_a_statement_names_are_found` and `a_query_has_the_functions_of_an_ordinary_sqlite`.
+Both were seen to fail without the fix.
 
 The finder's script failed on `5362233a`, and now holds: the count is 3.

@@ -23,5 +23,6 @@ On a link that has just become slow, one upload wastes up to about its own time 
 ## Test
 
 `a_large_upload_that_is_never_answered_is_soon_made_again`. The mock of `a_request_may_take_longer_the_more_it_carries` is now slow for every write, where it was for the first four.
+The new test was seen to fail without the fix.
 
 The finder's script failed on `5362233a`, and now holds: the backup has a new moment 6 s after the upload.

@@ -24,5 +24,6 @@ A loader of release 0.5 sees the earlier table's old lines and the new table's u
 ## Test
 
 `a_feed_keeps_its_table_when_another_takes_its_name_and_prints_both`, in `crates/zonedb/tests/cluster/backup/history.rs`, which also resumes a cursor of release 0.5.
+It was seen to fail with the names looked up afresh.
 
 The finder's script failed on `5362233a`, and now holds: the feed has 20 of 20 changes.

@@ -26,5 +26,6 @@ A zone commits at most one more batch for each publish. `ReadGame` takes cluster
 ## Test
 
 `a_batch_has_the_transactions_of_one_game`, `the_games_that_were_published_while_the_agent_was_away_are_stored`, `the_directorys_log_gives_an_earlier_game` and `the_guides_warehouse_equals_the_world_after_publishes_restarts_and_kills`.
+The first two and the last were seen to fail without the fix. In one run each, the guide's sum was also right after 71 retypes, which use ids again, and on a backup that release 0.5 wrote through 24.
 
 The finder's script failed on `5362233a`, and now holds: the guide's sum is the world's gold, and no change lacks a name.

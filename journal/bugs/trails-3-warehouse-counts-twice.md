@@ -23,5 +23,6 @@ Lines are a few bytes longer. A loader that was copied from the guide of release
 ## Test
 
 `a_feed_keeps_its_table_when_another_takes_its_name_and_prints_both`, in `crates/zonedb/tests/cluster/backup/history.rs`.
+It was not run with only this fix taken out. Release 0.5 prints no `numbers`, which it compares.
 
 The finder's script failed on `5362233a`, and now holds: the warehouse has 200 gold and 20 items.
