@@ -16,9 +16,11 @@ Such a failure becomes a dead letter only while the zone's dead letters take und
 
 That holds for the requests of every game, since a request without `.returned()` has nothing to undo. It holds for the timers only of a game that release 0.3 published. A timer whose handler is gone is always kept.
 
+The fix of [k-dead-letters](k-dead-letters-failed-request-leaves-no-dead-letter.md) has since given such failures room of their own.
+
 ## Test
 
-`failures_that_release_0_3_only_logged_never_fill_the_dead_letters` in `crates/shard/tests/shard/every_limit.rs`.
+`failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender` in `crates/shard/tests/shard/every_limit.rs`.
 
 ## Cost
 

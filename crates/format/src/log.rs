@@ -250,6 +250,7 @@ pub enum TimerRequest {
         interval_micros: u64,
     },
     /// The clock has gone back, so the shard has set a repeating timer for an earlier one of its times, which it had skipped.
+    /// In a timer's own transaction, it says instead that the timer goes on under this newer name, with the times that it had.
     Rewind {
         handler: String,
     },

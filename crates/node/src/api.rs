@@ -108,6 +108,8 @@ pub struct Metrics {
     /// The servers that it reaches only through another node.
     pub cut_links: u64,
     pub dead_letters: u64,
+    /// The failed requests that nobody awaited, and for whose dead letters their zone had no room.
+    pub dead_letters_dropped: u64,
     pub log_bytes: u64,
     /// The game's calls, handlers and hooks that have used more than their share of time, once for each zone.
     pub throttled_functions: u64,

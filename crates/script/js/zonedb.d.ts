@@ -413,6 +413,9 @@ declare module "zonedb" {
    * It first waits to hear from every gateway that the player is not back, which normally takes under a second. A
    * gateway that cannot be heard is waited for until it counts as dead. That takes 15 s of silence, or 22 s while a
    * node is silent too, and a running directory unless the gateway was shut down.
+   *
+   * If the hook throws and the player's row exists, the player stays online, and the hook is tried again later and
+   * at each publish. `ctx.reject` ends it.
    */
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   /**
@@ -443,7 +446,7 @@ declare module "zonedb" {
   export function onZoneStart(run: (ctx: Context) => void): unknown;
   /**
    * Runs in every zone once in each interval, as one transaction. `elapsedMs` is the time since the last turn,
-   * which is the interval unless runs were skipped, as in an outage.
+   * which is the interval unless runs have failed or were skipped, as in an outage.
    *
    * After a publish or a failover, a tick runs at once for the current period, unless that period's run has taken
    * effect. A zone knows a tick by its exported name, so a new name ends the wait of a tick that has run by a clock

@@ -32,6 +32,7 @@ pub struct Limits {
     /// all that this row owns, is not counted.
     pub transaction_bytes: usize,
     /// Once a shard's dead letters take this much, sending fails for the callers and handlers that made them.
+    /// The failed requests that nobody awaits have as much room again.
     pub dead_letter_bytes: usize,
     /// How many failed calls and messages a shard logs each second. Without a limit, any client could flood the log.
     pub failures_logged_a_second: usize,
@@ -302,11 +303,20 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 /// A new writer can tell exactly for which times a repeating timer with at least this interval has fired.
 pub const SLOW_INTERVAL_MIN: Duration = Duration::from_secs(1);
 
+/// A transaction follows each run of a tick with at least this interval. See `writer::unlogged`.
+pub const RARE_TICK_INTERVAL_MIN: Duration = Duration::from_secs(60);
+
+/// A zone makes an empty transaction at most this often, for such runs and for those of timers with a longer interval.
+pub const UNLOGGED_RUNS_PAUSE: Duration = Duration::from_secs(1);
+
+/// For each tick, a new writer tries at most this many of the rows that an earlier one has left behind.
+pub const ROWS_PROBED: usize = 8;
+
 /// Idle runs leave about so many rows at most to be noted with the next transaction. See `writer::idle_runs`.
 pub const UNNOTED_ROWS_MAX: usize = 16_384;
 
-/// Failures that a game may have as a matter of course become dead letters only within this part of the quota.
-pub const DEAD_LETTER_SPARE_DIVISOR: usize = 16;
+/// However many failed requests a zone keeps, those of each handler may take this part of their room.
+pub const FAILED_REQUESTS_RESERVE_DIVISOR: usize = 64;
 
 /// A shorter gap in a repeating timer's times is not remembered. If the clock comes back to it, the timer waits for that long.
 pub const TIMER_GAP_MIN: Duration = Duration::from_secs(10);

@@ -8,7 +8,8 @@
 //! it has moved or deleted its row, and otherwise it waits as if it had thrown.
 
 use crate::limits::{
-    BATCH_BYTES, CHORES_PER_TICK, DELAYED_RETRY, SHORT_REST_MIN, STRANDED_ROWS_PER_TRANSACTION,
+    BATCH_BYTES, CHORES_PER_TICK, DELAYED_RETRY, SHORT_REST_MAX, SHORT_REST_MIN,
+    STRANDED_ROWS_PER_TRANSACTION,
 };
 use crate::state::State;
 use crate::state::sizes::length;
@@ -20,15 +21,16 @@ use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use crate::writer::rooms::{Fate, Rooms, missing_room};
 use crate::writer::waits::{Rest, Step};
+use rand::Rng;
 use zonedb_format::log::Cause;
 use zonedb_format::shard::payers::Payer;
 use zonedb_model::logic::Entry;
 use zonedb_model::{Cells, RowId, rare};
 
-/// Takes one turn. Like timers, it waits while the game is paused.
+/// Takes one turn.
 #[inline]
 pub fn clear(state: &mut State, writer: &mut Writer, context: &mut Context) {
-    if writer.rooms.is_some() && !writer.is_paused && !state.is_busy() {
+    if writer.rooms.is_some() && !state.is_busy() {
         rooms(writer).wake(context.wall, CHORES_PER_TICK);
         evict_some(state, writer, context);
         delete_some(state, writer, context);
@@ -120,8 +122,18 @@ fn delete_some(state: &mut State, writer: &mut Writer, context: &mut Context) {
         return;
     }
     let mut tx = Transaction::new(state, writer, wall);
-    let Some(plan) = tx.plan_deletion(context, &rows) else {
-        return rows.into_iter().for_each(|row| rooms(writer).try_again(row));
+    let plan = match tx.plan_deletion(context, &rows) {
+        Ok(Some(plan)) => plan,
+        Ok(None) => return rows.into_iter().for_each(|row| rooms(writer).try_again(row)),
+        Err(reason) => {
+            writer.log_details(wall, &format!("the contents of a deleted room wait to be deleted: {reason}"));
+            // Their rests differ, so that the rows are next tried in smaller groups.
+            for row in rows {
+                let rest = writer.random.random_range(SHORT_REST_MIN..=SHORT_REST_MAX);
+                rooms(writer).put_off(row, wall + rest, wall);
+            }
+            return;
+        }
     };
     rare!("shard: the contents of a deleted room are deleted");
     tx.carry_out(plan, context.schema);

@@ -47,12 +47,13 @@ export const prowl = everyRow(wolf, 100, (ctx, { id, at, steps }) => {
   stumble(ctx);
 });
 
-// This one never throws, so each run must stand for just the time since the last.
+// Each run must stand for just the time since the last that took effect, however many have thrown.
 export const feed = everyRow(wolf, 150, (ctx, { id, meals, fedUntil }, elapsed) => {
   if (meals >= 45) return;
   const period = ctx.now - (ctx.now % 150);
   if (fedUntil && fedUntil + elapsed !== period) ctx.setTimer(wolf, id, misfed, 0);
   ctx.update(wolf, id, { meals: meals + 1, fedUntil: period });
+  stumble(ctx);
 });
 
 export const misfed = handler({}, () => {});

@@ -79,6 +79,14 @@ impl Followers<'_> {
     }
 }
 
+/// Begins to hand the lead over, and returns whether it has.
+fn hand_over(replica: &mut Replica, node: &mut NodeContext, transferee: GroupMember) -> bool {
+    if let Some(mut writing) = replica.writing() {
+        writing.log_idle_runs(node);
+    }
+    replica.consensus.hand_over(node.now, transferee)
+}
+
 impl Replica {
     fn followers(&self) -> Followers<'_> {
         Followers { leader: self.id, consensus: &self.consensus }
@@ -136,7 +144,7 @@ impl Replica {
             .copied()
             .filter(|group_member| self.followers().is_fit(node, *group_member))
             .min_by_key(merit);
-        if transferee.is_some_and(|transferee| self.consensus.hand_over(node.now, transferee)) {
+        if transferee.is_some_and(|transferee| hand_over(self, node, transferee)) {
             rare!("node: a writer left its node");
         }
         transferee.is_some()
@@ -151,7 +159,7 @@ impl Replica {
         }) else {
             return false;
         };
-        if node.budgets.handovers > 0 && self.consensus.hand_over(node.now, transferee) {
+        if node.budgets.handovers > 0 && hand_over(self, node, transferee) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;
             node.metrics.writers_moved += 1;

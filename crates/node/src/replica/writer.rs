@@ -270,6 +270,13 @@ impl Writing<'_> {
         }
     }
 
+    /// Makes an empty transaction if runs of ticks or timers have made none, so that the next writer does not repeat them.
+    pub(super) fn log_idle_runs(&mut self, node: &mut NodeContext) {
+        if self.shard.has_unlogged_runs() {
+            self.ask_itself(node, Ask::Head(self.shard.id()));
+        }
+    }
+
     /// Makes an empty transaction that nobody waits for, if it may.
     fn ask_itself(&mut self, node: &mut NodeContext, ask: Ask) {
         if self.admit(node, None).is_err() {
@@ -325,6 +332,7 @@ impl Writing<'_> {
         let shard = &mut *self.shard;
         let (counts, troubles) = shard.take_tick_news(node.wall);
         node.metrics.ticks += counts;
+        node.metrics.dead_letters_dropped += shard.take_dropped_dead_letters();
         node.effects.extend(troubles.into_iter().map(|trouble| Effect::Log(shard.id(), trouble.to_string())));
     }
 

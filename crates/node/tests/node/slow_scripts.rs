@@ -563,3 +563,19 @@ fn a_tick_that_rests_does_not_let_a_busy_one_starve_the_others() {
         assert!(quick >= 28 * 200 && busy >= 2000, "{quick} quick runs, and {busy} of the busy tick");
     }
 }
+
+/// Bug tide-2. The zone is quiet, and its writer is drained a moment after a run.
+#[test]
+fn a_writer_that_hands_over_leaves_no_idle_run_to_be_repeated() {
+    let ticking = r#"import { everyZone } from "zonedb";
+        export const idle = everyZone(50000, (ctx) => ctx.log("idle"));"#;
+    let mut world = World::new(1, ticking);
+    world.rig.players.active = false;
+    world.rig.run(ms(5000));
+    let (runs, old) = (World::logged(&world.rig, "idle"), world.writer(ZONE));
+    world.rig.until("the tick has run", ms(60_000), |rig| World::logged(rig, "idle") > runs);
+    world.rig.add_node();
+    crate::promotions::drain(&mut world.rig, old);
+    world.rig.until("it is empty", ms(40_000), |rig| rig.replicas(old).is_empty());
+    assert_eq!(World::logged(&world.rig, "idle"), runs + 1);
+}

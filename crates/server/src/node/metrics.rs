@@ -53,6 +53,11 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
             core.answer_time.sum().as_micros() as u64,
         ),
         ("transactions_total", "Transactions made by this node's writers", core.transactions),
+        (
+            "dead_letters_dropped_total",
+            "Failed requests that nobody awaited, and for whose dead letters their zone had no room",
+            core.dead_letters_dropped,
+        ),
         ("tick_runs_total", "Runs of ticks, repeating timers and start hooks", core.ticks.runs),
         ("tick_failures_total", "Those of them that failed", core.ticks.failed),
         (

@@ -1,8 +1,9 @@
 //! Keeps the messages that have failed for good, until an operator clears them.
 
-use crate::limits::{DEAD_LETTER_PAGE_BYTES, DEAD_LETTER_SPARE_DIVISOR};
+use crate::limits::DEAD_LETTER_PAGE_BYTES;
 use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
+use crate::writer::dead_letters::is_unawaited_failure;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, DeadLetter, Fate, RowMessage};
@@ -31,14 +32,29 @@ pub fn serve_page(mut tx: Transaction, after: Position, clear: bool) -> Held {
     tx.answer(Cause::Upkeep, Outcome::Committed(Value::Bytes(page)))
 }
 
-/// Whether to keep a failure that the game may have as a matter of course, and that must therefore never fill the zone.
-pub(super) fn has_spare_room(tx: &Transaction) -> bool {
-    !tx.writer.dead_letters.is_full(tx.writer.limits.dead_letter_bytes / DEAD_LETTER_SPARE_DIVISOR)
+/// Makes a dead letter of a failed request that nobody awaits, or else counts it, if there is no room for more of those.
+pub fn bury_unawaited(tx: &mut Transaction, row_message: &RowMessage, reason: String) -> Fate {
+    let (handler, limit_bytes) = (&row_message.handler, tx.writer.limits.dead_letter_bytes);
+    let unawaited = &mut tx.writer.dead_letters.unawaited;
+    if !unawaited.has_room(handler, limit_bytes) {
+        unawaited.count_dropped(handler);
+        let line =
+            format!("the request `{handler}` failed, and there is no room for its dead letter: {reason}");
+        tx.writer.log_details(tx.wall, &line);
+        return Fate::Handled;
+    }
+    tx.writer.log_details(tx.wall, &format!("a `{handler}` message became a dead letter: {reason}"));
+    keep_dead(tx, row_message, reason.clone());
+    Fate::Dead { reason }
 }
 
 /// Makes a dead letter of a message. Only the shard that sent it can refuse more like it, so one that is full has it kept there.
-pub fn bury(tx: &mut Transaction, row_message: &RowMessage, reason: String) -> Fate {
+pub fn bury(tx: &mut Transaction, row_message: &RowMessage, mut reason: String) -> Fate {
     rare!("shard: dead letter");
+    // This one is never dropped, so it must not pass for one that counts against no sender.
+    if is_unawaited_failure(row_message, &reason) {
+        reason.insert_str(0, "its .returned() has rejected too: ");
+    }
     tx.writer
         .log_details(tx.wall, &format!("a `{}` message became a dead letter: {reason}", row_message.handler));
     // A reply is never refused, and has the id of the run that replied.

@@ -13,6 +13,7 @@ use crate::outputs::Held;
 use crate::txn::context::Context;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
+use crate::writer::dead_letters::is_unawaited_failure;
 use std::sync::Arc;
 use zonedb_format::leg::{CallSite, Leg, OpenRequest, Waiting};
 use zonedb_format::log::{Fate, RowMessage};
@@ -73,13 +74,8 @@ pub fn take_reply(
     let (result, fate) = match run.and_then(|run| step(tx, context, run, row_message, &waiting)) {
         Ok(None) => return Fate::Handled,
         // The request has no `.returned()`, and no call or other request will hear that it has failed.
-        Ok(Some(Value::Text(reason)))
-            if reply.is_err()
-                && waiting.call.is_none()
-                && waiting.requests.is_empty()
-                && dead_letters::has_spare_room(tx) =>
-        {
-            return dead_letters::bury(tx, row_message, reason);
+        Ok(Some(Value::Text(reason))) if is_unawaited_failure(row_message, &reason) => {
+            return dead_letters::bury_unawaited(tx, row_message, reason);
         }
         Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
         // The other side has committed its part, so an operator must be able to see what was not done here.

@@ -40,7 +40,7 @@ pub struct Review<'a> {
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
     pub game_version: u64,
-    /// The row's disconnect hook has lately gone beyond a limit.
+    /// The row's disconnect hook has lately thrown or gone beyond a limit.
     pub is_resting: bool,
 }
 

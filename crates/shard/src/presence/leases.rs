@@ -12,7 +12,8 @@
 //! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
 //! runs only while each of them is known to hold back that player's `Welcome`.
 //!
-//! A disconnect hook that goes beyond a limit (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
+//! A disconnect hook that throws or goes beyond a limit (see `completing`) rests, and is then tried again. Its row keeps one
+//! lease meanwhile. A player who comes back has thus never been offline, and the hook is no longer due.
 //! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
 //! So its arrival is declined, and no lease opens.
 
@@ -124,6 +125,8 @@ pub fn plan_hook(
     // What it sends has the player as its caller. No call has the number 0.
     let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
     let scene = Scene { row, caller: Some(row.key()), origin, ..Scene::default() };
+    let scene =
+        Scene { awaits_fix: matches!(entry, Entry::Disconnect) && tx.state.rows.contains_key(&row), ..scene };
     let run = Failure::split(tx.run(context, entry, &Cells::default(), scene))?;
     let plan = run.map(|(_, plan)| plan).inspect_err(|reason| tx.log_failure(entry, row, reason));
     Ok(plan.unwrap_or_default())

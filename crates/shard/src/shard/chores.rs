@@ -1,8 +1,9 @@
-//! What a writer does unasked: deferred tasks, timers, ticks, and forgetting what nobody will ask about again.
+//! What a writer does unasked. `writer::rotation` has the kinds of chore and their order.
 
 use crate::admin::uploads;
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, TIMER_DELAY_MAX};
 use crate::messaging::{deliveries, parked};
+use crate::migrations;
 use crate::moves::{arrivals, large_owners};
 use crate::presence::gateways::Gateways;
 use crate::presence::leases::check_leases;
@@ -10,46 +11,57 @@ use crate::rooms;
 use crate::shard::delays;
 use crate::state::State;
 use crate::state::sizes::owner_of;
-use crate::timers::firing::{self, review_timers};
+use crate::timers::firing::{fire_timer, review_timers};
 use crate::timers::ticks::{Ticks, run_ticks};
 use crate::txn::context::Context;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::writer::Writer;
+use crate::writer::rotation::Chore;
 use crate::writer::stays::is_turn_of_timer;
 use crate::writer::waits::Step;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, RowMessage};
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::{CallId, RowId, Timestamp, rare};
+use zonedb_model::{CallId, Timestamp, rare};
 
-pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timestamp) -> Option<Timestamp> {
-    let deferred_task = state.system_state.deferred_tasks.front().map(|_| Timestamp(0));
-    let timer = writer.agenda.next_deadline(wall).filter(|_| !writer.is_paused);
-    let leases = (!state.system_state.leases.is_empty()).then_some(writer.lease_watch.next_check(wall));
-    let is_waiting = !state.system_state.parked.is_empty() || !state.system_state.detained.is_empty();
-    let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
-    let delayed = writer.lines_aside.next_deadline(wall);
-    let sweep = writer.unmigrated.as_ref().and_then(|unmigrated| unmigrated.next_deadline(wall));
-    [
-        deferred_task,
-        timer,
-        delayed,
-        sweep,
-        writer.rooms.as_ref().filter(|_| !writer.is_paused).and_then(|rooms| rooms.next_deadline(wall)),
-        ticks.next_deadline(wall, writer.is_paused),
-        leases,
-        parked,
-        writer.waits.next_deadline(wall),
-        writer.stays.next_deadline(wall),
-    ]
-    .into_iter()
-    .flatten()
-    .min()
+/// When a chore next has work, unless it may not run.
+#[inline(always)]
+fn deadline(
+    chore: Chore,
+    state: &State,
+    writer: &Writer,
+    ticks: &Ticks,
+    wall: Timestamp,
+) -> Option<Timestamp> {
+    if !writer.may_run(chore) {
+        return None;
+    }
+    let system_state = &state.system_state;
+    match chore {
+        Chore::Leases => (!system_state.leases.is_empty()).then(|| writer.lease_watch.next_check(wall)),
+        Chore::Evictions => writer.rooms.as_ref()?.next_deadline(wall),
+        Chore::Parked => (!system_state.parked.is_empty() || !system_state.detained.is_empty())
+            .then(|| writer.detours.next_deadline(wall)),
+        Chore::Tasks => system_state.deferred_tasks.front().map(|_| Timestamp(0)),
+        Chore::Timers => writer.agenda.next_deadline(wall),
+        Chore::Aside => delays::next_deadline(state, writer, wall),
+        Chore::Ticks => ticks.next_tick(wall),
+        Chore::Sweep => writer.unmigrated.as_ref()?.next_deadline(wall),
+        Chore::Notes if writer.tail.is_batch_full() => Some(wall),
+        Chore::Notes => writer.unlogged_runs.next_deadline(state, wall),
+    }
 }
 
+pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timestamp) -> Option<Timestamp> {
+    let chores = Chore::ALL.map(|chore| deadline(chore, state, writer, ticks, wall));
+    let others = [ticks.next_start(wall), writer.waits.next_deadline(wall), writer.stays.next_deadline(wall)];
+    chores.into_iter().chain(others).flatten().min()
+}
+
+/// Gives each chore one turn.
 pub fn tick(
     state: &mut State,
     writer: &mut Writer,
@@ -57,7 +69,41 @@ pub fn tick(
     context: &mut Context,
     gateways: &dyn Gateways,
 ) {
-    match writer.waits.wake_next(context.wall) {
+    let (wall, runs_before) = (context.wall, writer.rotation.runs);
+    end_rests(state, writer, wall);
+    for chore in writer.rotation.order() {
+        let is_due = |state: &State, writer: &Writer, ticks: &Ticks| {
+            deadline(chore, state, writer, ticks, wall).is_some_and(|due| due <= wall)
+        };
+        let runs = writer.rotation.runs;
+        match chore {
+            _ if !writer.may_run(chore) => {}
+            // These three follow the clock even while they have no work.
+            Chore::Leases => check_leases(state, writer, context, gateways),
+            Chore::Parked => parked::tend(state, writer, context),
+            Chore::Timers => fire_timers(state, writer, context),
+            _ if !is_due(state, writer, ticks) => {}
+            Chore::Evictions => rooms::clear(state, writer, context),
+            Chore::Tasks => run_deferred_tasks(state, writer, context),
+            Chore::Aside => delays::resume(state, writer, context),
+            Chore::Ticks => run_ticks(state, writer, ticks, context),
+            Chore::Sweep => migrations::sweep(state, writer, context),
+            Chore::Notes => {
+                writer.unlogged_runs.on_logged(wall);
+                Transaction::new(state, writer, wall).finish(Cause::Upkeep);
+            }
+        }
+        let is_starved = writer.rotation.runs == runs && is_due(state, writer, ticks);
+        writer.rotation.on_turn(chore, is_starved);
+        if writer.rotation.runs > runs {
+            writer.rotation.on_ran(chore, runs == runs_before);
+        }
+    }
+}
+
+/// Hands the steps whose rests are over back to their chores.
+fn end_rests(state: &State, writer: &mut Writer, wall: Timestamp) {
+    match writer.waits.wake_next(wall) {
         Some(Step::Disconnect(row)) => writer.lease_watch.check_soon(row),
         Some(Step::Evict(row)) => writer.rooms.iter_mut().for_each(|rooms| rooms.try_again(row)),
         Some(Step::Timer(row, handler)) => writer.agenda.wake(state, row, &handler),
@@ -66,41 +112,8 @@ pub fn tick(
         }
         _ => {}
     }
-    if writer.stays.take_end(context.wall) {
+    if writer.stays.take_end(wall) {
         writer.end_short_rests(state);
-    }
-    // Leases come first, since a timer may send a row that has just arrived on its way again.
-    check_leases(state, writer, context, gateways);
-    rooms::clear(state, writer, context);
-    parked::tend(state, writer, context);
-    review_timers(state, writer, context.wall);
-    if !writer.ticks_go_first {
-        run_deferred_tasks_and_timers(state, writer, context);
-    }
-    let is_due =
-        !writer.is_paused && ticks.next_deadline(context.wall, false).is_some_and(|due| due <= context.wall);
-    let has_waited = is_due && run_ticks(state, writer, ticks, context) == 0;
-    if std::mem::replace(&mut writer.ticks_go_first, has_waited) {
-        run_deferred_tasks_and_timers(state, writer, context);
-    }
-}
-
-fn run_deferred_tasks_and_timers(state: &mut State, writer: &mut Writer, context: &mut Context) {
-    writer.lines_aside.go_first ^= true;
-    if writer.lines_aside.go_first {
-        delays::resume(state, writer, context);
-    }
-    if writer.timers_go_first && fire_timers(state, writer, context) > 0 {
-        writer.timers_go_first = false;
-        run_deferred_tasks(state, writer, context);
-    } else {
-        let deferred_tasks = run_deferred_tasks(state, writer, context);
-        let timers = fire_timers(state, writer, context);
-        writer.timers_go_first |=
-            deferred_tasks > 0 && timers == 0 && due_timer(writer, context.wall).is_some();
-    }
-    if !writer.lines_aside.go_first {
-        delays::resume(state, writer, context);
     }
 }
 
@@ -118,17 +131,17 @@ pub fn chase_strays(state: &mut State, writer: &mut Writer, context: &mut Contex
     }
 }
 
-/// Runs them in order, up to the first that has to wait or that fills a batch. Returns how many it ran.
-fn run_deferred_tasks(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
-    for count in 0..CHORES_PER_TICK {
-        let Some(deferred_task) = state.system_state.deferred_tasks.front().cloned() else { return count };
+/// Runs them in order, up to the first that has to wait or that fills a batch.
+fn run_deferred_tasks(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    for _ in 0..CHORES_PER_TICK {
+        let Some(deferred_task) = state.system_state.deferred_tasks.front().cloned() else { return };
         let turn = match &*deferred_task {
             DeferredTask::RowMessage(_) if state.is_busy() => Turn::Later,
             DeferredTask::RowMessage(row_message) => writer.turn_of_row_message(state, context, row_message),
             _ => Turn::Now,
         };
         if turn == Turn::Later {
-            return count;
+            return;
         }
         let before = writer.tail.bytes();
         if let (DeferredTask::RowMessage(row_message), Turn::Now) = (&*deferred_task, turn) {
@@ -140,28 +153,29 @@ fn run_deferred_tasks(state: &mut State, writer: &mut Writer, context: &mut Cont
                 .is_some_and(|first| Arc::ptr_eq(first, &deferred_task))
             {
                 // The timer has deleted a large owner, whose rows go first.
-                return count + 1;
+                return;
             }
         }
         run_deferred_task(Transaction::new(state, writer, context.wall), context, &deferred_task, turn);
         if writer.tail.bytes() - before > BATCH_BYTES {
-            return count + 1;
+            return;
         }
     }
-    CHORES_PER_TICK
 }
 
-/// Fires those that are due in order, up to the first that has to wait. Returns how many it fired.
-fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
-    for count in 0..CHORES_PER_TICK {
-        let Some(row) = due_timer(writer, context.wall).filter(|_| !state.is_busy()) else { return count };
-        match writer.take_turn_of_timer(state, context, row) {
-            Turn::Now => firing::fire_timer(Transaction::new(state, writer, context.wall), context, row),
+/// Fires those that are due in order, up to the first that has to wait.
+fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    review_timers(state, writer, context.wall);
+    for _ in 0..CHORES_PER_TICK {
+        let due = writer.agenda.first().filter(|(due, _)| *due <= context.wall && !state.is_busy());
+        let Some((_, row)) = due else { return };
+        let Some(timer) = writer.agenda.next_timer(state, row).cloned() else { return };
+        match writer.take_turn_of_timer(state, context, row, &timer) {
+            Turn::Now => fire_timer(Transaction::new(state, writer, context.wall), context, row, timer),
             Turn::Aside => {}
-            Turn::Later => return count,
+            Turn::Later => return,
         }
     }
-    CHORES_PER_TICK
 }
 
 /// Fires a long overdue timer that this message could take away: the shard's first, or else the addressee's own first.
@@ -182,17 +196,12 @@ pub fn fire_timer_before(
     let fires = writer.agenda.due(state, row).is_some_and(is_overdue)
         && state.system_state.trails.get(&addressee).is_some_and(|trail| is_turn_of_timer(trail.hops))
         && !state.is_busy()
-        && !writer.is_paused
-        && writer.may_fire_timer(state, context, row);
-    if fires {
+        && writer.may_run(Chore::Timers);
+    let timer = writer.agenda.next_timer(state, row);
+    if let Some(timer) = timer.filter(|it| fires && writer.may_fire_timer(state, context, row, it)).cloned() {
         rare!("shard: a timer goes before a message");
-        firing::fire_timer(Transaction::new(state, writer, context.wall), context, row);
+        fire_timer(Transaction::new(state, writer, context.wall), context, row, timer);
     }
-}
-
-/// The row whose timer is the first that is due.
-fn due_timer(writer: &Writer, wall: Timestamp) -> Option<RowId> {
-    writer.agenda.first().filter(|(due, _)| *due <= wall && !writer.is_paused).map(|(_, row)| row)
 }
 
 fn run_deferred_task(mut tx: Transaction, context: &mut Context, deferred_task: &DeferredTask, turn: Turn) {

@@ -13,9 +13,18 @@ use crate::timers::firing;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::rotation::Chore;
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::system_change::SystemChange;
+use zonedb_model::Timestamp;
 use zonedb_model::logic::Entry;
+
+/// When `resume` next has work.
+#[inline]
+pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
+    let has_work = || writer.may_run(Chore::Timers) || !state.system_state.delayed.queues.is_empty();
+    writer.lines_aside.next_deadline(wall).filter(|_| has_work())
+}
 
 /// Runs a bounded number of the messages and timers that have been set aside, one for each payer in turn.
 pub fn resume(state: &mut State, writer: &mut Writer, context: &mut Context) {
@@ -71,15 +80,18 @@ fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer:
 }
 
 fn fire(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
+    if !writer.may_run(Chore::Timers) {
+        return false;
+    }
     let Some(&(due, row)) = writer.lines_aside.join(payer).timers.first() else { return false };
     let timer = writer.agenda.timer_aside(state, row).filter(|timer| timer.due == due);
     if timer.is_some_and(|it| due > context.wall || must_wait(state, writer, context, payer, &it.handler)) {
         return false;
     }
-    let is_waiting = timer.is_some();
+    let timer = timer.cloned();
     writer.lines_aside.join(payer).timers.pop_first();
-    if is_waiting {
-        firing::fire_timer(Transaction::new(state, writer, context.wall), context, row);
+    if let Some(timer) = timer {
+        firing::fire_timer(Transaction::new(state, writer, context.wall), context, row, timer);
     }
     true
 }

@@ -316,8 +316,8 @@ impl Shard {
             agenda: Agenda::of(&self.state),
             waits: Waits::default(),
             stays: Default::default(),
-            timers_go_first: false,
-            ticks_go_first: false,
+            rotation: Default::default(),
+            unlogged_runs: Default::default(),
             is_paused: false,
             followed_game: 0,
             edition: Edition::LATEST,
@@ -382,11 +382,15 @@ impl Shard {
     /// It is cheap unless the game has changed.
     #[inline]
     pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
-        let (state, writer, ticks) = self.ticking();
-        if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
+        if std::mem::replace(&mut self.writing().1.followed_game, game_version) != game_version {
+            self.meet_game(game_version);
+            let (state, writer, ticks) = self.ticking();
             // The next input says whether the new game is paused too.
             writer.is_paused = false;
-            ticks.reschedule(state, schema);
+            // An earlier game runs nothing here, and must not end the turns of a later one's ticks.
+            if game_version == state.system_state.game_version {
+                ticks.follow_game(state, writer, schema);
+            }
             writer.tick_health.forget();
             writer.end_all_rests(state);
             writer.begin_survey(state, schema);
@@ -410,10 +414,7 @@ impl Shard {
     /// Writer: while other machines dispute the wall clock, no timer or tick falls due by it.
     #[inline]
     pub fn set_clock_disputed(&mut self, is_disputed: bool) {
-        let writer = self.writing().1;
-        if std::mem::replace(&mut writer.is_clock_disputed, is_disputed) != is_disputed {
-            writer.is_paused = is_disputed;
-        }
+        self.writing().1.is_clock_disputed = is_disputed;
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
@@ -501,19 +502,23 @@ impl Shard {
             rare!("shard: chores wait for a later game");
             return false;
         }
-        if self.enter_game(context) {
-            let (state, writer, ticks) = self.ticking();
+        let has_started = self.enter_game(context);
+        let (state, writer, ticks) = self.ticking();
+        // A start hook may be waiting for the sweep or for a walk.
+        if has_started {
             chores::tick(state, writer, ticks, context, gateways);
+        } else if !writer.is_preparing() {
+            migrations::sweep(state, writer, context);
         }
-        // A start hook may be waiting for these.
         if self.is_walking() {
             self.walk(context.wall);
         }
-        let (state, writer) = self.writing();
-        if !writer.is_preparing() {
-            migrations::sweep(state, writer, context);
-        }
         true
+    }
+
+    /// Whether it is a writer with runs of ticks or timers that the next would repeat, unless a transaction follows them.
+    pub fn has_unlogged_runs(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.unlogged_runs.has_any(&self.state))
     }
 
     /// Writer: the committed kicks that `tick` has found some gateway to lack.
@@ -595,12 +600,16 @@ impl Shard {
     }
 
     /// The ticks, repeating timers and start hooks that have lately failed or been late, and the functions
-    /// whose timers, messages or hooks wait. A follower has none.
+    /// whose timers, messages or hooks wait, or whose dead letters are dropped. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
-        self.writer
-            .iter()
-            .flat_map(|writer| writer.waits.troubles().chain(writer.tick_health.troubles()))
-            .collect()
+        let Some(writer) = &self.writer else { return Vec::new() };
+        let dropping = writer.dead_letters.unawaited.troubles(writer.limits.dead_letter_bytes);
+        writer.waits.troubles().chain(writer.tick_health.troubles()).chain(dropping).collect()
+    }
+
+    /// Writer: how many failed requests have found no room for their dead letters since this was last called.
+    pub fn take_dropped_dead_letters(&mut self) -> u64 {
+        std::mem::take(&mut self.writing().1.dead_letters.unawaited.newly_dropped)
     }
 
     /// The version of the game that it has taken up, and the tables that have rows which are behind that game. Only a
@@ -726,12 +735,10 @@ impl Shard {
         if self.writing().1.agenda.began.is_none() {
             self.begin_walks(context.wall);
         }
-        self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
         writer.edition = context.logic.edition();
-        writer.is_paused = context.logic.is_paused() || writer.is_clock_disputed;
-        writer.follow_ticks(state, context.game_version, context.schema);
+        writer.is_paused = context.logic.is_paused();
         if writer.is_preparing() {
             return false;
         }

@@ -8,7 +8,7 @@
 //! one that is behind. If that is still so an interval later, the timer goes back to the times that it has skipped, if it
 //! has any (see `timer_gaps`).
 
-use crate::limits::{CHORES_PER_TICK, SHORT_REST_MIN, SLOW_INTERVAL_MIN};
+use crate::limits::{CHORES_PER_TICK, SHORT_REST_MIN, SLOW_INTERVAL_MIN, UNLOGGED_RUNS_PAUSE};
 use crate::messaging::dead_letters;
 use crate::state::State;
 use crate::timers::gaps;
@@ -87,7 +87,7 @@ fn bring_forward(mut tx: Transaction, row: RowId, due: Timestamp) {
 }
 
 /// Fires a row's next timer, unless that has to wait. One that repeats has fired even if its handler throws.
-pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
+pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId, timer: Timer) {
     if tx.state.is_withheld(row) {
         return tx.writer.agenda.put_off(tx.state, row, tx.wall + SHORT_REST_MIN);
     }
@@ -95,27 +95,28 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
         return crate::migrations::delete_dropped(tx, context.schema, row);
     }
     let before = tx.writer.agenda.timers(tx.state, row).to_vec();
-    let timer = tx.writer.agenda.next_timer(tx.state, row).expect("a timer is due").clone();
     let mut timers: Vec<_> = before.iter().filter(|other| other.handler != timer.handler).cloned().collect();
     tx.charge_to(tx.state.payer_of_timer(row, &timer));
     let mut interval = timer.repeat_micros.map(Duration::from_micros);
-    match interval.map(|interval| (interval, context.logic.handler_name(&timer.handler, &timer.args))) {
-        Some((interval, HandlerName::Current)) => {
-            let (next, fires) = gaps::advanced(&timer, tx.wall, interval);
+    if let Some(every) = interval {
+        let (next, fires) = gaps::advanced(&timer, tx.wall, every);
+        if !fires {
             insert_timer(&mut timers, next);
-            if !fires {
-                stop_waiting(&mut tx, row, &timer);
-                return tx.writer.agenda.replace_unlogged(tx.state, row, timers);
+            stop_waiting(&mut tx, row, &timer);
+            return tx.writer.agenda.replace_unlogged(tx.state, row, timers);
+        }
+        match context.logic.handler_name(&timer.handler, &timer.args) {
+            HandlerName::Current => {
+                insert_timer(&mut timers, next);
+                if Some(timer.due) >= tx.writer.agenda.began {
+                    tx.writer.tick_health.on_begun(&timer.handler, tx.wall - timer.due, every, tx.wall);
+                }
             }
-            if Some(timer.due) >= tx.writer.agenda.began {
-                tx.writer.tick_health.on_begun(&timer.handler, tx.wall - timer.due, interval, tx.wall);
+            name => {
+                interval = None;
+                retire_repeating(&mut tx, row, next, name, &mut timers);
             }
         }
-        Some((_, name)) => {
-            interval = None;
-            retire_repeating(&mut tx, row, &timer, name, &mut timers);
-        }
-        None => {}
     }
     // The run sees the row's timers as they will be once this one has fired.
     tx.writer.agenda.replace_unlogged(tx.state, row, timers);
@@ -136,7 +137,7 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
             matches!(&ending, Ending::Done(plan) if !plan.changes_nothing(tx.state, &tx.writer.agenda));
         let time = gaps::time_at(&timer, tx.wall, interval);
         if !has_effect && (interval < SLOW_INTERVAL_MIN || tx.writer.agenda.idle_runs.cover(time, row)) {
-            return;
+            return tx.writer.unlogged_runs.add(tx.state, interval > UNLOGGED_RUNS_PAUSE);
         }
     }
     log_timers(&mut tx, row);
@@ -221,23 +222,20 @@ fn bury_timer(tx: &mut Transaction, row: RowId, timer: &Timer, reason: String) {
     );
 }
 
-/// Ends a repeating timer whose handler's name is out of date, and sets it again if there is a newer name.
+/// Ends a repeating timer whose handler's name is out of date, and sets it again with the same times if there is a newer name.
 /// Otherwise the old name could never be removed, and a timer that has lost its handler would fail for ever.
 fn retire_repeating(
     tx: &mut Transaction,
     row: RowId,
-    timer: &Timer,
+    next: Timer,
     name: HandlerName,
     timers: &mut Vec<Timer>,
 ) {
-    tx.timer_requests.push((row, TimerRequest::Cancel { handler: timer.handler.clone() }));
-    if let (HandlerName::Replaced(handler, args), Some(interval_micros)) = (name, timer.repeat_micros) {
-        let due = tx.wall + Duration::from_micros(interval_micros);
+    tx.timer_requests.push((row, TimerRequest::Cancel { handler: next.handler.clone() }));
+    if let (HandlerName::Replaced(handler, args), Some(interval_micros)) = (name, next.repeat_micros) {
         timers.retain(|other| other.handler != handler);
-        insert_timer(
-            timers,
-            Timer { handler: handler.clone(), due, args, unfired: Vec::new(), ..timer.clone() },
-        );
-        tx.timer_requests.push((row, TimerRequest::Repeat { handler, interval_micros }));
+        insert_timer(timers, Timer { handler: handler.clone(), args, ..next });
+        tx.timer_requests.push((row, TimerRequest::Repeat { handler: handler.clone(), interval_micros }));
+        tx.timer_requests.push((row, TimerRequest::Rewind { handler }));
     }
 }

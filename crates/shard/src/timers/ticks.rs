@@ -9,9 +9,9 @@
 //!
 //! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
 //! it ends, and leaves out the rows that have had their turn in that period. A run stands for all the time since its row's last
-//! turn, which `writer::last_turns` keeps.
+//! turn, which `writer::last_turns` keeps. A run that fails is no turn, unless the game has rejected it.
 
-use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, START_RETRY, TICK_RETRY};
+use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, RARE_TICK_INTERVAL_MIN, START_RETRY, TICK_RETRY};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::timers::runaways::Runaways;
@@ -31,7 +31,7 @@ use zonedb_format::log::Cause;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::ticks::LastRun;
 use zonedb_format::shared::Version;
-use zonedb_model::logic::{Entry, Suspended};
+use zonedb_model::logic::{Entry, RunErrorKind, Suspended};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule, TickDef, TickRun};
@@ -68,6 +68,8 @@ struct Tick {
     runaways: Runaways,
     /// The last time for which a run has had to wait. The pass goes on from that row.
     wait: Range<Timestamp>,
+    /// The rows on which an earlier writer's runs may have failed, and which this writer's first pass does not run.
+    probes: Vec<RowId>,
 }
 
 /// One round of a tick over its rows.
@@ -94,9 +96,21 @@ struct Pass {
 /// Each period of a pass, with the row from which on the pass was in it. In ascending order.
 type Turns = Vec<(RowId, Timestamp)>;
 
+impl Pass {
+    /// The period in which the previous pass came by this row.
+    fn previous_period(&self, row: RowId) -> Option<Timestamp> {
+        self.previous[..self.previous.partition_point(|(from, _)| *from <= row)].last().map(|it| it.1)
+    }
+}
+
+fn elapsed_argument(elapsed: Duration) -> Cells {
+    Cells::numbered([Value::Int(elapsed.as_millis() as i64)])
+}
+
 impl Ticks {
     /// Makes the schedule for a game. The ticks that it has kept from the last one carry on, and skip no row.
-    pub fn reschedule(&mut self, state: &State, schema: &Schema) {
+    pub fn follow_game(&mut self, state: &mut State, writer: &mut Writer, schema: &Schema) {
+        writer.follow_ticks(state, schema);
         let mut before = std::mem::take(&mut self.ticks);
         (self.starts, self.start_at, self.has_failed, self.is_start_unserved) = Default::default();
         let is_zone = usize::from(state.id.0) < state.grid.zone_count();
@@ -123,6 +137,7 @@ impl Ticks {
                 pace: Pace::default(),
                 runaways: Runaways::default(),
                 wait: Range::default(),
+                probes: Vec::new(),
             }));
         }
     }
@@ -147,10 +162,14 @@ impl Ticks {
         }
     }
 
-    /// A pause holds the ticks, but not the start hooks.
-    pub fn next_deadline(&self, wall: Timestamp, is_paused: bool) -> Option<Timestamp> {
-        let start = self.starts.front().map(|_| if self.is_starting(wall) { wall } else { self.start_at });
-        self.ticks.iter().filter(|_| !is_paused).map(|tick| tick.due(wall)).chain(start).min()
+    /// When a start hook is next due.
+    pub fn next_start(&self, wall: Timestamp) -> Option<Timestamp> {
+        self.starts.front().map(|_| if self.is_starting(wall) { wall } else { self.start_at })
+    }
+
+    /// When a tick is next due.
+    pub fn next_tick(&self, wall: Timestamp) -> Option<Timestamp> {
+        self.ticks.iter().map(|tick| tick.due(wall)).min()
     }
 }
 
@@ -176,6 +195,7 @@ impl Tick {
         }
         let next = |ran| ran + self.interval.duration();
         match self.period {
+            _ if !self.probes.is_empty() => wall,
             _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
             // The pass went on into this period, and its first rows have yet to have their turn in it.
             _ if self.pass.turns.len() > 1 => wall,
@@ -222,6 +242,8 @@ impl Tick {
                 writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
             }
         }
+        self.probes = writer.last_turns.take_left_behind(&self.declared);
+        self.probes.retain(|row| Some(*row) <= done);
         self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
         let turns = vec![(RowId::default(), period)];
         self.pass = Pass { turns, previous, done, advanced: wall, ..Pass::default() };
@@ -253,10 +275,63 @@ impl Tick {
         writer.last_turns.pass(&self.declared, rows, self.period.expect("a pass has a period"), wall);
     }
 
-    /// Uses up a row's turn, whatever its run has done.
-    fn end_turn(&mut self, state: &mut State, writer: &mut Writer, row: RowId, wall: Timestamp) {
-        self.come_by(writer, row, wall);
-        writer.end_own_turn(state, row, &self.declared, self.period.expect("a pass has a period"));
+    /// Comes by a row whose runs have stood for all the time up to the period `paid`.
+    fn end_turn(
+        &mut self,
+        state: &mut State,
+        writer: &mut Writer,
+        (row, paid): (RowId, Timestamp),
+        wall: Timestamp,
+    ) {
+        if self.period == Some(paid) {
+            self.runaways.on_caught_up(row);
+            self.come_by(writer, row, wall);
+            writer.end_own_turn(state, row, &self.declared, paid);
+        } else if self.table.is_none() {
+            writer.last_turns.pass(&self.declared, (None, RowId::LAST), paid, wall);
+        } else {
+            writer.set_own_turn(state, row, &self.declared, Some(paid));
+            self.come_by(writer, row, wall);
+        }
+    }
+
+    /// The time that a row is owed in the present period, since its `last` turn.
+    fn owed(&self, last: Timestamp) -> Range<Timestamp> {
+        let period = self.period.expect("a pass has a period");
+        let previous = || self.interval.period_at(Timestamp(period.0.saturating_sub(1)));
+        (if last != NO_TURN && last < period { last } else { previous() })..period
+    }
+
+    /// The part of the time `owed` that a row's next run stands for. A row that is catching up gets twice its usual time.
+    fn to_pay(&self, row: RowId, owed: Range<Timestamp>) -> Range<Timestamp> {
+        if !self.runaways.is_catching_up(row) {
+            return owed;
+        }
+        let usual = self.owed(self.pass.previous_period(row).unwrap_or(NO_TURN));
+        owed.start..owed.end.min(owed.start + (usual.end - usual.start) * 2)
+    }
+
+    /// Makes a run that takes no effect, so that operators still hear of a failure after a change of writer.
+    fn probe(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context, row: RowId) {
+        if !state.rows.contains_key(&row) {
+            return;
+        }
+        let (owed, lines) = (self.owed(writer.last_turn(state, row, &self.declared)), writer.lines.len());
+        let (name, scene) = (&self.declared.name, Scene { row, ..Scene::default() });
+        let mut tx = Transaction::new(state, writer, context.wall);
+        let run = tx.run(context, Entry::Tick(name), &elapsed_argument(owed.end - owed.start), scene);
+        writer.lines.truncate(lines);
+        if let Err(Failure::Rejected(error)) = run
+            && error.kind != RunErrorKind::Rejected
+        {
+            writer.tick_health.on_ended::<()>(
+                name,
+                Err(error.reason),
+                self.interval.duration(),
+                context.wall,
+            );
+            self.probes.clear();
+        }
     }
 
     /// If the tick last took effect with another interval, for any table or for the zone, bars the periods of this one in
@@ -311,8 +386,7 @@ impl Tick {
             self.pass.turns.push((row, period));
         }
         let pass = &mut self.pass;
-        let before = pass.previous[..pass.previous.partition_point(|(from, _)| *from <= row)].last();
-        if before.is_some_and(|(_, before)| *before == period) && !Bug::TickAgainAfterLatePass.is_planted() {
+        if pass.previous_period(row) == Some(period) && !Bug::TickAgainAfterLatePass.is_planted() {
             pass.rows.clear();
             return None;
         }
@@ -343,20 +417,16 @@ impl Tick {
             writer.set_own_turn(state, row, tick, Some(last));
             return self.come_by(writer, row, wall);
         }
-        // A run that has run away would only take longer if it stood for more time.
+        let pays = self.to_pay(row, self.owed(last));
         if self.runaways.leaves_out(row, suspended) {
-            return self.end_turn(state, writer, row, wall);
-        }
-        let elapsed = if last != NO_TURN && last < period { period - last } else { self.interval.duration() };
-        if self.pass.elapsed.0 != elapsed {
-            self.pass.elapsed = (elapsed, Cells::numbered([Value::Int(elapsed.as_millis() as i64)]));
+            return self.end_turn(state, writer, (row, pays.start), wall);
         }
         let before = writer.tail.bytes();
-        run_tick(Transaction::new(state, writer, wall), context, self, row);
+        run_tick(Transaction::new(state, writer, wall), context, self, row, pays);
         self.pace.charge(writer.tail.bytes() - before, context.wall);
     }
 
-    /// Makes a bounded number of the runs that are due. Returns how many.
+    /// Makes a bounded number of the runs that are due. Returns how many rows it has come to.
     fn advance(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
         for count in 0..CHORES_PER_TICK {
             let suspended = context.logic.suspended(Entry::Tick(&self.declared.name));
@@ -365,6 +435,10 @@ impl Tick {
                 || context.must_wait(state, Entry::Tick(&self.declared.name))
             {
                 return count;
+            }
+            if let Some(row) = self.probes.pop() {
+                self.probe(state, writer, context, row);
+                continue;
             }
             let lacks_rows = |table| self.pass.rows.is_empty() && !writer.indexes.has_table(state, table);
             if self.table.is_some_and(|table| context.ticks_from.is_none() || lacks_rows(table)) {
@@ -421,8 +495,8 @@ pub fn run_start_hooks(
     true
 }
 
-/// Makes a bounded number of each tick's runs that are due. Returns how many in all.
-pub fn run_ticks(state: &mut State, writer: &mut Writer, ticks: &mut Ticks, context: &mut Context) -> usize {
+/// Makes a bounded number of each tick's runs that are due.
+pub fn run_ticks(state: &mut State, writer: &mut Writer, ticks: &mut Ticks, context: &mut Context) {
     let ticks = &mut ticks.ticks;
     let counts: Vec<_> = ticks.iter_mut().map(|tick| tick.advance(state, writer, context)).collect();
     // If a tick has used up the time for scripts, those that it kept waiting go first next time. They are those after it,
@@ -430,7 +504,6 @@ pub fn run_ticks(state: &mut State, writer: &mut Writer, ticks: &mut Ticks, cont
     let last_to_run = counts.iter().rposition(|count| *count > 0).unwrap_or(ticks.len());
     let first = (last_to_run + 1..ticks.len()).find(|index| ticks[*index].due(context.wall) <= context.wall);
     ticks.rotate_left(first.unwrap_or(0));
-    counts.into_iter().sum()
 }
 
 /// Returns whether the hook succeeded, or `None` if it has yet to have its first try.
@@ -464,10 +537,16 @@ fn run_start_hook(
     Some(true)
 }
 
-fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
+/// Runs a tick for a row, which `pays` it for this time unless it fails.
+fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId, pays: Range<Timestamp>) {
+    let elapsed = pays.end - pays.start;
+    if tick.pass.elapsed.0 != elapsed {
+        tick.pass.elapsed = (elapsed, elapsed_argument(elapsed));
+    }
     let scene = Scene { row, ..Scene::default() };
     let run = tx.run(context, Entry::Tick(&tick.declared.name), &tick.pass.elapsed.1, scene);
     tick.runaways.on_ran(row, matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away()));
+    let has_failed = matches!(&run, Err(Failure::Rejected(error)) if error.kind != RunErrorKind::Rejected);
     let result = match Failure::split(run) {
         Ok(result) => result,
         Err(hindrance) => {
@@ -477,7 +556,12 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
                 context.wall..if is_stay { tx.writer.stays.end() } else { context.wall + TICK_RETRY };
         }
     };
-    tick.end_turn(tx.state, tx.writer, row, tx.wall);
+    // Unless the time from which a row is owed is logged, the next writer takes its run for the first one.
+    let begins_to_owe = has_failed && tx.writer.last_turn(tx.state, row, &tick.declared) == NO_TURN;
+    tx.writer
+        .unlogged_runs
+        .add(tx.state, begins_to_owe || tick.interval.duration() >= RARE_TICK_INTERVAL_MIN);
+    tick.end_turn(tx.state, tx.writer, (row, if has_failed { pays.start } else { pays.end }), tx.wall);
     let Tick { declared: TickDef { name, .. }, interval, pass, .. } = tick;
     let ended = tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall);
     if ended.is_none() && Bug::EndTickAtException.is_planted() {

@@ -7,7 +7,8 @@
 //! not apply to it at all.
 //!
 //! A bug must not end such a step either, so it also waits if it throws, and only `ctx.reject` ends it. That does not go for
-//! a repeating timer, which has another time, nor for a hook, which would keep its player offline or online.
+//! a repeating timer, which has another time, nor for `onConnect`, which would keep its player out. Nor does it go for the
+//! `onDisconnect` of a player without a row, since anybody could fill a zone with those.
 //!
 //! A message or request that goes beyond a limit is sent back, so that its sender can undo its part. It waits only if it
 //! has not had a fair try.
@@ -66,7 +67,7 @@ impl Obstacle {
     pub fn holds_up(self, entry: Entry, scene: &Scene) -> bool {
         let is_completing = scene.is_completing(entry);
         match self {
-            Self::Threw => is_completing && entry.handler().is_some() && !scene.repeats,
+            Self::Threw => is_completing && (entry.handler().is_some() && !scene.repeats || scene.awaits_fix),
             Self::Limit => is_completing,
             Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
             Self::RowNotReady | Self::FailedMigration => {

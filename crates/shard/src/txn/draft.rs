@@ -623,7 +623,14 @@ impl Host for Draft<'_> {
         self.check_writable(table)?;
         let Some(key) = key else {
             let minted = self.state.system_state.minted;
-            let count = self.state.system_state.key_history.next_count(minted + self.effects.minted);
+            let history = &self.state.system_state.key_history;
+            let mut count = history.next_count(minted + self.effects.minted);
+            // Anybody can guess the next key, and a new row must not begin with what others have put in it or given to it.
+            while count < Key::MINTED_MAX
+                && self.has_rows_under(RowId::new(table, Key::minted(self.state.id, count)))
+            {
+                count = history.next_count(count + 1);
+            }
             if count >= Key::MINTED_MAX {
                 let reason = "this zone has no keys left for new rows: choose the row's key".into();
                 return Err(self.meet(Obstacle::Limit, reason));

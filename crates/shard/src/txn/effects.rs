@@ -20,6 +20,8 @@ pub struct Scene {
     pub follower: Option<Follower>,
     /// Whether that timer repeats.
     pub repeats: bool,
+    /// The run is of a hook that waits if it throws.
+    pub awaits_fix: bool,
 }
 
 /// All that a run has asked for.
@@ -54,6 +56,7 @@ impl Scene {
             follower: Some(Follower::Message(row_message.id)),
             is_ordered: matches!(row_message.leg, Leg::Ordered { .. }),
             repeats: false,
+            awaits_fix: false,
         }
     }
 }

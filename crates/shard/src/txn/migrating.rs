@@ -31,6 +31,7 @@ pub fn migrated(
     logic: &mut dyn Logic,
     row: &Row,
 ) -> Result<Cells, String> {
+    writer.rotation.runs += 1;
     let mut draft =
         Draft::new(state, writer, schema, Timestamp(0), Scene { row: row.id, ..Scene::default() });
     let result = logic.run(Entry::Migration, &row.cells, &mut draft).map_err(|error| shorten(error.reason));

@@ -25,6 +25,13 @@ impl Draft<'_> {
         cells
     }
 
+    /// Whether earlier transactions have left rows in this room, or with this owner.
+    #[inline]
+    pub(super) fn has_rows_under(&self, id: RowId) -> bool {
+        let rooms = self.writer.rooms.as_ref().filter(|_| self.schema.is_room(id.table()));
+        rooms.is_some_and(|rooms| rooms.has_contents(id)) || self.writer.owners.bytes_of(id) > 0
+    }
+
     /// Fails if this would be a new room that begins with the contents of an earlier one.
     pub(super) fn check_vacant(&mut self, id: RowId) -> Result<(), String> {
         let Some(rooms) = self.writer.rooms.as_mut().filter(|_| self.schema.is_room(id.table())) else {
@@ -49,8 +56,8 @@ impl Draft<'_> {
 
 impl Transaction<'_> {
     /// Plans to delete stranded rows just as a run would, with what they own. It returns `None` if it has had to log the
-    /// migration of some instead, and this transaction must then be dropped.
-    pub fn plan_deletion(&mut self, context: &mut Context, rows: &[RowId]) -> Option<Plan> {
+    /// migration of some instead, and fails if the plan is too large. This transaction must then be dropped.
+    pub fn plan_deletion(&mut self, context: &mut Context, rows: &[RowId]) -> Result<Option<Plan>, String> {
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, Scene::default());
         draft.is_completing = true;
         for &row in rows {
@@ -58,11 +65,11 @@ impl Transaction<'_> {
             _ = draft.delete(row);
         }
         let effects = draft.effects;
-        let plan = self.plan(effects, None, true).expect("it takes along no more than one owner may");
+        let plan = self.plan(effects, None, true)?;
         if self.check_migrated(&plan).is_ok() {
-            return Some(plan);
+            return Ok(Some(plan));
         }
         self.migrate_first(context);
-        None
+        Ok(None)
     }
 }

@@ -68,13 +68,13 @@ impl<'a> Transaction<'a> {
         loop {
             let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
             let (random, searches) = (self.writer.random.clone(), self.searches.len());
-            let (result, took) = if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene)
-            {
-                let reason = "its row is still being moved or deleted".into();
-                (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(RunError::from), Duration::ZERO)
-            } else {
-                (self.attempt(context, entry, args, scene, &mut met), context.logic.last_run_time())
-            };
+            let (mut result, took) =
+                if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene) {
+                    let reason = "its row is still being moved or deleted".into();
+                    (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(RunError::from), Duration::ZERO)
+                } else {
+                    (self.attempt(context, entry, args, scene, &mut met), context.logic.last_run_time())
+                };
             if let Some((payer, _)) = self.payer {
                 self.writer.payers.charge(payer, Cost { time: took, bytes: 0 }, self.wall);
             }
@@ -116,10 +116,15 @@ impl<'a> Transaction<'a> {
                 }
                 _ => {}
             }
-            if let Err(error) = &result
+            if let Err(error) = &mut result
                 && let Some(fault) = fault_of(error, obstacle, details.as_deref(), entry, &scene)
             {
+                let is_failure = matches!(fault, Fault::Failed(_));
                 context.logic.on_fault(entry, fault);
+                // The shard has refused the run, so callers must not take it for one that the game has ended.
+                if is_failure && error.kind == RunErrorKind::Rejected {
+                    error.kind = RunErrorKind::OverLimit;
+                }
             }
             return match met.filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
                 Some((obstacle, reason)) => Err(Failure::NotNow(Hindrance { obstacle, reason, took })),
@@ -152,6 +157,7 @@ impl<'a> Transaction<'a> {
         draft.is_completing = scene.is_completing(entry);
         draft.is_for_zone = scene.is_for_zone(entry);
         let misses = draft.writer.indexes.misses();
+        draft.writer.rotation.runs += 1;
         let value = context.logic.run(entry, args, &mut draft);
         if draft.writer.indexes.misses() > misses {
             draft.meet(Obstacle::Unindexed, "it searches by an index that is still being built".into());
@@ -184,7 +190,7 @@ impl<'a> Transaction<'a> {
         // If a publish has broken its arguments, the operator has ordered that it become a dead letter.
         if let Some(error) = value.as_ref().err().filter(|it| it.kind == RunErrorKind::Threw)
             && Obstacle::Threw.holds_up(entry, &scene)
-            && entry.handler().is_some_and(|name| context.logic.accepts(name, args))
+            && entry.handler().is_none_or(|name| context.logic.accepts(name, args))
         {
             draft.meet(Obstacle::Threw, error.reason.clone());
         }

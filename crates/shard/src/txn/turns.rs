@@ -7,6 +7,7 @@ use crate::writer::Writer;
 use crate::writer::quotas::Room;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Entry;
 use zonedb_model::{Key, RowId, Timestamp};
 
@@ -62,14 +63,18 @@ impl Writer {
     }
 
     /// Whether a row's next timer may fire now. It sets nothing aside, so it may be asked of any row.
-    pub fn may_fire_timer(&self, state: &State, context: &Context, row: RowId) -> bool {
-        let first = self.agenda.next_timer(state, row).expect("a timer is due");
+    pub fn may_fire_timer(&self, state: &State, context: &Context, row: RowId, first: &Timer) -> bool {
         self.turn(context, Some(state.payer_of_timer(row, first)), &first.handler) == Turn::Now
     }
 
     /// Says what is to be done with a row's next timer, and sets it aside if that is the answer.
-    pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
-        let first = self.agenda.next_timer(state, row).expect("a timer is due");
+    pub fn take_turn_of_timer(
+        &mut self,
+        state: &State,
+        context: &Context,
+        row: RowId,
+        first: &Timer,
+    ) -> Turn {
         let (payer, due) = (state.payer_of_timer(row, first), first.due);
         let turn = self.turn(context, Some(payer), &first.handler);
         if turn == Turn::Aside {

@@ -1,4 +1,4 @@
-//! Bounds the growth of a shard's dead letters, without dropping any.
+//! Bounds the growth of a shard's dead letters.
 //!
 //! A dead letter may carry something of value, so only an operator deletes it. Once a shard holds too many, it
 //! stops them at their source: whoever already has a dead letter of some handler here can send no more to that
@@ -6,11 +6,18 @@
 //!
 //! Anyone can come back as a new guest. So there is only as much room again for those others, and each may send such a
 //! handler only a small part of what is left of it in a period that is usually longer than a message takes to come back.
+//!
+//! A game may have requests fail as a matter of course, with nobody to hear of it. Those must never stop a sender, so they
+//! have room of their own. They are the only ones that are dropped, and each of those is counted.
 
-use crate::limits::{DEAD_LETTER_PERIOD, DEAD_LETTER_ROOM_BYTES_MIN, DEAD_LETTER_ROOM_DIVISOR};
+use crate::limits::{
+    DEAD_LETTER_PERIOD, DEAD_LETTER_ROOM_BYTES_MIN, DEAD_LETTER_ROOM_DIVISOR, FAILED_REQUESTS_RESERVE_DIVISOR,
+};
 use crate::state::State;
 use std::collections::BTreeMap;
+use zonedb_format::leg::Leg;
 use zonedb_format::log::{DeadLetter, RowMessage};
+use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{Cells, Key, Timestamp};
 
 /// A writer's count of its shard's dead letters.
@@ -22,6 +29,74 @@ pub struct DeadLetterCounts {
     /// While the shard is full: what each caller has sent to those handlers since `period_began`.
     sent: BTreeMap<Key, usize>,
     period_began: Timestamp,
+    /// The fields above leave these out.
+    pub unawaited: UnawaitedFailures,
+}
+
+/// The dead letters of the failed requests that have no `.returned()`, and for which no call or other request waits.
+#[derive(Default)]
+pub struct UnawaitedFailures {
+    bytes: usize,
+    by_handler: BTreeMap<String, Failures>,
+    /// How many have been dropped since the node last asked.
+    pub newly_dropped: u64,
+}
+
+/// Those of one handler, for as long as any of them is kept.
+#[derive(Default)]
+struct Failures {
+    bytes: usize,
+    kept: u64,
+    /// Under this writer.
+    dropped: u64,
+}
+
+/// Whether a dead letter with this reason belongs to the [`UnawaitedFailures`].
+pub fn is_unawaited_failure(row_message: &RowMessage, reason: &str) -> bool {
+    matches!(&row_message.leg, Leg::Reply(waiting, result)
+        if waiting.call.is_none() && waiting.requests.is_empty() && result.as_ref().as_ref().is_err_and(|it| it == reason))
+}
+
+impl UnawaitedFailures {
+    fn add(&mut self, dead: &DeadLetter) {
+        let failures = self.by_handler.entry(dead.row_message.handler.clone()).or_default();
+        (failures.bytes, failures.kept) = (failures.bytes + bytes(dead), failures.kept + 1);
+        self.bytes += bytes(dead);
+    }
+
+    fn remove(&mut self, dead: &DeadLetter) {
+        let failures = self.by_handler.get_mut(&dead.row_message.handler).expect("the letter was counted");
+        (failures.bytes, failures.kept) = (failures.bytes - bytes(dead), failures.kept - 1);
+        self.bytes -= bytes(dead);
+        if failures.kept == 0 {
+            self.by_handler.remove(&dead.row_message.handler);
+        }
+    }
+
+    /// Each handler has a reserve, so that the routine failures of one do not displace the rare ones of another.
+    pub fn has_room(&self, handler: &str, limit_bytes: usize) -> bool {
+        let reserve = limit_bytes / FAILED_REQUESTS_RESERVE_DIVISOR;
+        self.bytes < limit_bytes || self.by_handler.get(handler).is_none_or(|it| it.bytes < reserve)
+    }
+
+    pub fn count_dropped(&mut self, handler: &str) {
+        self.by_handler.entry(handler.into()).or_default().dropped += 1;
+        self.newly_dropped += 1;
+    }
+
+    /// What operators are shown of each handler that has no room left. A new writer can tell that too.
+    pub fn troubles(&self, limit_bytes: usize) -> impl Iterator<Item = TickTrouble> {
+        let full = self.by_handler.iter().filter(move |(handler, _)| !self.has_room(handler, limit_bytes));
+        full.map(|(handler, Failures { kept, dropped, .. })| TickTrouble {
+            function: handler.clone(),
+            failed: kept + dropped,
+            error: Some(format!(
+                "nobody awaits these requests, and the zone has no room for more of their dead letters. Its present \
+                 writer has dropped {dropped}. Give the request a .returned(), and run `zonedb dead-letters --clear`"
+            )),
+            ..TickTrouble::default()
+        })
+    }
 }
 
 impl DeadLetterCounts {
@@ -32,12 +107,18 @@ impl DeadLetterCounts {
     }
 
     pub fn add(&mut self, dead: &DeadLetter) {
+        if is_unawaited_failure(&dead.row_message, &dead.reason) {
+            return self.unawaited.add(dead);
+        }
         self.bytes += bytes(dead);
         *self.by_source.entry(source(&dead.row_message)).or_default() += 1;
         *self.by_handler.entry(dead.row_message.handler.clone()).or_default() += 1;
     }
 
     pub fn remove(&mut self, dead: &DeadLetter) {
+        if is_unawaited_failure(&dead.row_message, &dead.reason) {
+            return self.unawaited.remove(dead);
+        }
         self.bytes -= bytes(dead);
         count_down(&mut self.by_source, source(&dead.row_message));
         count_down(&mut self.by_handler, dead.row_message.handler.clone());

@@ -5,9 +5,9 @@
 //! followed, and any later one is like a run that did not commit.
 //!
 //! A row for which the spans would be wrong has an entry of its own until its next turn: one that has arrived, that a pass
-//! has had to leave out, or that was made while the tick was behind.
+//! has had to leave out, on which the tick has failed, or that was made while the tick was behind.
 
-use crate::limits::TICK_TURN_KEPT_WITHIN;
+use crate::limits::{ROWS_PROBED, TICK_TURN_KEPT_WITHIN};
 use crate::state::State;
 use crate::writer::Writer;
 use crate::writer::slices::walk;
@@ -27,12 +27,12 @@ type OwnTurns = Vec<(TickDef, Timestamp)>;
 
 #[derive(Default)]
 pub struct LastTurns {
-    /// The version of the game whose ticks these are.
-    game: Option<u64>,
     /// `SystemState::last_turns`, with the turns that have yet to be noted.
     ticks: BTreeMap<TickDef, TurnSpans>,
     /// The rows that may have turns of their own from an earlier game.
     pub unswept: Walk,
+    /// Some of the rows that the sweep has found behind their spans, as those are on which a tick fails.
+    left_behind: BTreeMap<TickDef, Vec<RowId>>,
 }
 
 /// Whether a turn in the period `last` has stood for `period` too. One that is far ahead of `wall` came from a clock that
@@ -102,6 +102,21 @@ impl LastTurns {
         })
     }
 
+    /// Remembers a row for each tick in which it is behind its span, unless enough such rows are known.
+    fn sample(&mut self, row: RowId, order: Option<&Order>) {
+        for (tick, own) in own_turns(order) {
+            if self.ticks.get(tick).is_some_and(|spans| *own < period_of(spans, row)) {
+                let rows = self.left_behind.entry(tick.clone()).or_default();
+                rows.extend((rows.len() < ROWS_PROBED).then_some(row));
+            }
+        }
+    }
+
+    /// Some of the rows that earlier passes of this tick have come by without paying them.
+    pub fn take_left_behind(&mut self, tick: &TickDef) -> Vec<RowId> {
+        self.left_behind.remove(tick).unwrap_or_default()
+    }
+
     /// Gives a departing row's entries its last turn in every tick.
     pub fn pack(&self, row: RowId, order: &mut Order) {
         let turn = |(tick, _, by_spans): (&TickDef, _, _)| {
@@ -117,11 +132,8 @@ impl LastTurns {
 impl Writer {
     /// Takes up a game's ticks. One whose name, table or interval is new begins afresh, so no time is made up for in which
     /// the game lacked it.
-    #[inline]
-    pub fn follow_ticks(&mut self, state: &mut State, game: u64, schema: &Schema) {
-        if self.last_turns.game.replace(game) == Some(game) {
-            return;
-        }
+    pub fn follow_ticks(&mut self, state: &mut State, schema: &Schema) {
+        self.last_turns.left_behind.clear();
         self.note_last_turns(state);
         let stored = &state.system_state.last_turns;
         let declared = schema.ticks().filter(|tick| tick.schedule != Schedule::ZoneStart);
@@ -142,6 +154,7 @@ impl Writer {
         let orders = walk(&state.system_state.orders, &mut self.last_turns.unswept, count);
         for row in Vec::from_iter(orders.into_iter().map(|(row, _)| row)) {
             self.edit_own_turns(state, row, |_| {});
+            self.last_turns.sample(row, state.system_state.orders.get(&row));
         }
     }
 

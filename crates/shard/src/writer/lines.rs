@@ -16,8 +16,6 @@ pub struct Lines {
     pub last_served: Option<Payer>,
     /// When none of them last could go on.
     pub stuck_at: Option<Timestamp>,
-    /// They share the node's time with the zone's other work, so they come before it at every other tick.
-    pub go_first: bool,
     /// The bytes of all the lines' outbound messages.
     pub outbound_bytes: usize,
 }

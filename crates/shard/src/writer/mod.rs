@@ -17,6 +17,7 @@ pub mod payers;
 pub mod pruning;
 pub mod quotas;
 pub mod rooms;
+pub mod rotation;
 pub mod slices;
 pub mod stays;
 pub mod survey;
@@ -24,6 +25,7 @@ pub mod table_changes;
 pub mod tail;
 pub mod tick_health;
 pub mod under_way;
+pub mod unlogged;
 pub mod unmigrated;
 pub mod waits;
 pub mod withholdings;
@@ -70,14 +72,12 @@ pub struct Writer {
     pub agenda: Agenda,
     pub waits: Waits,
     pub stays: stays::Stays,
-    /// Local messages have lately left no time for timers, so the next tick begins with those.
-    pub timers_go_first: bool,
-    /// The same, for the game's ticks.
-    pub ticks_go_first: bool,
+    pub rotation: rotation::Rotation,
+    pub unlogged_runs: unlogged::UnloggedRuns,
     /// The version of the game that `borders`, `unmigrated`, `rooms` and the schedule of ticks were made for.
     pub followed_game: u64,
     pub edition: Edition,
-    /// See [`zonedb_model::logic::Logic::is_paused`].
+    /// See [`zonedb_model::logic::Logic::is_paused`]. Chores ask [`Writer::may_run`] instead.
     pub is_paused: bool,
     pub tick_health: TickHealth,
     pub last_turns: last_turns::LastTurns,

@@ -141,8 +141,7 @@ fn runs_that_changed_nothing_are_not_paid_for_again_after_a_move_or_a_failover()
 
 #[test]
 fn an_outage_is_paid_for_to_the_zone_and_its_rows_and_not_to_a_row_that_is_made_after_it() {
-    let zone_tick = "export const wage = everyZone(500, (ctx, elapsed) => ctx.all(player, { limit: 1 }).forEach((row) => pay(player)(ctx, row, elapsed)));";
-    for (ticks, newcomers_pay) in [(TICKS, 500), (zone_tick, 0)] {
+    for (ticks, newcomers_pay) in [(TICKS, 500), (ZONE_TICK, 0)] {
         let mut world = World::running(&format!("{HEAD}{ticks}"));
         let key = world.join(A, A);
         pass(&mut world, 500);
@@ -174,4 +173,66 @@ fn the_time_in_which_the_game_lacked_a_tick_is_not_paid_for() {
     SHARDS.into_iter().for_each(|zone| world.fail_over(zone));
     pass(&mut world, 0);
     assert_eq!([stays, leaves].map(|key| paid(&world, key)), before.map(|paid| paid + 500));
+}
+
+const ZONE_TICK: &str = "export const wage = everyZone(500, (ctx, elapsed) => ctx.all(player, { limit: 1 }).forEach((row) => pay(player)(ctx, row, elapsed)));";
+
+/// The game, with `fault` at the start of each run of its ticks.
+fn with_fault(ticks: &str, fault: &str) -> String {
+    format!("{HEAD}{ticks}").replace("  const last =", &format!("  {fault}\n  const last ="))
+}
+
+#[test]
+fn the_time_in_which_a_tick_failed_is_paid_for_after_the_fix_through_moves_failovers_and_restores() {
+    let too_much = "for (let n = 0; n < 5; n++) ctx.insert(item, { at: { owner: id } });";
+    for (ticks, fault) in
+        [(TICKS, "null.rate;"), (ZONE_TICK, "null.rate;"), (TICKS, "for (;;);"), (TICKS, too_much)]
+    {
+        for fails_from_the_first in [false, true] {
+            let first = if fails_from_the_first { HEAD.into() } else { with_fault(ticks, "") };
+            let mut world = World::running_within(Limits { owned_bytes: 1024, ..Limits::default() }, &first);
+            let key = world.join(A, A);
+            pass(&mut world, 500);
+            let before = paid(&world, key);
+            world.replace_game(&with_fault(ticks, fault));
+            pass(&mut world, 500);
+            world.fail_over(A);
+            pass(&mut world, 500);
+            world.call(key, "move", &[middle(if ticks == TICKS { B } else { A })]).unwrap();
+            pass(&mut world, 500);
+            world.restore();
+            pass(&mut world, 500);
+            assert_eq!(paid(&world, key), before, "{fault}");
+            world.replace_game(&with_fault(ticks, ""));
+            (0..2).for_each(|_| pass(&mut world, 500));
+            assert_eq!(paid(&world, key), before + 3000, "{fault} {ticks} {fails_from_the_first}");
+        }
+    }
+}
+
+#[test]
+fn a_run_that_the_game_rejects_uses_up_its_time() {
+    let mut world = World::running(&with_fault(TICKS, "if (rests) ctx.reject('no');"));
+    let key = world.join(A, A);
+    world.call(key, "rest", &[]).unwrap();
+    let before = paid(&world, key);
+    (0..5).for_each(|_| pass(&mut world, 500));
+    world.call(key, "rest", &[]).unwrap();
+    pass(&mut world, 500);
+    assert_eq!(paid(&world, key), before + 500);
+}
+
+#[test]
+fn a_tick_that_runs_away_after_an_outage_catches_up_by_itself() {
+    for ticks in [TICKS, ZONE_TICK] {
+        let mut world = World::running(&with_fault(ticks, "while (elapsed > 2000);"));
+        let key = world.join(A, A);
+        pass(&mut world, 500);
+        let before = paid(&world, key);
+        pass(&mut world, 10_000);
+        pass(&mut world, 500);
+        assert_eq!(paid(&world, key), before + 1000);
+        (0..23).for_each(|_| pass(&mut world, 500));
+        assert_eq!(paid(&world, key), before + 22_000);
+    }
 }

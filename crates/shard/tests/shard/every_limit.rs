@@ -285,7 +285,7 @@ fn a_failed_request_of_which_nobody_hears_is_kept_as_a_dead_letter() {
 
 /// Bug logics-3.
 #[test]
-fn failures_that_release_0_3_only_logged_never_fill_the_dead_letters() {
+fn failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender() {
     let source = r#"import { call, handler, request, t, table } from "zonedb";
         export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
         export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.key, at }));
@@ -295,6 +295,8 @@ fn failures_that_release_0_3_only_logged_never_fill_the_dead_letters() {
           ctx.update(player, ctx.key, { count: ctx.get(player, ctx.key).count + 1 });
         });
         export const provoke = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, attack, 0));
+        export const gift = request({}, (ctx) => ctx.reject("full")), give = handler({}, (ctx) => ctx.ask(player, ctx.key, gift));
+        export const bequeath = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, give, 0));
         export const count = call(player, {}, (ctx) => ctx.get(player, ctx.key).count);"#;
     let limits = Limits { dead_letter_bytes: 8000, ..Limits::default() };
     for mut world in [World::upgraded(limits, source), World::running_within(limits, source)] {
@@ -304,6 +306,32 @@ fn failures_that_release_0_3_only_logged_never_fill_the_dead_letters() {
             world.wait(1);
         }
         assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(100)));
-        assert!((1..10).contains(&dead_letters(&world)));
+        let (kept, dropped) = (dead_letters(&world), world.zone(A).writer.take_dropped_dead_letters());
+        assert!((20..60).contains(&kept), "{kept} fill the room");
+        assert_eq!(kept + dropped as usize, 100);
+        assert!(troubles(&mut world).contains(&format!("has dropped {dropped}.")));
+
+        world.fail_over(A);
+        assert!(troubles(&mut world).contains("`hit` has failed"));
+        for name in ["provoke", "bequeath"] {
+            world.call(key, name, &[]).unwrap();
+            world.wait(1);
+        }
+        assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(101)));
+        assert_eq!(dead_letters(&world), kept + 1, "another handler's failure is still kept");
+        world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
+        assert_eq!((dead_letters(&world), troubles(&mut world)), (0, String::new()));
     }
+}
+
+#[test]
+fn a_returned_that_passes_on_its_reason_is_never_dropped_and_still_stops_its_sender() {
+    let more = r#"export const hit = request({}, (ctx) => ctx.reject("dodged")).returned((ctx, _, reason) => ctx.reject(reason));
+        export const attack = handler({}, (ctx) => ctx.ask(player, ctx.key, hit)).returned((ctx) => add(ctx, 1));
+        export const provoke = call(player, {}, (ctx) => ctx.send(player, ctx.key, attack));"#;
+    let mut world = world(Limits { dead_letter_bytes: 8000, ..Limits::default() }, "", more);
+    let key = world.join(A, A);
+    (0..100).for_each(|_| _ = world.call(key, "provoke", &[]).unwrap());
+    assert!(count(&world, key) > 0);
+    assert_eq!(count(&world, key) as usize + dead_letters(&world), 100);
 }

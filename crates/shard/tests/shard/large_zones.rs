@@ -1,15 +1,18 @@
-//! No turn's work grows with a zone's size, and what is done in slices gives the same answers.
+//! No turn's work grows with a zone's size, and what is done in slices gives the same answers. No chore starves another.
 //!
 //! Work is counted, and not timed: the entries of the shard's maps that a turn passes, and the bytes that it allocates or frees.
 
 use crate::allocator::BYTES;
 use crate::world::{GRID, Reports, SHARDS, World, key_at, middle};
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
-use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Presence, Request};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
 use zonedb_model::schema::Game;
-use zonedb_model::{ShardId, Stamp, Value, take_entries_passed};
+use zonedb_model::{Cells, GatewayId, ShardId, Stamp, Value, take_entries_passed};
 use zonedb_script::Sources;
 use zonedb_shard::{Limits, Shard};
 
@@ -289,4 +292,125 @@ fn a_closing_posts_nothing_although_pointers_have_expired() {
     world.join(passed, passed);
     world.settle();
     assert_eq!(world.history(home).len(), before + 1, "the next call prunes, and the home is told");
+}
+
+/// Stands in for a node's scheduler. A turn has time for two runs, and the handler `slow` is throttled half of the time.
+struct Sliced {
+    game: Box<dyn Logic>,
+    is_paused: bool,
+    /// The turn's number, and the functions that have run in it.
+    turn: Rc<RefCell<(usize, Vec<String>)>>,
+}
+
+impl Logic for Sliced {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
+        self.turn.borrow_mut().1.push(match entry {
+            Entry::Tick(name) | Entry::Handler(name) | Entry::Returned(name, _) => name.into(),
+            other => format!("{other:?}"),
+        });
+        self.game.run(entry, args, host)
+    }
+
+    fn must_yield(&self) -> bool {
+        self.turn.borrow().1.len() >= 2
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        self.must_yield() || matches!(entry, Entry::Handler("slow")) && self.turn.borrow().0 % 50 < 25
+    }
+
+    fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+}
+
+const CHORES: &str = r#"import { onDisconnect, onEvict, room } from "zonedb";
+export const cave = room({ id: t.key() }).size(1, 1);
+export const bat = table({ id: t.key(), at: t.position().orIn(cave) });
+export const flee = onEvict(bat, (ctx) => ctx.delete(bat, ctx.key));
+export const leave = onDisconnect(player, () => {});
+export const burn = handler({}, () => null.ash), slow = handler({}, () => {});
+export const echo = handler({}, (ctx) => ctx.send(player, ctx.key, echo));
+export const parcel = handler({}, () => {}).returned(() => RETURNED);
+export const dig = call(player, {}, (ctx) => {
+  const key = ctx.insert(cave, {});
+  for (let n = 0; n < 500; n++) ctx.insert(bat, { at: { in: key, x: 0.5, y: 0.5 } });
+  return key;
+});
+export const post = call(player, { to: t.key() }, (ctx, { to }) => { for (let n = 0; n < 50; n++) ctx.send(player, to, parcel); });
+export const light = call(player, { isSlow: t.bool() }, (ctx, { isSlow }) => {
+  for (let n = 0; n < 500; n++) ctx.setTimer(tree, ctx.insert(tree, { at: ctx.zone.centre, kind: 0 }), isSlow ? slow : burn, isSlow ? 0 : 1);
+});
+export const begin = call(player, { key: t.key() }, (ctx, { key }) => { ctx.delete(cave, key); ctx.send(player, ctx.key, echo); });
+"#;
+
+/// A zone with a backlog of every kind of chore, under a game that has just been published.
+fn backlogs() -> Scene {
+    let mut scene = Scene::new(Limits::default());
+    scene.publish(&format!("{GAME} {}", CHORES.replace("RETURNED", "null.goods")));
+    scene.world.gateways = vec![GatewayId(1)];
+    let keys = Vec::from_iter((1..).filter(|key| GRID.home(zonedb_model::Key(*key)) == A).take(502));
+    let (me, nobody) = (keys[0], keys[501]);
+    for (index, &key) in keys[1..501].iter().enumerate() {
+        scene.call("", key, "join", &[middle(A)]);
+        if index < 10 {
+            scene.call("", key, "post", &ints([nobody]));
+            (0..5).for_each(|_| scene.tick(""));
+        }
+    }
+    for (key, online) in
+        [true, false].into_iter().flat_map(|it| keys[1..501].iter().map(move |key| (*key, it)))
+    {
+        let (row, gateway) = (crate::game::player(key), GatewayId(1));
+        let news = Presence { row, connection: 1, gateway, online, ..Presence::default() };
+        scene.ask("", Ask::Presence(news)).unwrap();
+    }
+    scene.call("", me, "plant", &ints([500, 1]));
+    for (key, is_slow) in [(keys[1], true), (keys[2], false)] {
+        scene.call("", key, "light", &[Value::Bool(is_slow)]);
+    }
+    let cave = scene.call("", me, "dig", &[]);
+    scene.call("", me, "begin", &[cave]);
+    let migration = "export const older = migrate(tree, (row) => ({ rings: row.rings + 1 }));";
+    let tick = "export const rust = everyRow(item, 100, () => {});";
+    scene.publish(&format!("{GAME} {} {migration} {tick}", CHORES.replace("RETURNED", "{}")));
+    scene.world.wall = scene.world.wall + Duration::from_secs(5);
+    scene
+}
+
+/// The functions that run in so many turns of 10 ms.
+fn functions_run(scene: &mut Scene, turns: usize, is_paused: bool) -> BTreeSet<String> {
+    let turn = Rc::<RefCell<_>>::default();
+    let game = zonedb_script::load(&scene.game).unwrap();
+    scene.world.logic = Box::new(Sliced { game, is_paused, turn: turn.clone() });
+    let runs = (0..turns).flat_map(|number| {
+        turn.borrow_mut().0 = number;
+        scene.world.wall = scene.world.wall + Duration::from_millis(10);
+        scene.world.tick(A);
+        scene.turn("", |_| turn.take().1)
+    });
+    runs.collect()
+}
+
+#[test]
+fn every_chore_that_is_due_gets_runs_while_each_could_use_up_all_the_time() {
+    let mut scene = backlogs();
+    let all = ["Disconnect", "Evict", "Migration", "burn", "echo", "parcel", "rust", "slow"];
+    for round in 0..5 {
+        assert_eq!(Vec::from_iter(functions_run(&mut scene, 100, false)), all, "round {round}");
+    }
+}
+
+#[test]
+fn a_pause_or_a_disputed_clock_holds_the_timers_that_were_set_aside_and_no_message() {
+    for is_disputed in [false, true] {
+        let mut scene = backlogs();
+        assert!(functions_run(&mut scene, 100, false).contains("slow"));
+        scene.world.zone(A).writer.set_clock_disputed(is_disputed);
+        let mut run = functions_run(&mut scene, 100, !is_disputed);
+        assert_eq!(run.remove("Evict"), is_disputed);
+        assert_eq!(Vec::from_iter(run), ["Disconnect", "Migration", "echo", "parcel"]);
+        scene.world.zone(A).writer.set_clock_disputed(false);
+        assert!(functions_run(&mut scene, 100, false).contains("slow"));
+    }
 }

@@ -386,3 +386,21 @@ fn a_rooms_rows_are_in_no_window_of_the_open_world() {
     world.call(hero, "build", &[]).unwrap();
     assert_eq!(world.zone(A).writer.feed_snapshot(window).1.count(), 0);
 }
+
+#[test]
+fn a_generated_key_is_none_under_which_others_have_put_rows() {
+    let more = "export const plant = call(hero, { key: t.key() }, (ctx, { key }) => ctx.insert(loot, { at: { owner: key } }));
+        export const breed = call(hero, {}, (ctx) => ctx.ownedBy(loot, ctx.insert(mob, { at: TOWN })).length);";
+    let mut world = playing(Limits::default(), &format!("{GAME} {more}"));
+    let [builder, first, second] = [(); 3].map(|()| world.join(A, A));
+    let last = world.call(builder, "build", &[Value::Null]).unwrap().as_number().unwrap() as u64;
+    let after = |count: u64| last + count * ShardId::LIMIT as u64;
+    for (stranger, key) in [(first, after(1)), (second, after(2))] {
+        world.step(A, stranger, "goHome", &[int(key)]);
+    }
+    assert_eq!(world.call(builder, "build", &[Value::Null]), Ok(int(after(3))));
+    assert_eq!([first, second].map(|key| world.place_of(key)), [(A, Place::At(TOWN)); 2]);
+
+    assert_eq!(world.call(first, "plant", &[int(after(5))]), Ok(int(after(4))));
+    assert_eq!(world.call(builder, "breed", &[]), Ok(int(0)));
+}

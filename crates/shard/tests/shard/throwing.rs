@@ -1,10 +1,11 @@
-//! Replies, returned messages and single timers wait if they throw, and an outage makes none of them throw.
+//! Replies, returned messages, single timers and disconnect hooks wait if they throw, and an outage makes none of them throw.
 
 use crate::completing::{HEAD, begin, begin_each_kind, count, dead_letters, number, troubles, world};
 use crate::game::player;
-use crate::world::{SHARDS, World, middle};
+use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::ShardId;
+use zonedb_format::request::{Ask, Presence};
+use zonedb_model::{GatewayId, SessionId, ShardId};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -159,5 +160,74 @@ fn only_a_single_timer_may_be_set_for_the_past_and_none_for_no_time_at_all() {
         assert_eq!(world.call(key, "set", &[]).is_ok(), is_set, "{timer}");
         world.wait(1);
         assert_eq!(count(&world, key), i64::from(is_set));
+    }
+}
+
+const HOOKS: &str =
+    "export const hello = onConnect(player, (ctx) => { if (ctx.get(player, ctx.key)) add(ctx, 10); });
+    export const bye = onDisconnect(player, complete);";
+
+fn world_with_hooks(body: &str) -> World {
+    let mut world = world(Limits::default(), body, HOOKS);
+    world.gateways = vec![GatewayId(1)];
+    world
+}
+
+/// A player connects and leaves.
+fn visit(world: &mut World, key: u64, session: u64) {
+    let (row, session, gateway) = (player(key), SessionId(session), GatewayId(1));
+    for online in [true, false] {
+        let news = Presence { row, session, connection: 1, gateway, online, ..Presence::default() };
+        world.pursue(row, Ask::Presence(news));
+    }
+}
+
+#[test]
+fn a_disconnect_hook_that_throws_waits_through_failovers_and_moves_and_runs_once_after_a_publish() {
+    let mut world = world_with_hooks(THROWS);
+    let key = world.join(A, A);
+    visit(&mut world, key, 1);
+    world.wait(100);
+    assert!(troubles(&mut world).contains("`onDisconnect`"));
+    world.fail_over(A);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    world.wait(100);
+    assert_eq!(count(&world, key), 10);
+    mend(&mut world, HOOKS);
+    assert_eq!(count(&world, key), 11);
+    world.wait(300);
+    assert_eq!(count(&world, key), 11);
+}
+
+#[test]
+fn a_disconnect_hook_that_always_throws_keeps_nobody_out_and_fills_no_memory() {
+    let mut world = world_with_hooks(THROWS);
+    let key = world.join(A, A);
+    let mut sizes = Vec::new();
+    for session in 1..40 {
+        visit(&mut world, key, session);
+        visit(&mut world, key_at(A, session as usize + 1), 1);
+        world.wait(15);
+        assert!(troubles(&mut world).contains("1 run waits"), "{}", troubles(&mut world));
+        sizes.push(world.zone(A).writer.image().encode().len());
+    }
+    assert!(sizes[38] < sizes[0] + 20, "{sizes:?}");
+    mend(&mut world, HOOKS);
+    assert_eq!(count(&world, key), 11, "the hooks alternate");
+}
+
+#[test]
+fn a_rejection_or_the_deletion_of_its_row_ends_a_disconnect_hook() {
+    for (body, quits) in [("ctx.reject('no');", false), (THROWS, true)] {
+        let mut world = world_with_hooks(body);
+        let key = world.join(A, A);
+        visit(&mut world, key, 1);
+        world.wait(15);
+        if quits {
+            world.call(key, "quit", &[]).unwrap();
+            world.wait(60);
+        }
+        let wall = world.wall;
+        assert_eq!((troubles(&mut world), world.zone(A).writer.next_deadline(wall)), (String::new(), None));
     }
 }

@@ -83,10 +83,10 @@ fn a_tick_goes_on_after_an_exception_and_skips_the_periods_that_it_has_missed() 
     world.settle();
     world.join(A, A);
     (0..4).for_each(|_| pass(&mut world, 100));
-    assert_eq!(counts(&world, A), [300]);
+    assert_eq!(counts(&world, A), [400]);
     assert_eq!(troubles(&mut world), ["`beat` has failed once: index.ts:8: oops"]);
     pass(&mut world, 350);
-    assert_eq!(counts(&world, A), [600]);
+    assert_eq!(counts(&world, A), [700]);
     assert!(troubles(&mut world)[0].starts_with("`beat` has been late once, last by 250 ms, and has failed"));
     let wall = world.wall;
     let (counts, logged) = world.zone(A).writer.take_tick_news(wall);
@@ -1029,17 +1029,20 @@ fn call_alone(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[V
 /// Bug logics-5.
 #[test]
 fn idle_runs_of_slow_repeating_timers_make_no_transaction_and_add_little_to_the_next() {
-    let mut world = world(BEATS);
-    let key = world.join(A, A);
-    world.call(key, "sow", &[]).unwrap();
-    let (position, bytes) = (world.zone(A).writer.position(), world.batch_bytes().sum::<usize>());
-    (0..3).for_each(|_| {
-        pass(&mut world, 60_000);
-        (0..100).for_each(|_| world.tick(A));
-    });
-    assert_eq!(world.zone(A).writer.position(), position);
-    world.call(key, "move", &[middle(A)]).unwrap();
-    assert!(world.batch_bytes().sum::<usize>() - bytes < 300);
+    // If the interval is over a second, one empty transaction follows the 600 runs of each time.
+    for (interval, transactions) in [(1000, 0), (60_000, 3)] {
+        let mut world = world(&BEATS.replace("60000", &interval.to_string()));
+        let key = world.join(A, A);
+        world.call(key, "sow", &[]).unwrap();
+        let (position, bytes) = (world.zone(A).writer.position(), world.batch_bytes().sum::<usize>());
+        (0..3).for_each(|_| {
+            pass(&mut world, interval);
+            (0..100).for_each(|_| world.tick(A));
+        });
+        assert_eq!(world.zone(A).writer.position().0, position.0 + transactions);
+        world.call(key, "move", &[middle(A)]).unwrap();
+        assert!(world.batch_bytes().sum::<usize>() - bytes < 300 + 100 * transactions as usize);
+    }
 }
 
 #[test]
@@ -1085,4 +1088,109 @@ fn a_run_that_fell_due_in_transit_is_not_taken_for_one_of_the_new_zone_s_idle_ru
         world.wait(1);
         assert_eq!(counts(&world, B).iter().sum::<i64>(), 111);
     }
+}
+
+#[test]
+fn a_new_writer_knows_that_a_tick_fails_and_repeats_no_run() {
+    let for_zone = "export const wage = everyZone(3600000, () => null.rate);";
+    let for_rows = "export const wage = everyRow(thing, 3600000, (ctx, { id }) => add(ctx, id === ctx.all(thing)[0].id ? 0.5 : id, 1));";
+    for (source, paid) in [(for_zone, 0), (for_rows, 1)] {
+        let mut world = world("");
+        let keys = [(); 2].map(|()| world.join(A, A));
+        publish(&mut world, source);
+        for _ in 0..3 {
+            pass(&mut world, 1000);
+            assert!(troubles(&mut world).concat().starts_with("`wage` has failed once"), "{source}");
+            world.call(keys[0], "move", &[middle(A)]).unwrap();
+            world.fail_over(A);
+        }
+        assert_eq!(counts(&world, A), [0, paid]);
+    }
+}
+
+#[test]
+fn a_daily_run_that_changed_nothing_in_a_quiet_zone_is_not_repeated_by_the_next_writer() {
+    let run = "for (const { id } of ctx.all(thing)) if (ctx.now % 86400000 > 60000) add(ctx, id, 1);";
+    for declaration in ["everyZone(86400000, beat)", "everyRow(thing, 86400000, beat)", "handler({}, beat)"] {
+        let mut world = world("");
+        world.wall = Timestamp(world.wall.0.next_multiple_of(DAY_MICROS));
+        let key = world.join(A, A);
+        let source = format!(
+            "const beat = (ctx) => {{ {run} }}; export const daily = {declaration};
+             export const begin = call(thing, {{}}, (ctx) => ctx.setInterval(thing, ctx.key, daily, 86400000));"
+        );
+        publish(&mut world, &source);
+        if declaration.starts_with("handler") {
+            world.call(key, "begin", &[]).unwrap();
+        }
+        pass(&mut world, 1000);
+        pass(&mut world, 86_400_000);
+        world.wall = world.wall + Duration::from_secs(12 * 3600);
+        world.fail_over(A);
+        world.wait(2);
+        assert_eq!(counts(&world, A), [0], "{declaration}");
+    }
+}
+
+#[test]
+fn a_tick_that_fails_for_many_rows_makes_no_large_batch() {
+    let mut world = world(
+        "export const herd = call(thing, {}, (ctx) => { for (let n = 0; n < 1000; n++) ctx.insert(thing, { at: ctx.zone.centre }); });
+         export const aTickWithALongName = everyRow(thing, 1000, (ctx) => { if (ctx.now % 3600000 > 2000) null.rate; });",
+    );
+    (0..15).for_each(|_| _ = world.call(key_at(A, 0), "herd", &[]).unwrap());
+    for millis in [1000, 2000] {
+        world.wall = world.wall + Duration::from_millis(millis);
+        (0..150).for_each(|_| world.tick(A));
+    }
+    world.join(A, A);
+    assert!(world.batch_bytes().max() < Some(150_000), "{:?}", world.batch_bytes().max());
+}
+
+#[test]
+fn a_repeating_timer_keeps_its_times_if_it_is_late_when_it_takes_a_new_name() {
+    const BEAT: &str = "export const beat = handler({}, (ctx) => add(ctx, ctx.key, 1));
+        export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, beat, 10000));";
+    let mut world = world(BEAT);
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    let compile = |more: &str, previous| {
+        zonedb_script::compile(&zonedb_script::Sources::single(&format!("{HEAD}{BEAT}{more}")), previous)
+            .unwrap()
+    };
+    let first = compile("", None);
+    world.switch_to(2, &compile("export { beat as pulse };", Some(&first)));
+    let fired = [14_000, 5_999, 1, 9_999, 1].map(|millis| {
+        pass(&mut world, millis);
+        counts(&world, A)[0]
+    });
+    assert_eq!(fired, [1, 1, 2, 2, 3]);
+}
+
+#[test]
+fn a_repeating_timer_s_idle_run_in_a_quiet_zone_is_not_repeated_after_a_failover() {
+    let mut world = world(
+        "export const beat = handler({}, (ctx) => { if (ctx.now % 4000 > 1000) add(ctx, ctx.key, 1); });
+         export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, beat, 4000));",
+    );
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    world.wait(6);
+    world.fail_over(A);
+    world.wait(1);
+    assert_eq!(counts(&world, A), [0]);
+}
+
+/// Bug desk-9.
+#[test]
+#[should_panic(expected = "the periods of the stop are lost")]
+fn the_first_run_after_an_upgrade_from_release_0_4_stands_for_the_stop() {
+    let mut world =
+        world("export const wage = everyRow(thing, 1000, (ctx, { id }, elapsed) => add(ctx, id, elapsed));");
+    world.join(A, A);
+    world.wait(1);
+    let (before, upgraded) = (counts(&world, A)[0], without_last_turns(&world.zone(A).follower));
+    world.start_from(upgraded);
+    pass(&mut world, 10_000);
+    assert_eq!(counts(&world, A), [before + 10_000], "the periods of the stop are lost");
 }

@@ -57,6 +57,11 @@ enum EventKind {
         handler: String,
         time: Timestamp,
     },
+    /// A repeating timer goes on under a newer name, with the times that it had.
+    Renamed {
+        from: String,
+        to: String,
+    },
 }
 
 /// The events of rows that changed shards, which can be judged only when all shards' verdicts have been merged.
@@ -83,10 +88,21 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
     let mut push = |row, kind| {
         events.push(TimerEvent { row, stamp: txn.stamp, shard: timeline.shard, position: *position, kind })
     };
+    let mut requests = &story.timers[..];
     if let Cause::Timer { row, handler } = &story.cause {
         push(*row, EventKind::Fired { handler: handler.clone(), time: story.time });
+        if let [
+            (_, TimerRequest::Cancel { .. }),
+            (_, TimerRequest::Repeat { .. }),
+            (_, TimerRequest::Rewind { handler: to }),
+            rest @ ..,
+        ] = requests
+        {
+            push(*row, EventKind::Renamed { from: handler.clone(), to: to.clone() });
+            requests = rest;
+        }
     }
-    for (row, request) in &story.timers {
+    for (row, request) in requests {
         let kind = match request.clone() {
             TimerRequest::Set { handler, delay_micros } => {
                 let due = Timestamp(story.time.0.saturating_add(delay_micros));
@@ -175,6 +191,10 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                 {
                     *due = first_time_after(time, *first, *interval_micros).min(*due);
                 }
+            }
+            EventKind::Renamed { ref from, ref to } => {
+                let timer = timers.insert(from, Pending::Nothing).unwrap_or(Pending::Nothing);
+                timers.insert(to, timer);
             }
             EventKind::Cancelled { ref handler } => _ = timers.insert(handler, Pending::Nothing),
             EventKind::Deleted => (timers, has_unknown_past) = Default::default(),

@@ -1,0 +1,25 @@
+# walls-2: Timers that were set aside go on firing while the game is paused
+
+**Status:** fixed
+
+**Class:** other broken promise
+
+## How it showed
+
+An independent tester of rooms and timers (a model) found it on real processes. 91 of 2,000 timers of a throttled handler fired from 2 s to 7 s after `publish --pause` had returned.
+
+## Cause
+
+The pause was read in eight places, and not in `delays::fire`. A disputed clock set the same flag, so those timers fired by a disputed clock too.
+
+## Fix
+
+`Writer::may_run` is [the one test](../rotation-of-chores.md) of whether a chore may run or has a deadline.
+
+## Cost
+
+None.
+
+## Test
+
+`a_pause_or_a_disputed_clock_holds_the_timers_that_were_set_aside_and_no_message` in `crates/shard/tests/shard/large_zones.rs`. It was not run without the fix. The finder's script failed before the fix, and holds with it.
