@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_pause_or_a_disputed_clock_holds_the_timers_that_were_set_aside_and_no_message` in `crates/shard/tests/shard/large_zones.rs`. It was not run without the fix. The finder's script failed before the fix, and holds with it.
+`a_pause_or_a_disputed_clock_holds_the_timers_that_were_set_aside_and_no_message` in `crates/shard/tests/shard/large_zones.rs`. It fails without the fix. The finder's script failed before the fix, and holds with it.

@@ -25,4 +25,4 @@ A game whose unawaited requests fail as a matter of course now keeps up to 64 Mi
 
 ## Test
 
-`failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender` in `crates/shard/tests/shard/every_limit.rs` is the test of logics-3, which expected under ten letters and now expects each failure to be kept or counted. The test after it checks that nothing else is dropped. They were not run without the fix.
+`failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender` in `crates/shard/tests/shard/every_limit.rs` is the test of logics-3, which expected under ten letters and now expects each failure to be kept or counted. The test after it checks that nothing else is dropped. The first fails without the fix.

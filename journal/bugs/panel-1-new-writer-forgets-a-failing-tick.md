@@ -25,4 +25,4 @@ Up to eight more runs of each tick at a change of writer. A repeating timer's fa
 
 ## Test
 
-`a_new_writer_knows_that_a_tick_fails_and_repeats_no_run` in `crates/shard/tests/shard/ticks.rs`. It was not run without the fix. The finder has no script.
+`a_new_writer_knows_that_a_tick_fails_and_repeats_no_run` in `crates/shard/tests/shard/ticks.rs`. It fails without the fix. The finder has no script.

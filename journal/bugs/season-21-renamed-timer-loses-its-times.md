@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_repeating_timer_keeps_its_times_if_it_is_late_when_it_takes_a_new_name` in `crates/shard/tests/shard/ticks.rs`. It was not run without the fix. The finder's script failed before the fix, and holds with it.
+`a_repeating_timer_keeps_its_times_if_it_is_late_when_it_takes_a_new_name` in `crates/shard/tests/shard/ticks.rs`. It fails without the fix. The finder's script failed before the fix, and holds with it.

@@ -28,5 +28,5 @@ A row's first failure adds one note to the log, and its recovery another. A zone
 
 ## Test
 
-`the_time_in_which_a_tick_failed_is_paid_for_after_the_fix_through_moves_failovers_and_restores` and the two tests after it in `crates/shard/tests/shard/elapsed.rs`, and `a_tick_that_fails_for_many_rows_makes_no_large_batch` in `ticks.rs`. They were not run without the fix.
+`the_time_in_which_a_tick_failed_is_paid_for_after_the_fix_through_moves_failovers_and_restores` and the two tests after it in `crates/shard/tests/shard/elapsed.rs`, and `a_tick_that_fails_for_many_rows_makes_no_large_batch` in `ticks.rs`. The first and the third fail without the fix. The other two guard against its side effects.
 `a_tick_goes_on_after_an_exception_and_skips_the_periods_that_it_has_missed` expected the loss, and now expects the pay. The simulator's tick `feed` now throws in one run of twenty, and must still be paid exactly. The finder's script failed before the fix, and holds with it.

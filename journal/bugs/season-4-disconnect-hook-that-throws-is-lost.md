@@ -25,4 +25,4 @@ Published games change: the players for whom the hook throws stay online until i
 
 ## Test
 
-The last three tests in `crates/shard/tests/shard/throwing.rs`. They were not run without the fix. The finder's script holds with it.
+The last three tests in `crates/shard/tests/shard/throwing.rs`. The first two fail without the fix. The third guards against its side effects. The finder's script holds with it.

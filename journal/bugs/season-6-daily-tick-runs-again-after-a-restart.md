@@ -22,4 +22,4 @@ A quiet zone with such a tick commits once in each of its periods, or once a sec
 
 ## Test
 
-`a_daily_run_that_changed_nothing_in_a_quiet_zone_is_not_repeated_by_the_next_writer` in `crates/shard/tests/shard/ticks.rs`, and `a_writer_that_hands_over_leaves_no_idle_run_to_be_repeated` in `crates/node/tests/node/slow_scripts.rs`. They were not run without the fix. The finder's script failed before the fix, and holds with it.
+`a_daily_run_that_changed_nothing_in_a_quiet_zone_is_not_repeated_by_the_next_writer` in `crates/shard/tests/shard/ticks.rs`, and `a_writer_that_hands_over_leaves_no_idle_run_to_be_repeated` in `crates/node/tests/node/slow_scripts.rs`. The first fails without the fix, and the second was not run without it. The finder's script failed before the fix, and holds with it.

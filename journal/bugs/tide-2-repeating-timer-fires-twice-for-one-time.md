@@ -23,4 +23,4 @@ A quiet zone with such timers commits up to once a second, however many there ar
 
 ## Test
 
-`a_repeating_timer_s_idle_run_in_a_quiet_zone_is_not_repeated_after_a_failover` in `crates/shard/tests/shard/ticks.rs`. It was not run without the fix. The test of logics-5 now expects one transaction for the 600 runs of each minute, and still none for timers of a second. The finder's script holds with it.
+`a_repeating_timer_s_idle_run_in_a_quiet_zone_is_not_repeated_after_a_failover` in `crates/shard/tests/shard/ticks.rs`. It fails without the fix. The test of logics-5 now expects one transaction for the 600 runs of each minute, and still none for timers of a second. The finder's script holds with it.

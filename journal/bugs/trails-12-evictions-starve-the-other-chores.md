@@ -22,4 +22,4 @@ A backlog of evictions takes longer in a busy zone.
 
 ## Test
 
-`every_chore_that_is_due_gets_runs_while_each_could_use_up_all_the_time` in `crates/shard/tests/shard/large_zones.rs`. It was not run without the fix. The finder's script failed before the fix, and holds with it.
+`every_chore_that_is_due_gets_runs_while_each_could_use_up_all_the_time` in `crates/shard/tests/shard/large_zones.rs`. It fails without the fix. The finder's script failed before the fix, and holds with it.

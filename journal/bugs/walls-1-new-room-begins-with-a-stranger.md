@@ -22,4 +22,4 @@ One more lookup for each generated key, and two for a room's.
 
 ## Test
 
-`a_generated_key_is_none_under_which_others_have_put_rows` in `crates/shard/tests/shard/rooms.rs`. It was not run without the fix. The finder's script holds with it.
+`a_generated_key_is_none_under_which_others_have_put_rows` in `crates/shard/tests/shard/rooms.rs`. It fails without the fix. The finder's script holds with it.
