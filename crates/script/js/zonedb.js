@@ -7,6 +7,9 @@ const declared = { count: 0, expected: [], copies: [], selects: [], columns: [],
 /** Whether whatever would be ignored is refused. Games that were published before that rule must still load. */
 const isStrict = Boolean(globalThis.__zonedb_strict);
 
+/** While a publish looks for what the game fails to export: each declaration, with the error for that. See `unexported.rs`. */
+const census = globalThis.__zonedb_census && new Map();
+
 function need(condition, message) {
   if (!condition) throw new TypeError(message);
 }
@@ -247,7 +250,24 @@ class Declaration {
     this.number = declared.count++;
     this.spec = spec;
     this.run = run;
+    census?.set(this, new TypeError(lacksExport(spec)));
   }
+}
+
+function lacksExport(spec) {
+  const [kind] = Object.keys(spec);
+  const what = spec.table?.[0]?.name === "" ? "event" : kind === "claims" ? "list of claims" : kind;
+  return (
+    `this ${what} would be ignored, because the game's entry file does not export it: export it, or delete it. ` +
+    "If another file exports the same name, rename one, since `export *` leaves such a name out"
+  );
+}
+
+/** Refuses a declaration that has led to none of `results`. A game may use just a part of a package. */
+function needAllExported(results) {
+  for (const result of results)
+    for (let step = result; step; step = step.copiedFrom) census.delete(step);
+  for (const error of census.values()) if (!error.stack.includes("node_modules/")) throw error;
 }
 
 /**
@@ -376,7 +396,8 @@ class Call extends Declaration {
 class Query extends Declaration {
   requires(...roles) {
     const query = { ...this.spec.query, roles: rolesFor(this.spec.query, roles) };
-    return expectExport(new Query({ query }), UNGUARDED.replace("call(", "query("), this);
+    const copy = Object.assign(new Query({ query }), { copiedFrom: this });
+    return expectExport(copy, UNGUARDED.replace("call(", "query("), this);
   }
 }
 
@@ -712,6 +733,7 @@ export function __describe(exports) {
     declared.copies,
     found.map(([, value]) => value),
   );
+  if (census) needAllExported(found.map(([, value]) => value));
   for (const [source, error] of choices?.unused ?? []) if (choices.read.has(source.table)) throw error;
   const columns = new Set(declared.columns.splice(0));
   for (const { type, error } of declared.indexedParams.splice(0)) if (!columns.has(type)) throw error;

@@ -51,6 +51,15 @@ pub(crate) struct Engine {
     context: Context,
 }
 
+/// How to load a game that is only being examined, and is therefore not sealed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Inspection<'a> {
+    /// A script that runs inside the sandbox, before the game.
+    pub prelude: &'a str,
+    /// Files that the game never runs. Each is run after the game, as far as it can be.
+    pub idle_files: &'a [String],
+}
+
 /// A run that was left where it stood, because it did not stop when its budget was spent, or overflowed the stack.
 pub(crate) struct Abandoned {
     pub spent: Spent,
@@ -70,15 +79,14 @@ impl Engine {
         Self::start_with(program, None, budget::LOAD_STEPS)
     }
 
-    /// Runs the script `prelude` inside the sandbox, before the game. Loading may take `steps`.
-    /// A game with a prelude is only being examined, and is not sealed.
-    pub fn start_with(program: Program, prelude: Option<&str>, steps: i64) -> Result<Self, String> {
+    /// Loading may take `steps`.
+    pub fn start_with(program: Program, inspection: Option<Inspection>, steps: i64) -> Result<Self, String> {
         let arena = Arena::new().map_err(|error| format!("cannot reserve memory for QuickJS: {error}"))?;
         let mut engine =
             Self::empty(program, arena).map_err(|error| format!("cannot start QuickJS: {error}"))?;
         engine.save();
         (engine.exports, engine.description, engine.rewind) =
-            engine.prepare(steps, || engine.load(prelude))?;
+            engine.prepare(steps, || engine.load(inspection))?;
         engine.save();
         Ok(engine)
     }
@@ -172,11 +180,13 @@ impl Engine {
         })
     }
 
-    fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
+    fn load(
+        &self,
+        inspection: Option<Inspection>,
+    ) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives =
             context::for_sandbox(&self.cx, self.budget.clone(), self.edition() >= Edition::Release05)?;
-        // With a prelude, a stored game is loaded only to read what it declares.
-        natives.set("mayMakeFunctions", prelude.is_some() && self.edition() == Edition::First)?;
+        natives.set("mayMakeFunctions", inspection.is_some() && self.edition() == Edition::First)?;
         natives.set("refuseUnsought", Function::new(self.cx.clone(), refuse_unsought)?)?;
         natives.set("throwForGood", Function::new(self.cx.clone(), throw_for_good)?)?;
         let set_up = |code: &str| {
@@ -190,14 +200,20 @@ impl Engine {
             self.cx.globals().set("__zonedb_strict", true)?;
         }
         let seal: Function = set_up(include_str!("../js/sandbox.js"))?.get()?;
-        prelude.map(|prelude| self.cx.eval::<(), _>(prelude)).transpose()?;
+        inspection.map(|it| self.cx.eval::<(), _>(it.prelude)).transpose()?;
 
         let library = self.evaluate(LIBRARY, &LIBRARY_CODE)?;
         let entry = &self.program.entry;
         let module = self.program.modules.get(entry).ok_or_else(|| Error::new_loading(entry))?;
         let exports = self.evaluate(entry, &module.code)?;
+        for name in inspection.unwrap_or_default().idle_files {
+            // A file that is imported for its types alone may need a browser, or anything else.
+            if self.evaluate(name, &self.program.modules[name].code).is_err() {
+                drop(self.cx.catch());
+            }
+        }
         let description = library.get::<_, Function>("__describe")?.call((exports.clone(),))?;
-        let rewind = if prelude.is_none() { seal.call((library, exports.clone()))? } else { None };
+        let rewind = if inspection.is_none() { seal.call((library, exports.clone()))? } else { None };
         Ok((exports, description, rewind))
     }
 

@@ -42,6 +42,7 @@ mod stateless;
 mod strip;
 mod succession;
 mod typescript;
+mod unexported;
 mod verdicts;
 mod watchdog;
 
@@ -57,7 +58,7 @@ pub use succession::{Waivers, World, check_succession};
 pub use watchdog::clock_of_this_thread;
 
 use declare::Purpose;
-use engine::Engine;
+use engine::{Engine, Inspection};
 use program::{Lineage, Program};
 use std::collections::BTreeMap;
 use zonedb_model::TableId;
@@ -91,7 +92,7 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
 /// What the operator has said of a publish, without which it would be refused.
 #[derive(Clone, Debug, Default)]
 pub struct Consent {
-    /// The tables, and as `table.column` the columns, that the game may lack.
+    /// The tables, as `table.column` the columns, and as `table.onEvict` the hooks, that the game may lack.
     pub drops: Vec<String>,
     /// The migrations that the world has had, and that are not meant to run again.
     pub spent: Vec<String>,
@@ -115,6 +116,8 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     })?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
+    unexported::check(&program)?;
+    rooms::check_lost_hooks(&previous.schema, &declared.schema, &consent.drops)?;
     if let Ok(old) = examine(previous) {
         introduce_handlers(&mut declared, &old);
         follow_ups::record_removals(&old, &mut declared)?;
@@ -226,16 +229,20 @@ fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
 
 /// What a game declares. It is not sealed, so this also reads a stored game that may no longer run.
 fn examine(game: &Game) -> Result<declare::Declared, String> {
-    start_with(game, Some(""), budget::LOAD_STEPS).map(|(_, declared)| declared)
+    start_with(game, Some(Inspection::default()), budget::LOAD_STEPS).map(|(_, declared)| declared)
 }
 
 fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), String> {
     start_with(game, None, steps)
 }
 
-fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine, declare::Declared), String> {
+fn start_with(
+    game: &Game,
+    inspection: Option<Inspection>,
+    steps: i64,
+) -> Result<(Engine, declare::Declared), String> {
     let (program, lineage) = program::unpack(&game.program)?;
-    let engine = Engine::start_with(program, prelude, steps).map_err(|why| match lineage {
+    let engine = Engine::start_with(program, inspection, steps).map_err(|why| match lineage {
         Some(_) => why,
         None => format!("{why} (release 0.1 compiled this game: correct it, and publish it again)"),
     })?;

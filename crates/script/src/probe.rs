@@ -6,7 +6,7 @@
 //! `js/probe.js`. That copy is then thrown away, so the checks cost a running game nothing.
 
 use crate::budget::LOAD_STEPS;
-use crate::engine::Engine;
+use crate::engine::{Engine, Inspection};
 use crate::module::Module;
 use crate::program::Program;
 use crate::sources::Sources;
@@ -34,7 +34,8 @@ pub(crate) fn check_queries(sources: &Sources) -> Result<(), String> {
         links: sources.links.clone(),
         edition: Edition::LATEST,
     };
-    Engine::start_with(program, Some(include_str!("../js/probe.js")), STEPS).map(drop)
+    let inspection = Inspection { prelude: include_str!("../js/probe.js"), ..Inspection::default() };
+    Engine::start_with(program, Some(inspection), STEPS).map(drop)
 }
 
 fn instrument(mut module: Module) -> Module {

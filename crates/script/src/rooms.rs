@@ -1,5 +1,6 @@
 //! What a game may declare about its rooms, and how a publish may change that.
 
+use zonedb_model::query::{Centre, Operand, Scope};
 use zonedb_model::rooms::{Contents, Rooms, SIDE_LIMIT_MM};
 use zonedb_model::schema::{Schema, Type};
 use zonedb_model::{ColumnId, Point, TableId};
@@ -52,9 +53,7 @@ pub(crate) fn check(schema: &Schema) -> Result<(), String> {
         if has_evict_hook && table(id).is_event() {
             return refuse(id, "an event is never stored, so it has no onEvict");
         }
-        let is_for_players = schema.presence == Some(id)
-            || schema.calls.iter().any(|call| call.table == id && call.key.is_none());
-        if is_for_players && !has_evict_hook {
+        if is_for_players(schema, id) && !has_evict_hook {
             return refuse(
                 id,
                 &format!(
@@ -65,6 +64,42 @@ pub(crate) fn check(schema: &Schema) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether a table's rows are accounts, or the characters through whose eyes they see.
+fn is_for_players(schema: &Schema, id: TableId) -> bool {
+    let mut selects = schema.queries.iter().flat_map(|query| &query.selects);
+    schema.presence == Some(id)
+        || schema.calls.iter().any(|call| call.table == id && call.key.is_none())
+        || selects.any(|select| is_around_callers_row(&select.scope, id))
+}
+
+fn is_around_callers_row(scope: &Scope, id: TableId) -> bool {
+    fn comes_from_caller(key: &Operand) -> bool {
+        match key {
+            Operand::Column { key, .. } => comes_from_caller(key),
+            other => *other == Operand::Caller,
+        }
+    }
+    match scope {
+        Scope::Within { centre: Centre::Row { table, key }, .. } => *table == id && comes_from_caller(key),
+        Scope::Ordered { scope, .. } => is_around_callers_row(scope, id),
+        _ => false,
+    }
+}
+
+/// Refuses a game under which a room's end would delete rows that it has moved out so far, unless `drops` names the hook.
+pub(crate) fn check_lost_hooks(old: &Schema, new: &Schema, drops: &[String]) -> Result<(), String> {
+    let has_lost_hook =
+        |id| old.has_evict_hook(id) && !new.has_evict_hook(id) && !new.rooms_for(id).is_empty();
+    let mut lost = new.declared_tables().filter(|table| has_lost_hook(table.id)).map(|table| &table.name);
+    match lost.find(|name| !drops.contains(&format!("{name}.onEvict"))) {
+        Some(name) => Err(format!(
+            "the onEvict of `{name}` is gone, so each `{name}` would be deleted along with its room, with all that it \
+             owns: keep exporting the hook, or run `zonedb publish --drop {name}.onEvict`"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Every stored place must stay valid, so rooms may only grow, and a table may only be allowed into more of them.

@@ -117,11 +117,11 @@ fn a_tick_or_a_guard_that_is_not_exported_is_refused() {
         ("const gate = onAdmit(hero, (ctx) => ctx.reject('banned'));", "onAdmit hook would never run"),
         ("export const ban = call(hero, {}, () => {}); ban.requires('gm');", "unguarded"),
         ("export const spy = query({}, (q) => q.from(hero).keys(1)); spy.requires('gm');", "unguarded"),
+        ("const unused = call(hero, {}, () => {}).requires('gm');", "call would be ignored"),
     ] {
         assert_says(compile(text), &["index.ts:2", words]);
     }
     let both = "export const open = call(hero, { id: t.key() }, () => {});
-        export const guarded = open.requires('gm').addressedTo('id');
-        const unused = call(hero, {}, () => {}).requires('gm');";
+        export const guarded = open.requires('gm').addressedTo('id');";
     compile(both).unwrap();
 }

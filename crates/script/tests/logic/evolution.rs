@@ -188,7 +188,7 @@ fn what_would_lose_or_confuse_values_is_refused() {
     ] {
         assert_says(publish(&source, Some(&old), drops), &[why]);
     }
-    publish(&with(both, "").replace("export const kind", "const kind"), Some(&old), &["kind"]).unwrap();
+    publish(&with(both, "").replace("export const kind = shared", "Array"), Some(&old), &["kind"]).unwrap();
 }
 
 /// Bug logics-1.

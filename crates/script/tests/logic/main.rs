@@ -28,6 +28,7 @@ mod signatures;
 mod soundness;
 mod stopping;
 mod stored;
+mod unexported;
 mod values;
 mod zone;
 

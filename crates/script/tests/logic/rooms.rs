@@ -106,3 +106,30 @@ fn a_place_in_a_room_names_its_table_unless_the_column_has_only_one() {
     }
     assert_says(run(".orIn(cave)", "ctx.inRoom(bat, hut, 7);"), &["that its .orIn() names"]);
 }
+
+#[test]
+fn a_table_loses_its_way_out_of_a_room_only_if_the_publish_names_the_hook() {
+    let plain = CAVE.to_owned() + &bat(".orIn(cave)");
+    let hooked = compile(&(plain.clone() + "export const flee = onEvict(bat, () => {});"), None).unwrap();
+    assert_says(compile(&plain, Some(&hooked)), &["onEvict of `bat` is gone", "--drop bat.onEvict"]);
+    compile(&(plain.clone() + "export const fly = onEvict(bat, () => {});"), Some(&hooked)).unwrap();
+    for (text, dropped) in [(&*plain, "bat.onEvict"), (CAVE, "bat")] {
+        let consent = zonedb_script::Consent { drops: vec![dropped.into()], ..Default::default() };
+        zonedb_script::compile_with(&Sources::single(&[HEAD, text].concat()), Some(&hooked), &consent)
+            .unwrap();
+    }
+}
+
+#[test]
+fn the_characters_of_accounts_need_a_way_out_of_rooms() {
+    let game = |key: &str| {
+        format!(
+            "{CAVE}{} import {{ query }} from 'zonedb';
+             export const account = table({{ id: t.key(), playing: t.key() }});
+             export const view = query({{ who: t.key() }}, (q, args) => q.from(bat).within(9).of(bat, {key}));",
+            bat(".orIn(cave)")
+        )
+    };
+    assert_says(compile(&game("q.row(account, q.caller).playing"), None), &["its rows are players"]);
+    compile(&game("args.who"), None).unwrap();
+}

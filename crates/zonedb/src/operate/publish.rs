@@ -27,7 +27,8 @@ pub struct Args {
     /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
-    /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted.
+    /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted. TABLE.onEvict
+    /// gives up that hook, so that the table's rows are deleted along with their rooms.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     drop: Vec<String>,
     /// Migrations that this world has had, and that are not meant to run again. A publish must name each one that it
