@@ -334,10 +334,13 @@ pub enum AroundLoad {
     ReadJob(u64),
     /// To repeat nothing that an exported world has done: no call that was born before now, and no tick in the period that
     /// is given for it. Without a list, that is each tick's present period. A tick that has a last run here keeps that.
+    /// A listed tick that the game lacks is recorded too, since a later game may have it.
     TakeOver(Option<Vec<(String, Timestamp)>>),
-    /// The outcome's value lists those of these rooms whose contents the shard would now delete or evict. It lists none
-    /// while the game is paused.
+    /// The outcome's value lists those of these rooms that do not exist. Release 0.5 lists none while the game is paused.
     FindMissingRooms(Vec<RowId>),
+    /// [`Ask::Upload`] of a change's last part, with timers that take effect together with the change. It takes cluster
+    /// version 4.
+    EndUpload { part: Upload, timers: Vec<(RowId, Vec<Timer>)> },
 }
 
 /// What the rows of one part of a load had in the world that they were exported from. It commits with them.
@@ -347,7 +350,7 @@ pub struct Carried {
     pub timers: Vec<(RowId, Vec<Timer>)>,
     /// The period of a row's last turn in the tick of this name.
     pub turns: Vec<(RowId, String, Timestamp)>,
-    /// The players of these rows are owed their disconnect hook, which runs once the game is newer than `game_version`.
+    /// The players of these rows are owed their disconnect hook, which waits for a game that is newer than `game_version` and is not paused.
     pub online: Vec<RowId>,
     pub game_version: u64,
 }

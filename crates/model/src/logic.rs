@@ -96,7 +96,7 @@ pub trait Logic {
         Edition::LATEST
     }
 
-    /// Whether the game was published with its timers and ticks paused, as while its world is exported or loaded.
+    /// Whether the world's [`Phase`](crate::Phase) is any but `Playing`.
     fn is_paused(&self) -> bool {
         false
     }

@@ -6,6 +6,7 @@ mod evolution;
 mod extension;
 mod for_clients;
 mod former_names;
+mod functions;
 mod owners;
 mod rooms;
 mod stored;
@@ -14,7 +15,8 @@ mod unrecorded_names;
 pub use compound::{Enum, Struct, Variant, smallest};
 pub use evolution::{Evolution, Migration, MigrationProgress, MinRevision, Revision};
 pub use extension::Extension;
-pub use former_names::FormerName;
+pub use former_names::{FormerName, is_tag};
+pub use functions::{Function, FunctionHistory, FunctionKind};
 pub use unrecorded_names::Traces;
 
 use crate::query::QueryDef;

@@ -51,7 +51,7 @@ pub enum Error {
     KeyOfTwoWorlds { key: Key, cluster: HistoryId },
     /// The operator has not named these losses.
     #[error(
-        "nothing was changed, because the file lacks all or most of what these hold:{}\nIf that is meant, give \
+        "nothing was changed, because the file lacks much of what these hold:{}\nIf that is meant, give \
          `zonedb share` --discard {}",
         String::from_iter(.0.iter().map(|loss| format!("\n  {loss}"))),
         Vec::from_iter(.0.iter().map(|loss| loss.name.as_str())).join(",")

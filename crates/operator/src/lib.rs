@@ -3,6 +3,7 @@
 //! An [`Operator`] talks to nodes directly, with the admin token. Whatever it sends may safely be sent again, so it
 //! rides out failovers. Only what changes the map needs the directory.
 
+mod awaited_rooms;
 mod clocks;
 mod cut;
 mod error;
@@ -28,14 +29,16 @@ mod tail;
 mod troubles;
 mod writers;
 
+pub use awaited_rooms::RoomSearch;
 pub use clocks::Acceptance;
 pub use cut::{Cut, shard_name};
 pub use error::{Error, Result};
 pub use functions::{FunctionSums, Functions};
 pub use job_file::JobFile;
 pub use load_job::{CheckedLoad, FileRow, ParsedRow};
-pub use shared::Shared;
-pub use shared_changes::Loss;
+pub use orders::as_stored;
+pub use shared::{FileTimers, Shared};
+pub use shared_changes::{Discards, Loss};
 pub use staging::ShardImage;
 pub use status::Status;
 pub use tail::{Tail, TailFrom, Tailed};

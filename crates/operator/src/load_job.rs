@@ -17,7 +17,9 @@ use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Carried, HeldJob, Load, Outcome};
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::minting::Source;
-use zonedb_model::{FastMap, FastSet, Faults, Key, NewRow, RowId, ShardId, TableId, Timestamp, Value, codec};
+use zonedb_model::{
+    FastMap, FastSet, Faults, Key, NewRow, Phase, RowId, ShardId, TableId, Timestamp, Value, codec,
+};
 
 /// A row from a file, or why there is none.
 pub type ParsedRow = std::result::Result<FileRow, String>;
@@ -48,7 +50,7 @@ pub struct CheckedLoad {
     pub count: u64,
     /// How many of them no earlier run of its job has made.
     pub missing: u64,
-    /// The rows whose players were online at their export. Each gets its disconnect hook after the next publish.
+    /// The rows whose players were online at their export. Each gets its disconnect hook once the pause has ended.
     pub online: FastSet<RowId>,
     /// The timers that commit with the rows.
     pub timers: Timers,
@@ -64,6 +66,8 @@ pub struct CheckedLoad {
     spool: Spool,
     keys: IncomingKeys,
     rooms: NamedRooms,
+    /// The tables of the rooms that some of its rows are in, and that a later load must bring.
+    awaited_rooms: BTreeSet<TableId>,
 }
 
 /// The parts of a load, in a temporary file that has no name and that only its owner can read.
@@ -87,14 +91,16 @@ impl Operator {
         name: Option<&str>,
         rows: impl Iterator<Item = (u64, ParsedRow)>,
     ) -> Result<CheckedLoad> {
-        self.check_load_of(name, None, rows).await
+        self.check_load_of(name, None, Phase::Playing, rows).await
     }
 
     /// The same, but with its `file` a job can be run again after a publish that has changed its tables.
+    /// `phase` is the world's.
     pub async fn check_load_of(
         &self,
         name: Option<&str>,
         file: Option<&JobFile>,
+        phase: Phase,
         rows: impl Iterator<Item = (u64, ParsedRow)>,
     ) -> Result<CheckedLoad> {
         let map = self.latest_map().await?;
@@ -129,6 +135,7 @@ impl Operator {
             spool,
             keys,
             rooms,
+            awaited_rooms: BTreeSet::new(),
         };
         match (self.ask_about_job(&load, AroundLoad::CheckJob).await, name.zip(file)) {
             (Err(error @ Error::JobHasOtherRows(_)), Some((name, file))) => {
@@ -145,7 +152,7 @@ impl Operator {
         self.check_keys(&load.map, &load.keys).await?;
         load.missing = self.send_load(&load, Purpose::Try, |_| Carried::default()).await?;
         if load.missing > 0 {
-            self.check_rooms(&load.map, &load.rooms).await?;
+            load.awaited_rooms = self.check_rooms(&load.map, phase, &load.rooms).await?;
         }
         if let Some([_, migrations]) = load.file.filter(|_| load.is_known_by_file && load.missing > 0)
             && !self.holds(&load, migrations).await?
@@ -173,6 +180,7 @@ impl Operator {
     pub async fn begin_load(&self, load: &CheckedLoad) -> Result<()> {
         if load.count > 0 {
             self.reserve_keys(&load.map, &load.keys).await?;
+            self.await_rooms(&load.awaited_rooms).await?;
             if !load.is_known_by_file {
                 self.ask_about_job(load, AroundLoad::HoldJob).await?;
                 if let Some((name, _)) = load.job.as_ref().filter(|_| load.file.is_some()) {

@@ -5,10 +5,11 @@
 //! before the second begins.
 
 use crate::{Error, Operator, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Load, Outcome};
-use zonedb_model::{FastSet, NewRow, RowId, ShardId, Value};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_model::{FastSet, NewRow, Phase, RowId, ShardId, TableId, Value};
 
 /// How many rooms one request asks about.
 const ROOMS_A_REQUEST: usize = 1000;
@@ -55,8 +56,19 @@ impl NamedRooms {
 }
 
 impl Operator {
-    /// Fails if some rows would be stranded, because neither their load nor the world has their room.
-    pub(crate) async fn check_rooms(&self, map: &Map, rooms: &NamedRooms) -> Result<()> {
+    /// Fails if some rows would be stranded, because neither their load nor the world has their room. In a pause a later
+    /// load may still bring those rooms, so their tables are returned instead.
+    pub(crate) async fn check_rooms(
+        &self,
+        map: &Map,
+        phase: Phase,
+        rooms: &NamedRooms,
+    ) -> Result<BTreeSet<TableId>> {
+        let tables = |rooms: &[RowId]| rooms.iter().map(|room| room.table()).collect();
+        if phase != Phase::Playing && map.cluster_version < ClusterVersion::FOURTH {
+            // A zone of release 0.5 would not say which are missing.
+            return Ok(tables(&rooms.others));
+        }
         let mut by_home = BTreeMap::<ShardId, Vec<RowId>>::new();
         for &room in &rooms.others {
             by_home.entry(map.world.grid.home(room.key())).or_default().push(room);
@@ -73,7 +85,9 @@ impl Operator {
                 rooms.into_iter().filter_map(|it| if let Value::Row(room) = it { Some(room) } else { None }),
             );
         }
-        let Some(first) = missing.iter().min() else { return Ok(()) };
+        let Some(first) = missing.iter().min().filter(|_| phase == Phase::Playing) else {
+            return Ok(tables(&missing));
+        };
         let table = map.game.schema.table(first.table()).map_or("room", |table| &table.name);
         Err(Error::Failed(format!(
             "some rows are in rooms that neither this file nor the world has, and would be deleted or evicted. There are \

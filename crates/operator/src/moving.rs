@@ -1,14 +1,12 @@
-//! What a world takes over from an exported one, beside the rows that are loaded and their timers.
+//! What a world takes over from an exported one, beside the rows that are loaded.
 
 use crate::keys::IncomingKeys;
-use crate::load::{LOAD_BYTES_MAX, timer_bytes, too_many_rows};
 use crate::load_job::record_id;
-use crate::{Error, Operator, Result};
+use crate::{Operator, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_format::request::{AroundLoad, Ask, Carried, HeldJob, Load, Outcome};
-use zonedb_format::shard::timers::Timer;
-use zonedb_model::minting::{Minted, Source};
-use zonedb_model::{HistoryId, Key, RowId, ShardId, Timestamp, Value, codec};
+use zonedb_format::request::{AroundLoad, HeldJob, Outcome};
+use zonedb_model::minting::Minted;
+use zonedb_model::{HistoryId, ShardId, Timestamp, Value};
 
 /// The first zone holds this job if its world was published for a load. No job has an empty name.
 fn record_of_move() -> HeldJob {
@@ -23,7 +21,7 @@ fn record_of_source(cluster: &HistoryId) -> HeldJob {
 impl Operator {
     /// Records for good that this world takes over from another.
     pub async fn record_move(&self) -> Result<()> {
-        self.ask_all([(ShardId(0), AroundLoad::HoldJob(record_of_move()))].into_iter()).await.map(drop)
+        self.hold_in_first_zone(record_of_move()).await
     }
 
     /// Whether [`Operator::record_move`] has been called for this world, or for one that it is restored from.
@@ -41,7 +39,11 @@ impl Operator {
         Ok(!sources.is_empty())
     }
 
-    async fn first_zone_holds(&self, job: HeldJob) -> Result<bool> {
+    pub(crate) async fn hold_in_first_zone(&self, job: HeldJob) -> Result<()> {
+        self.ask_all([(ShardId(0), AroundLoad::HoldJob(job))].into_iter()).await.map(drop)
+    }
+
+    pub(crate) async fn first_zone_holds(&self, job: HeldJob) -> Result<bool> {
         let answers = self.ask_all([(ShardId(0), AroundLoad::ReadJob(job.id))].into_iter()).await?;
         Ok(matches!(answers[..], [(_, Outcome::Committed(Value::Int(_)))]))
     }
@@ -54,7 +56,7 @@ impl Operator {
         minted: &[Minted],
     ) -> Result<()> {
         for source in sources {
-            self.ask_all([(ShardId(0), AroundLoad::HoldJob(record_of_source(source)))].into_iter()).await?;
+            self.hold_in_first_zone(record_of_source(source)).await?;
         }
         let (map, mut keys) = (self.latest_map().await?, IncomingKeys::default());
         minted.iter().for_each(|range| keys.add_range(&map, range));
@@ -64,35 +66,9 @@ impl Operator {
         self.ask_all(shards.map(|shard| (shard, AroundLoad::TakeOver(ticks_of(shard))))).await.map(drop)
     }
 
-    /// Gives shared rows the timers that they had at their export, once, however often it is called with the same ones.
-    /// `named` are the keys in their arguments.
-    pub async fn load_shared_timers(
-        &self,
-        timers: Vec<(RowId, Vec<Timer>)>,
-        named: &[Key],
-        source: Option<&Source>,
-    ) -> Result<()> {
-        let (map, mut keys) = (self.latest_map().await?, IncomingKeys::default());
-        keys.add_named(&map, named, source);
-        self.reserve_keys(&map, &keys).await?;
-        let shard = map.world.grid.shared_shard();
-        let job = record_id("", [b"shared timers", &codec::encode(&timers)[..]].concat());
-        self.ask_all([(shard, AroundLoad::HoldJob(HeldJob { id: job, digest: 0 }))].into_iter()).await?;
-        let (mut writer, mut bytes) = (map.placement(shard).writer, 0);
-        let numbered = Vec::from_iter(timers.into_iter().map(|row| {
-            bytes += timer_bytes(&row.1);
-            ((bytes / LOAD_BYTES_MAX) as u64, row)
-        }));
-        for part in numbered.chunk_by(|one, next| one.0 == next.0) {
-            let id = Load::id_of(job, part[0].0).ok_or_else(|| too_many_rows(shard))?;
-            let carried =
-                Carried { timers: part.iter().map(|it| it.1.clone()).collect(), ..Carried::default() };
-            let step = AroundLoad::Make { load: Load { id, rows: Vec::new() }, after: None, carried };
-            if let Outcome::Rejected(why) = self.ask_writer(shard, Ask::AroundLoad(step), &mut writer).await?
-            {
-                return Err(Error::RowsRejected { shard, why });
-            }
-        }
-        Ok(())
+    /// Has each shard commit a transaction under its writer's game. A shard never goes back to an earlier game.
+    pub async fn enter_game_everywhere(&self) -> Result<()> {
+        let shards = Vec::from_iter(self.latest_map().await?.shards());
+        self.ask_all(shards.into_iter().map(|shard| (shard, AroundLoad::ReadJob(0)))).await.map(drop)
     }
 }

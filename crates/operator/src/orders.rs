@@ -12,8 +12,9 @@ use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, 
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_format::operator::{DirectoryOrder, Disk, GAME_LEASE, Order, Response, Role};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::family::Family;
-use zonedb_model::schema::Game;
+use zonedb_model::schema::{FunctionHistory, Game};
 use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
 use zonedb_net::Config;
 
@@ -22,6 +23,14 @@ pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A group says whose folder it waits for only after some seconds.
 const REPORTED_WITHIN: Duration = Duration::from_secs(5);
 const DRAIN_STUCK_AFTER: Duration = Duration::from_secs(10);
+
+/// A game as the cluster of this map would store it. Release 0.5 cannot read a history of functions.
+pub fn as_stored(mut game: Game, map: &Map) -> Game {
+    if map.cluster_version < ClusterVersion::FOURTH {
+        game.schema.set_function_history(FunctionHistory::default());
+    }
+    game
+}
 
 impl Operator {
     /// Every seed's id and flags, to found a cluster with. It fails if any of them is of a cluster already.
@@ -120,6 +129,7 @@ impl Operator {
     /// `replacing` is the `game_version` that it was compiled against. Returns the new one, once every node and
     /// gateway that answers runs it, and no other gateway is still sure of an earlier one.
     pub async fn publish(&self, game: Game, replacing: u64) -> Result<u64> {
+        let game = as_stored(game, &*self.latest_map().await?);
         if replacing == 0 {
             // The directory would not answer until then, and the operator would not be told why.
             let unfounded = |status: &Status| {

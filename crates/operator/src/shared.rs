@@ -1,15 +1,17 @@
 //! Reading the shared tables, and making them equal to the contents of a file.
 
 use crate::keys::IncomingKeys;
-use crate::shared_changes::{Loss, losses};
+use crate::shared_changes::{Discards, Loss, losses};
 use crate::{Error, Operator, PATIENCE, Result, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::Peer;
-use zonedb_format::map::{Holds, Map};
+use zonedb_format::map::Holds;
 use zonedb_format::operator::{Order, Response};
-use zonedb_format::request::{Ask, Outcome};
+use zonedb_format::request::{AroundLoad, Ask, Outcome};
+use zonedb_format::shard::timers::Timer;
 use zonedb_format::shared::{PageRequest, Upload};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::shared::{Contents, RowEdit};
 use zonedb_model::{Cells, Key, NodeId, Position, RowId, Value};
 
@@ -27,48 +29,76 @@ pub struct Shared {
     pub written: usize,
     pub deleted: usize,
     pub losses: Vec<Loss>,
+    /// How many rows were given their file's timers.
+    pub timed: usize,
+}
+
+/// The timers that an export has for shared rows. A row gets them only as it is created, since any other row has kept its
+/// timers or has had them.
+#[derive(Default)]
+pub struct FileTimers {
+    /// Each row's timers, and the keys in their arguments.
+    pub rows: BTreeMap<RowId, (Vec<Timer>, Vec<Key>)>,
+    /// The world is being moved and has fired no timer yet, so the rows that exist get theirs too.
+    pub are_for_all_rows: bool,
+}
+
+/// What leads from one version of the shared tables to a file's contents.
+struct Change {
+    summary: Shared,
+    edits: Vec<RowEdit>,
+    timers: Vec<(RowId, Vec<Timer>)>,
+    /// The keys that it brings into the world.
+    keys: IncomingKeys,
 }
 
 impl Operator {
     /// Makes each table of `contents` hold exactly its rows, in one version. Only the differences are sent, so this
     /// may be done again safely. The nodes' copies follow: see [`Operator::wait_for_copies`].
-    ///
-    /// `discarded` must name each loss that [needs consent](Loss::needs_consent).
-    pub async fn share(&self, contents: &Contents, discarded: &[String]) -> Result<Shared> {
+    pub async fn share(
+        &self,
+        contents: &Contents,
+        timers: &FileTimers,
+        discards: Discards<'_>,
+    ) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
-            let Some((base, rows)) = self.try_read_shared().await? else { continue };
-            let map = self.latest_map().await?;
-            let (edits, keys) = self.checked_edits(&map, contents, &rows).await?;
-            let shared = summary(base, &edits, losses(&map.game.schema, contents, &rows), discarded)?;
-            self.reserve_keys(&map, &keys).await?;
-            let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
-            if let Some(version) = self.upload(base, parts).await? {
-                return Ok(Shared { version, ..shared });
+            let Some(change) = self.try_change(contents, timers, discards).await? else { continue };
+            let (base, map) = (change.summary.version, self.map().await?);
+            self.reserve_keys(&map, &change.keys).await?;
+            let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, change.edits, PART_BYTES);
+            if let Some(version) = self.upload(base, parts, change.timers).await? {
+                return Ok(Shared { version, ..change.summary });
             }
         }
         Err(Error::Failed(format!("{}, {ATTEMPTS} times over: try again", Upload::CONFLICT)))
     }
 
     /// Says what [`Operator::share`] would do, and fails if that would. It changes nothing.
-    pub async fn check_share(&self, contents: &Contents, discarded: &[String]) -> Result<Shared> {
+    pub async fn check_share(
+        &self,
+        contents: &Contents,
+        timers: &FileTimers,
+        discards: Discards<'_>,
+    ) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
-            let Some((base, rows)) = self.try_read_shared().await? else { continue };
-            let map = self.latest_map().await?;
-            let (edits, _) = self.checked_edits(&map, contents, &rows).await?;
-            return summary(base, &edits, losses(&map.game.schema, contents, &rows), discarded);
+            if let Some(change) = self.try_change(contents, timers, discards).await? {
+                return Ok(change.summary);
+            }
         }
         Err(Error::Failed("the shared tables cannot be read: try again".into()))
     }
 
-    /// What leads from the `present` rows to `contents`, and the keys that this brings into the world.
-    async fn checked_edits(
+    /// `None` if the present rows could not be read.
+    async fn try_change(
         &self,
-        map: &Map,
         contents: &Contents,
-        present: &BTreeMap<RowId, Cells>,
-    ) -> Result<(Vec<RowEdit>, IncomingKeys)> {
+        file: &FileTimers,
+        discards: Discards<'_>,
+    ) -> Result<Option<Change>> {
+        let Some((version, present)) = self.try_read_shared().await? else { return Ok(None) };
+        let map = self.latest_map().await?;
         let edits = contents.edits_from(&map.game.schema, present.iter().map(|(id, cells)| (*id, cells)));
-        let mut keys = IncomingKeys::default();
+        let (mut keys, mut timers) = (IncomingKeys::default(), Vec::new());
         for (id, cells) in &edits {
             let (Some(cells), Some(table)) = (cells, map.game.schema.table(id.table())) else { continue };
             if id.key().0 >= Key::LOADED_LIMIT && !present.contains_key(id) {
@@ -78,10 +108,27 @@ impl Operator {
                     id.key()
                 )));
             }
-            keys.add_row(map, table.id, Some(id.key()), cells, contents.source.as_ref());
+            keys.add_row(&map, table.id, Some(id.key()), cells, contents.source.as_ref());
         }
-        self.check_keys(map, &keys).await?;
-        Ok((edits, keys))
+        for (id, (own, named)) in
+            file.rows.iter().filter(|(id, _)| file.are_for_all_rows || !present.contains_key(id))
+        {
+            keys.add_named(&map, named, contents.source.as_ref());
+            timers.push((*id, own.clone()));
+        }
+        if !timers.is_empty() && map.cluster_version < ClusterVersion::FOURTH {
+            return Err(Error::Failed(
+                "nothing was changed, because rows can get their timers only once the upgrade has ended: run `zonedb finalize`"
+                    .into(),
+            ));
+        }
+        self.check_keys(&map, &keys).await?;
+        let losses = losses(&map.game.schema, contents, &present);
+        discards.check(&losses)?;
+        let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
+        let summary =
+            Shared { version, written: edits.len() - deleted, deleted, losses, timed: timers.len() };
+        Ok(Some(Change { summary, edits, timers, keys }))
     }
 
     /// The rows of all the shared tables at one version, from the node that makes the versions. `None` if that node
@@ -121,12 +168,21 @@ impl Operator {
     }
 
     /// Returns the version that has the parts, or `None` if one of their tables has changed since `base`.
-    async fn upload(&self, base: Position, parts: Vec<Upload>) -> Result<Option<Position>> {
+    async fn upload(
+        &self,
+        base: Position,
+        parts: Vec<Upload>,
+        mut timers: Vec<(RowId, Vec<Timer>)>,
+    ) -> Result<Option<Position>> {
         let map = self.map().await?;
         let shard = map.world.grid.shared_shard();
         let (mut writer, mut version) = (map.placement(shard).writer, base);
         for part in parts {
-            match self.ask_writer(shard, Ask::Upload(part), &mut writer).await? {
+            let ask = match part.is_last && !timers.is_empty() {
+                true => Ask::AroundLoad(AroundLoad::EndUpload { part, timers: std::mem::take(&mut timers) }),
+                false => Ask::Upload(part),
+            };
+            match self.ask_writer(shard, ask, &mut writer).await? {
                 Outcome::Committed(Value::Int(position)) => version = Position(position as u64),
                 Outcome::Rejected(why) if why == Upload::CONFLICT => return Ok(None),
                 Outcome::Rejected(why) => return Err(Error::Failed(format!("nothing was changed: {why}"))),
@@ -151,14 +207,4 @@ impl Operator {
         };
         self.wait_until(PATIENCE, behind).await.map(drop)
     }
-}
-
-/// Fails if a loss needs consent that `discarded` does not give.
-fn summary(version: Position, edits: &[RowEdit], losses: Vec<Loss>, discarded: &[String]) -> Result<Shared> {
-    let grave = Vec::from_iter(losses.iter().filter(|loss| loss.needs_consent()).cloned());
-    if grave.iter().any(|loss| !discarded.contains(&loss.name)) {
-        return Err(Error::WouldDiscard(grave));
-    }
-    let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
-    Ok(Shared { version, written: edits.len() - deleted, deleted, losses })
 }

@@ -1,21 +1,23 @@
 //! What a file would do to the shared tables, and which of its losses the operator must name.
 //!
 //! A file says nothing of the rows and values that it leaves out. Leaving out a few is the way to remove them. Leaving
-//! out all or most is what a sheet does that was filtered, cut short or saved without a column.
+//! out more is what a sheet does that was filtered, cut short or saved without a column.
 
+use crate::{Error, Result};
 use std::collections::BTreeMap;
 use std::fmt;
 use zonedb_model::schema::{Field, Schema, Type};
 use zonedb_model::shared::Contents;
-use zonedb_model::{Cells, Key, RowId, Value};
+use zonedb_model::{Cells, FastSet, Key, RowId, TableId, Value};
 
-/// A file may leave out this many of a table's rows, or of a column's values, as long as it has any.
+/// A file may delete or reset this many of a table's rows, as long as it leaves some rows and some values in each column.
 const FEW: usize = 10;
 const KEYS_SHOWN: usize = 5;
 
 /// The rows of one table that a file deletes, or those in which it resets one column.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Loss {
+    pub table: TableId,
     /// A table's name, `table.column`, or a longer path to a struct's field.
     pub name: String,
     pub is_column: bool,
@@ -27,10 +29,29 @@ pub struct Loss {
     pub leaves_nothing: bool,
 }
 
-impl Loss {
-    /// Whether the change is refused unless the operator names this loss.
-    pub fn needs_consent(&self) -> bool {
-        self.leaves_nothing || self.keys.len() > FEW.max(self.rows / 2)
+/// The losses that a change may cause.
+#[derive(Clone, Copy)]
+pub enum Discards<'a> {
+    /// A few, and any others that have these names.
+    Named(&'a [String]),
+    /// Up to half of each table or column, for a developer's own world.
+    UpToHalf,
+}
+
+impl Discards<'_> {
+    /// Fails unless each of these losses is allowed.
+    pub(crate) fn check(self, losses: &[Loss]) -> Result<()> {
+        let is_grave = |loss: &&Loss| {
+            let of_table = losses.iter().filter(|other| other.table == loss.table);
+            loss.leaves_nothing
+                || match self {
+                    Self::Named(_) => FastSet::from_iter(of_table.flat_map(|it| &it.keys)).len() > FEW,
+                    Self::UpToHalf => loss.keys.len() > FEW.max(loss.rows / 2),
+                }
+        };
+        let grave = Vec::from_iter(losses.iter().filter(is_grave).cloned());
+        let is_named = |loss: &Loss| matches!(self, Self::Named(names) if names.contains(&loss.name));
+        if grave.iter().all(is_named) { Ok(()) } else { Err(Error::WouldDiscard(grave)) }
     }
 }
 
@@ -51,6 +72,7 @@ pub(crate) fn losses(schema: &Schema, contents: &Contents, present: &BTreeMap<Ro
         let new = contents.rows.iter().filter(|(id, _)| id.table() == table.id);
         let deleted = old.iter().filter(|(id, _)| !contents.rows.contains_key(id));
         losses.push(Loss {
+            table: table.id,
             name: table.name.clone(),
             is_column: false,
             keys: deleted.map(|(id, _)| id.key()).collect(),
@@ -70,6 +92,7 @@ pub(crate) fn losses(schema: &Schema, contents: &Contents, present: &BTreeMap<Ro
             }
         }
         losses.extend(columns.0.into_iter().map(|(name, Column { keys, has_value })| Loss {
+            table: table.id,
             name,
             is_column: true,
             keys,

@@ -265,8 +265,7 @@ function lacksExport(spec) {
 
 /** Refuses a declaration that has led to none of `results`. A game may use just a part of a package. */
 function needAllExported(results) {
-  for (const result of results)
-    for (let step = result; step; step = step.copiedFrom) census.delete(step);
+  for (const result of results) for (let step = result; step; step = step.copiedFrom) census.delete(step);
   for (const error of census.values()) if (!error.stack.includes("node_modules/")) throw error;
 }
 
@@ -496,11 +495,12 @@ function interval(ms) {
   return ms;
 }
 
+/** A tick, start hook or migration. A publish knows it by its text too, under whatever name it is exported. */
+const unasked = (spec, run, what) =>
+  expectExport(Object.assign(new Declaration(spec, runnable(run)), { text: String(run) }), unexported(what));
+
 const tick = (schedule, run) =>
-  expectExport(
-    new Declaration({ tick: schedule }, runnable(run)),
-    unexported(schedule === "start" ? "start hook" : "tick"),
-  );
+  unasked({ tick: schedule }, run, schedule === "start" ? "start hook" : "tick");
 export const onZoneStart = taking(1, "onZoneStart", (run) => tick("start", run));
 export const everyZone = taking(2, "everyZone", (ms, run) => tick({ zone: interval(ms) }, run));
 export const everyRow = taking(3, "everyRow", (on, ms, run) =>
@@ -512,8 +512,7 @@ export const migrate = taking(3, "migrate", (on, run, { keeps = [], ...others } 
     Array.isArray(keeps) && keeps.every((name) => typeof name === "string") && !Object.keys(others).length,
     'the one option of migrate() lists columns, as in { keeps: ["guild"] }',
   );
-  const migration = new Declaration({ migration: { table: numberOf(on), keeps } }, runnable(run));
-  return expectExport(migration, unexported("migration"));
+  return unasked({ migration: { table: numberOf(on), keeps } }, run, "migration");
 });
 
 class Operand {
@@ -745,10 +744,10 @@ export function __describe(exports) {
     if (value instanceof Table) Reflect.set(value, "exportedAs", name);
   }
   const describe = ([name, value]) => {
-    const { number, spec, reach, is_shared, former_name, onReply, undo } = value;
+    const { number, spec, reach, is_shared, former_name, onReply, undo, text } = value;
     const room_size = value instanceof Room ? (value.size_mm ?? { x: 0, y: 0 }) : undefined;
     const parts = [onReply && "replied", undo && "returned"].filter(Boolean);
-    return { name, number, spec, reach, is_shared, former_name, parts, room_size };
+    return { name, number, spec, reach, is_shared, former_name, parts, room_size, text };
   };
   return JSON.stringify(found.map(describe), (_, value) =>
     typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value,

@@ -9,7 +9,7 @@ use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::access::{Requirement, Rules};
 use zonedb_model::rooms::{Contents, Rooms};
-use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
+use zonedb_model::schema::{CallDef, Extension, Field, Function, FunctionKind, Schema, Table, Type};
 use zonedb_model::ticks::{Interval, Schedule, TickDef};
 use zonedb_model::{ColumnId, ColumnSet, FastMap, FastSet, Point, TableId, Value};
 
@@ -38,6 +38,8 @@ pub(crate) struct Declared {
     pub gone: Vec<TableId>,
     /// Each table's columns that continue none of the previous game's.
     pub new_columns: FastMap<TableId, ColumnSet>,
+    /// The ticks, start hooks and migrations.
+    pub functions: Vec<Function>,
     /// The ticks and migrations, which run once for each name that they have.
     run_by_name: FastSet<Number>,
 }
@@ -45,10 +47,20 @@ pub(crate) struct Declared {
 /// A handler or a request. A schema does not list them.
 pub(crate) struct Handler {
     pub name: String,
+    /// The export that runs it. That has another name if this one has been given up in a rename.
+    pub export: String,
+    /// All names of one handler have the same.
+    pub number: Number,
     pub params: Vec<Field>,
     pub is_request: bool,
     /// Which of `replied` and `returned` it has.
     pub parts: Vec<String>,
+}
+
+impl Handler {
+    pub fn is_alias(&self) -> bool {
+        self.name != self.export
+    }
 }
 
 /// A game that is already published must keep loading, even if a later version of zonedb would refuse it.
@@ -79,6 +91,8 @@ struct Export {
     is_shared: bool,
     #[serde(default)]
     parts: Vec<String>,
+    /// For a tick, a start hook or a migration: the text of its function.
+    text: Option<String>,
 }
 
 /// How declarations refer to one another, since they have no names until they are exported.
@@ -178,9 +192,11 @@ impl TableIds {
     }
 }
 
+/// A handler's name that the game lacks is kept if `aliases` pairs it with one that the game has.
 pub(crate) fn read(
     description: &str,
     previous: &Schema,
+    aliases: &[(String, String)],
     signatures: Signatures,
     purpose: Purpose,
 ) -> Result<Declared, String> {
@@ -207,6 +223,14 @@ pub(crate) fn read(
     for export in &exports {
         declared.add(export, &reading, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
     }
+    for (former, present) in aliases {
+        let is_lacking = declared.handlers.iter().all(|handler| handler.name != *former);
+        if let Some(export) = exports.iter().find(|export| is_lacking && export.name == *present) {
+            declared
+                .add_handler(former, export, &reading)
+                .map_err(|reason| format!("`{former}`: {reason}"))?;
+        }
+    }
     if matches!(purpose, Purpose::Publish) {
         declared.signatures.fix_strings(previous, true)?;
         declared.signatures.fix_strings(&declared.schema, false)?;
@@ -223,11 +247,30 @@ pub(crate) fn read(
 }
 
 impl Declared {
+    /// Does nothing unless the export is a handler or a request.
+    fn add_handler(&mut self, name: &str, export: &Export, reading: &Reading) -> Result<(), String> {
+        let (Spec::Handler(specs) | Spec::Request(specs)) = &export.spec else { return Ok(()) };
+        let is_request = matches!(export.spec, Spec::Request(_));
+        self.handlers.push(Handler {
+            name: name.into(),
+            export: export.name.clone(),
+            number: export.number,
+            params: by_id(params(&mut self.signatures, Role::Handler, name, specs, reading)?),
+            is_request,
+            parts: export.parts.clone(),
+        });
+        if is_request && !self.schema.extensions.contains(&Extension::Requests) {
+            self.schema.extensions.push(Extension::Requests);
+        }
+        Ok(())
+    }
+
     fn add(&mut self, export: &Export, reading: &Reading, previous: &Schema) -> Result<(), String> {
         let (name, schema) = (export.name.clone(), &mut self.schema);
         let mut params = |role, specs| params(&mut self.signatures, role, &export.name, specs, reading);
         let required =
             |roles: &Option<_>| roles.clone().map(|roles| Requirement { name: export.name.clone(), roles });
+        let code = export.text.as_ref().map(|text| crc32fast::hash(text.as_bytes()));
         match &export.spec {
             Spec::Table(specs) => {
                 let id = reading.ids.get(export.number)?;
@@ -267,14 +310,7 @@ impl Declared {
                 self.signatures.fix_address(&call, schema)?;
                 schema.calls.push(call);
             }
-            Spec::Handler(specs) | Spec::Request(specs) => {
-                let (params, is_request) =
-                    (by_id(params(Role::Handler, specs)?), matches!(export.spec, Spec::Request(_)));
-                self.handlers.push(Handler { name, params, is_request, parts: export.parts.clone() });
-                if is_request && !schema.extensions.contains(&Extension::Requests) {
-                    schema.extensions.push(Extension::Requests);
-                }
-            }
+            Spec::Handler(_) | Spec::Request(_) => self.add_handler(&name, export, reading)?,
             Spec::Query { params: specs, selects, roles } => {
                 self.access.queries.extend(required(roles));
                 let (query, conditions) =
@@ -286,7 +322,13 @@ impl Declared {
                 return Err("it is also exported under another name, and would run twice".into());
             }
             Spec::Migration { table, keeps } => {
-                self.migrations.insert((reading.ids.get(*table)?, name), keeps.clone());
+                let table = reading.ids.get(*table)?;
+                self.functions.push(Function {
+                    name: name.clone(),
+                    kind: FunctionKind::Migration(table),
+                    code,
+                });
+                self.migrations.insert((table, name), keeps.clone());
             }
             Spec::Evict(table) => {
                 let table = reading.ids.get(*table)?;
@@ -300,7 +342,9 @@ impl Declared {
                     TickSpec::Zone(interval) => Schedule::EveryZone(interval),
                     TickSpec::Row(table, interval) => Schedule::EveryRow(interval, reading.ids.get(table)?),
                 };
-                schema.extensions.push(Extension::Tick(TickDef { name, schedule }));
+                let tick = TickDef { name, schedule };
+                self.functions.push(Function { code, ..Function::of_tick(&tick) });
+                schema.extensions.push(Extension::Tick(tick));
             }
             Spec::Connect(table) | Spec::Disconnect(table) | Spec::Admit(table) => {
                 let table = reading.ids.get(*table)?;

@@ -23,6 +23,7 @@ use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object, qjs};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
+use zonedb_model::Phase;
 use zonedb_model::logic::Edition;
 
 /// Modules need `Promise` and `Eval`, though the game is given neither.
@@ -99,7 +100,7 @@ impl Engine {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.program.pause().is_some()
+        self.program.phase() != Phase::Playing
     }
 
     pub fn edition(&self) -> Edition {

@@ -5,9 +5,10 @@
 
 use crate::declare::{Declared, FIELDS_LIMIT};
 use crate::migrate::absent;
-use std::cell::LazyCell;
-use zonedb_model::schema::{Evolution, Extension, Field, Migration, Revision, Schema, Table, Type};
-use zonedb_model::{Cells, ColumnId, ColumnSet, TableId};
+use zonedb_model::schema::{
+    Evolution, Extension, Field, Function, FunctionKind, Migration, Revision, Schema, Table, Type,
+};
+use zonedb_model::{Cells, ColumnId, ColumnSet};
 
 /// Checks the names and former names of a game's tables, or of a table's columns.
 ///
@@ -143,16 +144,15 @@ fn has_same_form(old: &Type, new: &Type) -> bool {
 /// Refuses a game that may count on a migration which the world has had, and which therefore would not run.
 ///
 /// Going forward again after a rollback, and going back to a game that exports an old migration, can be the very same
-/// publish. So the operator must name each such migration as `spent`. `exported_before` gives those of the previous game.
+/// publish. So the operator must name each such migration as `spent`. `before` has the functions of the previous game.
 pub(crate) fn check_spent_migrations(
     declared: &Declared,
     previous: &Schema,
     spent: &[String],
-    exported_before: impl FnOnce() -> Vec<(TableId, String)>,
+    before: &[Function],
 ) -> Result<(), String> {
-    let exported_before = LazyCell::new(exported_before);
     let mut doubts = Vec::new();
-    for migration @ (id, name) in declared.migrations.keys() {
+    for (id, name) in declared.migrations.keys() {
         let Some((old, new)) = previous.table(*id).zip(declared.schema.table(*id)) else { continue };
         match (previous.evolution(*id).filter(|past| has_had(past, name)), spent.contains(name)) {
             (None, true) => {
@@ -162,7 +162,9 @@ pub(crate) fn check_spent_migrations(
             }
             (Some(past), false) => {
                 let added = declared.new_columns.get(id).copied().unwrap_or_default();
-                let returns = || (!exported_before.contains(migration)).then(|| "brings it back".into());
+                let migration =
+                    Function { name: name.clone(), kind: FunctionKind::Migration(*id), code: None };
+                let returns = || (!migration.is_among(before)).then(|| "brings it back".into());
                 let doubt = column_at_stake(name, past, old, new, added).or_else(returns);
                 doubts.extend(doubt.map(|doubt| (name.as_str(), doubt)));
             }

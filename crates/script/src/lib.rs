@@ -20,6 +20,7 @@ mod evolution;
 mod exceptions;
 mod failure;
 mod follow_ups;
+mod functions;
 mod glances;
 mod guard;
 mod heap;
@@ -47,12 +48,13 @@ mod verdicts;
 mod watchdog;
 
 pub use budget::TimeLimit;
+pub use functions::functions_of;
 pub use loading::begin_loading;
 pub use migrate::may_follow;
-pub use program::{Bundle, code_checksum, pause_of, with_edition};
+pub use program::{Bundle, code_checksum, phase_of, with_edition, with_phase};
 pub use runtime::Observer;
 pub use signatures::Signatures;
-pub use sources::{Pause, Sources, read_text};
+pub use sources::{Sources, read_text};
 pub use strip::to_javascript;
 pub use succession::{Waivers, World, check_succession};
 pub use watchdog::clock_of_this_thread;
@@ -106,23 +108,26 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     let lineage = lineage_of(previous);
     let description = Engine::start(program.clone())?.description.clone();
     probe::check_queries(sources)?;
-    let mut declared = declare::read(&description, &previous.schema, lineage.signatures, Purpose::Publish)?;
+    let old = examine(previous).ok();
+    let aliases = old.as_ref().map(functions::synonyms).unwrap_or_default();
+    let mut declared =
+        declare::read(&description, &previous.schema, &aliases, lineage.signatures, Purpose::Publish)?;
     if lineage.has_rounded_floats {
         rounding::keep_column_defaults(&mut declared.schema, &mut declared.exact_defaults, &previous.schema);
     }
     evolution::record(&mut declared, &previous.schema, &consent.drops)?;
-    evolution::check_spent_migrations(&declared, &previous.schema, &consent.spent, || {
-        examine(previous).map(|old| old.migrations.into_keys().collect()).unwrap_or_default()
-    })?;
+    let before = functions::exported(old.as_ref(), &previous.schema);
+    evolution::check_spent_migrations(&declared, &previous.schema, &consent.spent, &before)?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
     unexported::check(&program)?;
     rooms::check_lost_hooks(&previous.schema, &declared.schema, &consent.drops)?;
-    if let Ok(old) = examine(previous) {
+    if let Some(old) = old {
         introduce_handlers(&mut declared, &old);
         follow_ups::record_removals(&old, &mut declared)?;
     }
     declared.schema.keep_removed_calls(&previous.schema);
+    declared.schema.set_function_history(functions::history(&declared, &previous.schema, before));
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
     Ok(Game { schema: declared.schema, program: program::pack(&program, Some(&lineage)).into() })
 }
@@ -149,6 +154,8 @@ fn lineage_of(game: &Game) -> Lineage {
 pub struct Handlers {
     /// The parameters of each handler that a timer can run, by each of its names.
     pub params: BTreeMap<String, Vec<Field>>,
+    /// The names that renamed handlers have given up, each with a present one.
+    pub aliases: BTreeMap<String, String>,
     pub has_disconnect: bool,
 }
 
@@ -158,7 +165,8 @@ impl Handlers {
         let Ok(declared) = examine(game) else { return Self { has_disconnect: true, ..Self::default() } };
         let handlers = declared.handlers.into_iter().filter(|it| !it.is_request);
         let params = handlers.map(|it| (it.name, it.params)).collect();
-        Self { params, has_disconnect: declared.disconnect.is_some() }
+        let aliases = game.schema.function_history().handler_aliases.iter().cloned().collect();
+        Self { params, aliases, has_disconnect: declared.disconnect.is_some() }
     }
 }
 
@@ -179,8 +187,10 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
         (Err(_), _) => return Vec::new(),
     };
     let check = |old: declare::Handler| {
-        let why =
-            migrate::handler_may_follow(&old, new.handlers.iter().find(|new| new.name == old.name)).err()?;
+        let new = new.handlers.iter().find(|new| new.name == old.name);
+        // A former name breaks along with the present one, unless another handler takes it.
+        let is_judged = !old.is_alias() || new.is_some_and(|new| !new.is_alias());
+        let why = migrate::handler_may_follow(&old, new).err().filter(|_| is_judged)?;
         Some((old.name, why))
     };
     old.handlers.into_iter().filter_map(check).collect()
@@ -232,6 +242,11 @@ fn examine(game: &Game) -> Result<declare::Declared, String> {
     start_with(game, Some(Inspection::default()), budget::LOAD_STEPS).map(|(_, declared)| declared)
 }
 
+fn has_default_export(game: &Game) -> Result<bool, String> {
+    let (engine, _) = start_with(game, Some(Inspection::default()), budget::LOAD_STEPS)?;
+    engine.prepare(budget::LOAD_STEPS, || engine.exports.contains_key("default"))
+}
+
 fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), String> {
     start_with(game, None, steps)
 }
@@ -248,7 +263,8 @@ fn start_with(
     })?;
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
-    let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;
+    let aliases = &game.schema.function_history().handler_aliases;
+    let mut declared = declare::read(&engine.description, &game.schema, aliases, signatures, Purpose::Load)?;
     match has_rounded_floats {
         None => rounding::keep_constants(&mut declared.schema, &game.schema),
         Some(true) => {
@@ -258,6 +274,7 @@ fn start_with(
     }
     evolution::recall(&mut declared.schema, &game.schema);
     declared.schema.keep_removed_calls(&game.schema);
+    declared.schema.set_function_history(game.schema.function_history().clone());
     if declared.schema != game.schema {
         return Err("the game's program does not declare the schema that came with it".into());
     }

@@ -1,13 +1,15 @@
 //! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
 
+mod phases;
 mod stored;
 
+pub use phases::{phase_of, with_phase};
 pub use stored::with_edition;
 pub(crate) use stored::{pack, unpack};
 
 use crate::module::Module;
 use crate::signatures::Signatures;
-use crate::sources::{self, Links, Pause, Sources};
+use crate::sources::{self, Links, Sources};
 use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -33,23 +35,14 @@ pub(crate) struct Lineage {
     pub has_rounded_floats: bool,
 }
 
-/// A checksum of a game's own JavaScript. It is the same in every world, and whether or not the game is paused.
+/// A checksum of a game's own JavaScript. It is the same in every world, and in every phase.
 pub fn code_checksum(game: &Game) -> Option<u32> {
     let (program, _) = unpack(&game.program).ok()?;
-    let own = program.modules.iter().filter(|(name, _)| Pause::of_entry(name).is_none());
+    let own = program.modules.iter().filter(|(name, _)| phases::is_games_own(name));
     Some(crc32fast::hash(&zonedb_model::codec::encode(&Vec::from_iter(own.map(|(_, it)| &it.code)))))
 }
 
-/// What was given to [`Sources::paused`], if that has made this game.
-pub fn pause_of(game: &Game) -> Option<Pause> {
-    unpack(&game.program).ok()?.0.pause()
-}
-
 impl Program {
-    pub fn pause(&self) -> Option<Pause> {
-        Pause::of_entry(&self.entry)
-    }
-
     pub fn build(sources: &Sources) -> Result<Self, String> {
         if sources.bytes() > SOURCE_LIMIT_BYTES + sources.wrapper_bytes {
             let advice = "keep data in tables, and import only the part of a package that the game uses";

@@ -10,7 +10,7 @@ use crate::failure::Failure;
 use crate::follow_ups::{Removed, all_marks};
 use crate::js::{Js, JsObject, JsResult};
 use crate::raw;
-use crate::signatures::{Role, Signatures, renumber};
+use crate::signatures::{Role, renumber};
 use crate::watchdog::Watchdog;
 use rquickjs::Function;
 use std::cmp::Reverse;
@@ -48,6 +48,8 @@ pub(crate) struct Bindings {
     pub handlers: Vec<Routine>,
     calls: FastMap<String, Routine>,
     ticks: FastMap<String, Routine>,
+    /// The start hooks that have run in the world from which this one was moved.
+    spent_hooks: Vec<String>,
     connect: Option<Routine>,
     disconnect: Option<Routine>,
     admit: Option<Routine>,
@@ -175,6 +177,10 @@ impl Logic for Runtime {
                 Ok(Value::Struct(run.migrated(table, id.key(), args)?.unwrap_or_else(|| args.clone())))
             });
         }
+        if matches!(entry, Entry::ZoneStart { name, .. } if bindings.spent_hooks.iter().any(|it| it == name))
+        {
+            return Ok(Value::Null);
+        }
         let Some(routine) = bindings.routine(entry, host)? else { return Ok(Value::Null) };
         let began_with = |removed: Option<ColumnId>| removed.is_some_and(|mark| args.get(mark).is_none());
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
@@ -264,8 +270,8 @@ impl Logic for Runtime {
 impl Bindings {
     fn new(engine: &Engine, declared: &Declared) -> JsResult<Self> {
         let (cx, schema) = (&engine.cx, &declared.schema);
-        let routine = |name: &str, params: &[Field]| {
-            let export: JsObject = engine.exports.get(name)?;
+        let exported_routine = |name: &str, export: &str, params: &[Field]| {
+            let export: JsObject = engine.exports.get(export)?;
             let (run, undo) = (export.get("run")?, export.get("undo")?);
             JsResult::Ok(Routine {
                 on_reply: export.get("onReply")?,
@@ -281,6 +287,7 @@ impl Bindings {
                 undo,
             })
         };
+        let routine = |name: &str, params: &[Field]| exported_routine(name, name, params);
         let table = |table: &Table| {
             let key = (!table.is_event()).then_some(table.key_name.as_str());
             let mut shape = Shape::new(cx, &table.name, key, &table.columns)?.with_places_of(schema, table);
@@ -307,7 +314,11 @@ impl Bindings {
         let handlers = declared.handlers.iter().map(|handler| {
             let (removed, marks) =
                 (Removed::of(handler, &declared.signatures), all_marks(&handler.name, &declared.signatures));
-            Ok(Routine { removed, marks, ..routine(&handler.name, &handler.params)? })
+            Ok(Routine {
+                removed,
+                marks,
+                ..exported_routine(&handler.name, &handler.export, &handler.params)?
+            })
         });
         let calls =
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
@@ -326,9 +337,10 @@ impl Bindings {
                 .filter(|(it, _)| it.is_some())
                 .collect(),
             tables,
-            handlers: link_names(handlers.collect::<JsResult<_>>()?, &declared.signatures),
+            handlers: link_names(handlers.collect::<JsResult<_>>()?, declared),
             calls: calls.collect::<JsResult<_>>()?,
             ticks: ticks.collect::<JsResult<_>>()?,
+            spent_hooks: schema.function_history().spent_hooks.clone(),
             connect: hook(&declared.connect)?,
             disconnect: hook(&declared.disconnect)?,
             admit: hook(&declared.admit)?,
@@ -371,9 +383,12 @@ impl Bindings {
     }
 }
 
-/// Puts the newest names first, and tells each handler the other names under which it is exported.
-fn link_names(mut handlers: Vec<Routine>, signatures: &Signatures) -> Vec<Routine> {
-    handlers.sort_by_cached_key(|handler| Reverse(signatures.position(Role::Handler, &handler.params.title)));
+/// Puts the newest names first and those that have been given up last, and tells each handler its other names.
+fn link_names(mut handlers: Vec<Routine>, declared: &Declared) -> Vec<Routine> {
+    handlers.sort_by_cached_key(|Routine { params, .. }| {
+        let is_alias = declared.handlers.iter().any(|it| it.name == params.title && it.is_alias());
+        (is_alias, Reverse(declared.signatures.position(Role::Handler, &params.title)))
+    });
     for index in 0..handlers.len() {
         let Routine { export, params, .. } = &handlers[index];
         let others =

@@ -36,7 +36,7 @@ pub(crate) fn check(declared: &Declared, previous: &Schema) -> Result<(), String
     for call in &schema.calls {
         judge(&call.name, has_rows(schema, call.table).and(check_fields(&call.params)))?;
     }
-    for handler in &declared.handlers {
+    for handler in declared.handlers.iter().filter(|handler| !handler.is_alias()) {
         judge(&handler.name, check_fields(&handler.params))?;
     }
     for query in &schema.queries {

@@ -2,9 +2,10 @@
 //!
 //! Compiling has already refused what the stored rows would not survive. These rules are about what is under way.
 
+use crate::functions::{Lookalike, lookalikes};
 use crate::{broken_handlers, removed_migrations};
 use zonedb_model::TableId;
-use zonedb_model::schema::Game;
+use zonedb_model::schema::{FunctionKind, Game};
 use zonedb_model::ticks::{Schedule, TickDef};
 
 /// What the rules need to know of the running world.
@@ -17,8 +18,8 @@ pub struct World {
 
 /// The risks that the operator accepts.
 pub enum Waivers {
-    /// The handlers that may be broken, and the new ticks that may run at once.
-    Named { handlers: Vec<String>, ticks: Vec<String> },
+    /// The handlers that may be broken, and the ticks, start hooks and migrations that are really new.
+    Named { handlers: Vec<String>, ticks: Vec<String>, migrations: Vec<String> },
     /// All that could be named, each with a warning.
     All,
 }
@@ -31,17 +32,28 @@ pub fn check_succession(
     waivers: &Waivers,
 ) -> Result<Vec<String>, String> {
     let (broken, mut warnings) = (broken_handlers(old, new), Vec::new());
+    let (lookalikes, lost_hook) = (lookalikes(old, new), lost_disconnect_hook(old, new));
     match waivers {
-        Waivers::Named { handlers, ticks } => {
+        Waivers::Named { handlers, ticks, migrations } => {
             check_handlers(&broken, handlers)?;
-            check_ticks(old, new, ticks)?;
+            if let Some((name, harm)) = lost_hook.filter(|(name, _)| !handlers.contains(name)) {
+                return Err(format!(
+                    "the {harm}: keep exporting it, or publish with --break-handlers {name}"
+                ));
+            }
+            check_lookalikes(&lookalikes, ticks, migrations)?;
         }
         Waivers::All => {
             warnings.extend(broken.iter().map(|(name, why)| {
                 format!("Messages and timers under way may become dead letters at `{name}`: {why}")
             }));
-            warnings.extend(renamed_tick(old, new, &[]).map(|(removed, added)| {
-                format!("The tick `{added}` may repeat what `{removed}` has done in the current period")
+            warnings.extend(lost_hook.map(|(_, harm)| format!("The {harm}")));
+            warnings.extend(lookalikes.iter().map(|Lookalike { added, former }| {
+                format!(
+                    "The {} `{}` may repeat what `{former}` has done",
+                    wording(added.kind).noun,
+                    added.name
+                )
             }));
         }
     }
@@ -58,23 +70,48 @@ fn check_handlers(broken: &[(String, String)], allowed: &[String]) -> Result<(),
     ))
 }
 
-/// A zone knows a tick by its name, and would run a renamed one twice in one period.
-fn check_ticks(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
-    let Some((removed, added)) = renamed_tick(old, new, allowed) else { return Ok(()) };
-    Err(format!(
-        "the tick `{removed}` is gone and `{added}` is new. If that is a rename, its work would be done twice in the \
-         current period: keep the name, or add `{added}` once that period is over. If it may run at once, publish \
-         with --new-ticks {added}"
-    ))
+/// The name of an `onDisconnect` that those who are online would never get, with a sentence that says so.
+fn lost_disconnect_hook(old: &Game, new: &Game) -> Option<(String, String)> {
+    let hook = |game| crate::examine(game).ok()?.disconnect;
+    let table = old.schema.presence.filter(|table| !new.schema.is_dropped(*table))?;
+    let name = hook(old).filter(|_| new.schema.presence != Some(table) || hook(new).is_none())?;
+    let table = &old.schema.table(table)?.name;
+    let harm = format!(
+        "players who are online would never get `{name}`, since `{table}` would have no onDisconnect"
+    );
+    Some((name, harm))
 }
 
-/// A tick that is gone, with a new one that `allowed` does not name.
-fn renamed_tick<'a>(old: &'a Game, new: &'a Game, allowed: &[String]) -> Option<(&'a String, &'a String)> {
-    let names = |game: &'a Game| {
-        game.schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart).map(|it| &it.name)
+/// Zones and rows record by name what they have had, so a renamed function would do its work again.
+fn check_lookalikes(lookalikes: &[Lookalike], ticks: &[String], migrations: &[String]) -> Result<(), String> {
+    let refusal = |Lookalike { added, former }: &Lookalike| {
+        let (name, Wording { noun, risk, flag }) = (&added.name, wording(added.kind));
+        let named = if matches!(added.kind, FunctionKind::Migration(_)) { migrations } else { ticks };
+        (!named.contains(name)).then(|| {
+            format!(
+                "the {noun} `{former}` is gone and `{name}` is new. If that is a rename, {risk}: keep the name. If it is \
+                 meant to run now, publish with {flag} {name}"
+            )
+        })
     };
-    let only_in = |game, other| names(game).filter(move |name| names(other).all(|other| other != *name));
-    only_in(old, new).next().zip(only_in(new, old).find(|name| !allowed.contains(name)))
+    let refusals = Vec::from_iter(lookalikes.iter().filter_map(refusal));
+    if refusals.is_empty() { Ok(()) } else { Err(refusals.join("\n")) }
+}
+
+/// How to speak of one kind of function.
+struct Wording {
+    noun: &'static str,
+    risk: &'static str,
+    flag: &'static str,
+}
+
+fn wording(kind: FunctionKind) -> Wording {
+    let (noun, risk, flag) = match kind {
+        FunctionKind::Tick => ("tick", "its work could be done twice in the current period", "--new-ticks"),
+        FunctionKind::StartHook => ("start hook", "it would run again in every zone", "--new-ticks"),
+        FunctionKind::Migration(_) => ("migration", "it would run again on every row", "--new-migrations"),
+    };
+    Wording { noun, risk, flag }
 }
 
 /// A start hook runs once, and waits only for the first version of all shared tables. Nothing says beforehand which it reads.

@@ -264,7 +264,7 @@ class Cluster:
         (self.folder / "game" / "index.ts").write_text(game)
         drops = [f"--drop=sheep.wool{self.migrations - 1}_{n}" for n in range(16) if self.migrations]
         spent = [f"--spent=sheep{n}" for n in range(1, self.migrations)]
-        done = await self.tool("publish", "game", *drops, *spent) is not None
+        done = await self.tool("publish", "game", *drops, *spent, "--break-handlers=farewell") is not None
         self.note("publish", edition=self.edition, migrations=self.migrations, done=done)
         self.migrations += done and "migrations" in self.extras
         self.edition += 1

@@ -110,7 +110,7 @@ fn sheets() -> Vec<Vec<u8>> {
 /// The file of a `zonedb load` or of a `zonedb share`.
 fn json_rows(input: &[u8]) -> bool {
     let params = [("end".into(), SCHEMA.tables[0].columns.clone())].into();
-    let handlers = zonedb_script::Handlers { params, has_disconnect: false };
+    let handlers = zonedb_script::Handlers { params, ..Default::default() };
     let loaded = json_lines(
         Dialect::default().decode(input),
         (&SCHEMA, &handlers),

@@ -6,6 +6,8 @@ import { type Column, migrated, type Migration, type Table, valueFor, type Value
 export interface Verdict {
   drop: string[];
   spent: string[];
+  /** The new migrations that could be renamed ones. */
+  replacing: string[];
 }
 
 export class Model {
@@ -42,7 +44,7 @@ export class Model {
 
   judge(next?: Table): Verdict {
     const old = this.table;
-    if (!old || !next) return { drop: old ? [old.name] : [], spent: [] };
+    if (!old || !next) return { drop: old ? [old.name] : [], spent: [], replacing: [] };
     const dropped = old.columns.filter(
       (column) => !next.columns.some((it) => it.name === column.name || this.continued(it) === column),
     );
@@ -52,7 +54,9 @@ export class Model {
       (dropped.length > 0 ||
         !old.migrations.some((it) => it.name === name) ||
         added.some((it) => this.had.get(name)!.includes(it.name)));
+    const removesOne = old.migrations.some(({ name }) => !next.migrations.some((it) => it.name === name));
     return {
+      replacing: removesOne ? this.newMigrations(next).map((it) => it.name) : [],
       drop: dropped.map((it) => `${next.name}.${it.name}`),
       spent: next.migrations.filter(isInDoubt).map((it) => it.name),
     };

@@ -100,6 +100,7 @@ export class Run {
     this.write("next.ts", sourceOf(version, lives, this.versions.length + 1));
     this.story.push(JSON.stringify(version));
     const flags = [...drop.map((it) => `--drop=${it}`), ...spent.map((it) => `--spent=${it}`)];
+    flags.push(...verdicts.flatMap((it) => it.replacing).map((it) => `--new-migrations=${it}`));
     if (flags.length) {
       const missing = this.author.pick(flags);
       const refusal = await this.cli("publish", "next.ts", ...flags.filter((it) => it !== missing));

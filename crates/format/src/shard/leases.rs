@@ -56,7 +56,7 @@ pub enum Status {
     /// because the row's last writer may have heard a gateway that this one never has.
     Silent(Stopwatch),
     /// It has no gateway. Its player was online in the world that the row was loaded from, and it lapses once the game is
-    /// newer than this version. It takes cluster version 2.
+    /// newer than this version and is not paused. It takes cluster version 2.
     Loaded(u64),
 }
 

@@ -12,6 +12,7 @@ use crate::log::{RowMessage, Transit};
 use crate::shard::queue::Weighed;
 use crate::shard::row_metadata::RowMetadata;
 use crate::shard::ticks::OldTick;
+use crate::shard::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use zonedb_model::{CallId, Cells, Frontier, Position, Row, RowId, Seq, ShardId, Stamp};
@@ -190,6 +191,8 @@ pub enum DeferredTask {
         owner: RowId,
         rows: Vec<RowId>,
     },
+    /// Gives shared rows these timers, as one more step of the upload before it. It takes cluster version 4.
+    UploadTimers(Vec<(RowId, Vec<Timer>)>),
 }
 
 impl Weighed for Envelope {
@@ -209,6 +212,7 @@ impl Weighed for Arc<DeferredTask> {
                 | DeferredTask::Delete { rows, .. }
                 | DeferredTask::Follow { rows, .. }
                 | DeferredTask::Purge { rows, .. } => size_of_val(&rows[..]),
+                DeferredTask::UploadTimers(timers) => zonedb_model::codec::encode(timers).len(),
                 DeferredTask::ApplyUpload { .. } | DeferredTask::Followed { .. } => 0,
             }
     }

@@ -250,7 +250,7 @@ fn whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_
         (heard, world.frames().any(|frame| frame.reset.is_some()))
     };
     for removed in names {
-        let without = game.replace(&format!("export const {removed} ="), &format!("const {removed} ="));
+        let without = game.replace(&format!("export const {removed} ="), &format!("const {removed} = () =>"));
         let mut others: Vec<_> = names.iter().filter(|it| **it != removed).map(|it| it.to_string()).collect();
         others.sort();
         assert_eq!(story(without.clone()), (others, false), "without {removed}");

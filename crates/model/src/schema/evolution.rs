@@ -27,7 +27,7 @@ pub struct Evolution {
     /// The columns whose declared defaults have changed, each with what a new row is given, unless it must have a value.
     /// `Field::default` never changes, because it says what a row without the cell has.
     pub defaults: Vec<(ColumnId, Option<Value>)>,
-    /// The migrations that came with the table itself, and so had no rows to change.
+    /// The migrations that had no rows to change: they came with the table itself, or ran before its world was moved.
     pub skipped: Vec<String>,
     /// It is chosen at the first revision. The table need not have such a column.
     pub carrier: ColumnId,

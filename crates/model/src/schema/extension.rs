@@ -3,7 +3,7 @@
 //! Released clients decode those three, so they can get no new field. Anything new is a variant of [`Extension`], which
 //! clients skip or are not sent.
 
-use super::{CallDef, Evolution, Schema};
+use super::{CallDef, Evolution, FunctionHistory, Schema};
 use crate::TableId;
 use crate::access;
 use crate::conditions::Conditions;
@@ -38,6 +38,8 @@ pub enum Extension {
     Owners(TableId, Vec<TableId>),
     /// What a select asks of its rows beyond plain filters.
     Conditions(Box<Conditions>),
+    /// What the world remembers of its earlier games' functions. It takes cluster version 4.
+    FunctionHistory(Box<FunctionHistory>),
 }
 
 impl Extension {

@@ -182,7 +182,7 @@ impl Schema {
 }
 
 /// Whether an export lists this as a tag, and not as a migration.
-pub(super) fn is_tag(listed: &str) -> bool {
+pub fn is_tag(listed: &str) -> bool {
     listed.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u32>().is_ok())
 }
 

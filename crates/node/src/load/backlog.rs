@@ -317,7 +317,9 @@ pub fn size(request: &Request) -> usize {
     };
     size_of::<Request>()
         + match &request.ask {
-            Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),
+            Ask::Upload(upload) | Ask::AroundLoad(AroundLoad::EndUpload { part: upload, .. }) => {
+                upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum()
+            }
             Ask::Call(Call { name: Function::Named(name), args, .. }) => {
                 name.len() + args.view().bytes().len()
             }

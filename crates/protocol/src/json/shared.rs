@@ -69,6 +69,8 @@ pub struct SharedRows<'a> {
     pub destination: Destination,
     /// The migrations in which an export may differ from that world.
     pub ignored_migrations: Vec<String>,
+    /// Each table of an export, with the migrations that the file lists for it.
+    pub migrations: Vec<(String, Vec<String>)>,
     /// The JSON of the timers that each export gives its rows.
     pub timers: Vec<String>,
 }
@@ -80,6 +82,7 @@ impl<'a> SharedRows<'a> {
             contents: Contents::default(),
             destination: Destination::UNKNOWN,
             ignored_migrations: Vec::new(),
+            migrations: Vec::new(),
             timers: Vec::new(),
         }
     }
@@ -93,7 +96,9 @@ impl<'a> SharedRows<'a> {
             let mut migrations = migrations.unwrap_or_default();
             let origin = self.destination.origin_of(source.as_ref());
             for (name, rows) in &tables {
-                self.check_exported(name, rows, &migrations.remove(name).unwrap_or_default(), origin)?;
+                let had = migrations.remove(name).unwrap_or_default();
+                self.check_exported(name, rows, &had, origin)?;
+                self.migrations.push((name.clone(), had));
             }
         }
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {

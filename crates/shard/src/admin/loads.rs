@@ -2,7 +2,7 @@
 //!
 //! A job that is sent again makes only the rows that are missing.
 
-use super::jobs;
+use super::{jobs, uploads};
 use crate::limits::{HANDLER_NAME_BYTES, SHORTEST_DELAY, TIMER_SPANS_MAX, TIMERS_PER_ROW, shorten};
 use crate::outputs::Held;
 use crate::presence::leases;
@@ -56,7 +56,7 @@ fn make(
                 let is_its = |it: &&TickDef| matches!(it.schedule, Schedule::EveryRow(_, table) if table == row.table());
                 if let Some(tick) = schema.ticks().filter(is_its).find(|it| it.name == *name) {
                     let period = tick.schedule.period().map(|interval| interval.period_at(*period));
-                    tx.writer.set_own_turn(tx.state, *row, tick, period);
+                    tx.writer.set_own_turn(tx.state, *row, &schema.identity_of(tick), period);
                 }
             }
             tx.carry_out(plan, schema);
@@ -76,12 +76,15 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
             plan_load(&mut tx, schema, load, &[]).map(|_| Value::Int(load.rows.len() as i64))
         }
         AroundLoad::Make { ref load, after, ref carried } => return make(tx, schema, load, after, carried),
+        AroundLoad::EndUpload { ref part, ref timers } => {
+            return uploads::serve_upload(tx, schema, part, timers);
+        }
         AroundLoad::TakeOver(ref ticks) => {
             take_over(&mut tx, schema, ticks.as_deref());
             Ok(Value::Null)
         }
         AroundLoad::FindMissingRooms(ref rooms) => {
-            let is_missing = |room: &RowId| !tx.writer.is_paused && !tx.state.rows.contains_key(room);
+            let is_missing = |room: &RowId| !tx.state.rows.contains_key(room);
             Ok(Value::List(rooms.iter().copied().filter(is_missing).map(Value::Row).collect()))
         }
         AroundLoad::CheckJob(job) => {
@@ -120,9 +123,14 @@ fn take_over(tx: &mut Transaction, schema: &Schema, ran: Option<&[(String, Times
         let period = interval.period_at(listed.unwrap_or(if ran.is_some() { earlier } else { tx.wall }));
         // Rows bring their own last turns.
         if listed.is_some() && matches!(tick.schedule, Schedule::EveryZone(_)) {
-            tx.writer.last_turns.pass(tick, (None, RowId::LAST), period, tx.wall);
+            tx.writer.last_turns.pass(&schema.identity_of(tick), (None, RowId::LAST), period, tx.wall);
         }
         tx.note(SystemChange::TickRan(LastRun { name: tick.name.clone(), period, row: RowId::LAST }));
+    }
+    for (name, period) in ran.into_iter().flatten() {
+        if !tx.state.is_shared() && tx.state.system_state.tick_index(name).is_none() {
+            tx.note(SystemChange::TickRan(LastRun { name: name.clone(), period: *period, row: RowId::LAST }));
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 
 use super::jobs;
 use crate::outputs::Held;
+use crate::state::sizes::timer_bytes;
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
@@ -13,13 +14,19 @@ use zonedb_format::log::Cause;
 use zonedb_format::request::{Answer, Decline, Outcome};
 use zonedb_format::shard::mail::DeferredTask;
 use zonedb_format::shard::system_change::{SystemChange, UploadProgress};
+use zonedb_format::shard::timers::Timer;
 use zonedb_format::shared::Upload;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::{Cells, Key, Position, RowId, Value, rare};
 
-/// Takes one part.
-pub fn serve_upload(mut tx: Transaction, schema: &Schema, upload: &Upload) -> Held {
+/// One step of an upload sets timers of about this size.
+const TIMER_BYTES_A_STEP: usize = 128 << 10;
+
+type RowTimers = (RowId, Vec<Timer>);
+
+/// Takes one part. Only the last may come with timers.
+pub fn serve_upload(mut tx: Transaction, schema: &Schema, upload: &Upload, timers: &[RowTimers]) -> Held {
     let system_state = &tx.state.system_state;
     let taken = system_state.upload.filter(|progress| progress.job == upload.job).map_or(0, |it| it.parts);
     let version = system_state.shared_version.position;
@@ -43,10 +50,16 @@ pub fn serve_upload(mut tx: Transaction, schema: &Schema, upload: &Upload) -> He
         rare!("shard: an upload lost a race");
         return tx.answer(Cause::Upkeep, Outcome::Rejected(Upload::CONFLICT.into()));
     }
-    if let Err(why) = check_upload(&tx, schema, upload) {
+    let checked = timers.iter().try_for_each(|(_, timers)| super::loads::check_timers(timers));
+    if let Err(why) = check_upload(&tx, schema, upload).and(checked) {
         return tx.answer(Cause::Upkeep, Outcome::Rejected(why));
     }
-    if upload.index == 0 && upload.is_last && upload.edits.is_empty() && version != Position(0) {
+    if upload.index == 0
+        && upload.is_last
+        && upload.edits.is_empty()
+        && timers.is_empty()
+        && version != Position(0)
+    {
         // It changes nothing, and only confirms that its tables are as they were at its base.
         return tx.answer(Cause::Upkeep, Outcome::Committed(Value::Int(version.0 as i64)));
     }
@@ -61,6 +74,16 @@ pub fn serve_upload(mut tx: Transaction, schema: &Schema, upload: &Upload) -> He
     tx.note(SystemChange::Staged(upload.index, Some(upload.edits.as_slice().into())));
     if !upload.is_last {
         return tx.answer(Cause::Upkeep, Outcome::Committed(Value::Null));
+    }
+    let mut bytes = 0;
+    let is_in_same_step = |_: &RowTimers, (_, timers): &RowTimers| {
+        bytes += timer_bytes(timers);
+        let fits = bytes < TIMER_BYTES_A_STEP;
+        bytes %= TIMER_BYTES_A_STEP;
+        fits
+    };
+    for step in timers.chunk_by(is_in_same_step) {
+        tx.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::UploadTimers(step.into()))));
     }
     tx.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::ApplyUpload { index: 0 })));
     // The operator asks again, and is answered once every part has been applied.
@@ -94,15 +117,29 @@ pub fn apply_upload(tx: &mut Transaction, schema: &Schema, index: u32) -> Cause 
     }
     tx.carry_out(effects.into(), schema);
     tx.note(SystemChange::Staged(index, None));
-    if tx.state.system_state.staged.is_empty() {
-        tx.make_version();
-        let job = tx.state.system_state.upload.expect("parts are staged only for an upload").job;
-        jobs::remember(tx, job, Outcome::Committed(Value::Int(tx.position().0 as i64)));
-    } else {
+    if !tx.state.system_state.staged.is_empty() {
         rare!("shard: an upload is applied in steps");
         tx.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::ApplyUpload {
             index: index + 1,
         })));
+    }
+    end_step(tx)
+}
+
+/// Runs a [`DeferredTask::UploadTimers`].
+pub fn apply_timers(tx: &mut Transaction, schema: &Schema, timers: &[RowTimers]) -> Cause {
+    let mut effects = Effects::default();
+    effects.timers.extend(timers.iter().filter(|(row, _)| tx.state.rows.contains_key(row)).cloned());
+    tx.carry_out(effects.into(), schema);
+    end_step(tx)
+}
+
+/// The last step of an upload makes its version.
+fn end_step(tx: &mut Transaction) -> Cause {
+    if !tx.state.is_applying_upload() {
+        tx.make_version();
+        let job = tx.state.system_state.upload.expect("only an upload has such steps").job;
+        jobs::remember(tx, job, Outcome::Committed(Value::Int(tx.position().0 as i64)));
     }
     Cause::Load
 }

@@ -39,7 +39,8 @@ pub struct Review<'a> {
     pub wall: Timestamp,
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
-    pub game_version: u64,
+    /// The version of the game, unless that is paused.
+    pub game_in_play: Option<u64>,
     /// The row's disconnect hook has lately thrown or gone beyond a limit.
     pub is_resting: bool,
 }

@@ -73,9 +73,9 @@ fn reviewed(leases: &Leases, row: RowId, review: Review) -> Option<Vec<Lease>> {
 }
 
 /// This lease with its status brought up to date. The clock that dated it may have been hours ahead.
-fn updated(lease: &Lease, Review { wall, steady, gateways, game_version, .. }: Review) -> Lease {
+fn updated(lease: &Lease, Review { wall, steady, gateways, game_in_play, .. }: Review) -> Lease {
     let status = match lease.status {
-        Status::Loaded(version) if game_version <= version => lease.status,
+        Status::Loaded(version) if game_in_play <= Some(version) => lease.status,
         Status::Loaded(_) => Status::Closed(wall),
         Status::Closed(since) => Status::Closed(since.min(wall)),
         _ if gateways.is_heard(lease.gateway) => Status::Open,
@@ -104,7 +104,7 @@ fn renewed(lease: Lease, wall: Timestamp) -> Lease {
 }
 
 /// Makes a loaded row's player online, as it was in the world that the row is from. Its disconnect hook may need any row, so
-/// that waits for the publish which follows the last load.
+/// that waits for the publish which ends the pause.
 pub fn open_loaded(tx: &mut Transaction, row: RowId, game_version: u64) {
     let mut leases = tx.state.system_state.leases.get(&row).cloned().unwrap_or_default();
     let status = Status::Loaded(game_version);
@@ -180,7 +180,7 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
         wall,
         steady: Reading { now, ..watch.looked_at.0 },
         gateways,
-        game_version: context.game_version,
+        game_in_play: (!context.logic.is_paused()).then_some(context.game_version),
         is_resting: false,
     };
     watch.looked_at = (review.steady, wall);

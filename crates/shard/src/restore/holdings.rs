@@ -5,12 +5,14 @@ use crate::shard::Shard;
 use crate::timers::gaps;
 use crate::writer::idle_runs::fired_through;
 use crate::writer::last_turns::{NO_TURN, own_turn, period_of};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::log::{DeadLetter, RowMessage};
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::row_metadata::RowMetadata;
 use zonedb_format::shard::timers::{Timer, insert_timer};
+use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_model::{FastMap, FastSet, RowId, Seq, Timestamp};
 
@@ -31,6 +33,11 @@ pub fn timers_at_cut(shards: &[Shard]) -> FastMap<RowId, Vec<Timer>> {
                 let advanced = |(last, micros)| gaps::advanced(timer, last, Duration::from_micros(micros)).0;
                 let timer = fired.zip(timer.repeat_micros).map_or_else(|| timer.clone(), advanced);
                 insert_timer(all.entry(row).or_default(), timer);
+            }
+        }
+        for task in state.system_state.deferred_tasks.after(Seq(0)) {
+            if let DeferredTask::UploadTimers(timers) = &**task {
+                all.extend(timers.iter().cloned());
             }
         }
     }
@@ -60,16 +67,27 @@ pub fn messages_at_cut(shards: &[Shard]) -> impl Iterator<Item = &RowMessage> {
 }
 
 /// The start of the latest period in which any zone is known to have run this tick.
-pub fn last_period_at_cut(shards: &[Shard], tick: &TickDef) -> Option<Timestamp> {
+pub fn last_period_at_cut(shards: &[Shard], schema: &Schema, tick: &TickDef) -> Option<Timestamp> {
+    let identity = schema.identity_of(tick);
     let periods = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
         let with_effect = state.ticks.iter().filter(|last| last.name == tick.name).map(|last| last.period);
-        with_effect.chain(state.last_turns.get(tick).into_iter().flatten().map(|(_, period)| *period))
+        with_effect.chain(state.last_turns.get(&identity).into_iter().flatten().map(|(_, period)| *period))
     });
     periods.filter(|period| *period != NO_TURN).max()
 }
 
+/// For each tick of any game, the start of the latest period in which it has taken effect.
+pub fn last_effects_at_cut(shards: &[Shard]) -> BTreeMap<&String, Timestamp> {
+    let mut periods = BTreeMap::<_, Timestamp>::new();
+    for last in shards.iter().flat_map(|shard| &shard.state().system_state.ticks) {
+        periods.entry(&last.name).and_modify(|it| *it = last.period.max(*it)).or_insert(last.period);
+    }
+    periods
+}
+
 /// The period of the last turn in this tick, for each row that has had one.
-pub fn turns_at_cut(shards: &[Shard], tick: &TickDef) -> FastMap<RowId, Timestamp> {
+pub fn turns_at_cut(shards: &[Shard], schema: &Schema, tick: &TickDef) -> FastMap<RowId, Timestamp> {
+    let tick = &schema.identity_of(tick);
     let Schedule::EveryRow(_, table) = tick.schedule else { return FastMap::default() };
     let resting = shards.iter().map(Shard::state).flat_map(|state| {
         let (orders, spans) = (&state.system_state.orders, state.system_state.last_turns.get(tick));
@@ -82,9 +100,9 @@ pub fn turns_at_cut(shards: &[Shard], tick: &TickDef) -> FastMap<RowId, Timestam
 }
 
 impl Shard {
-    /// Whether the start hook of this name has succeeded here.
-    pub fn has_started(&self, hook: &str) -> bool {
-        self.state().system_state.started.iter().any(|name| name == hook)
+    /// The start hooks that have succeeded here, in any game.
+    pub fn started(&self) -> &[String] {
+        &self.state().system_state.started
     }
 
     /// Its dead letters, oldest first.

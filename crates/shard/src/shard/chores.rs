@@ -222,6 +222,7 @@ fn run_deferred_task(mut tx: Transaction, context: &mut Context, deferred_task: 
             Cause::Upkeep
         }
         DeferredTask::ApplyUpload { index } => uploads::apply_upload(&mut tx, context.schema, *index),
+        DeferredTask::UploadTimers(timers) => uploads::apply_timers(&mut tx, context.schema, timers),
         DeferredTask::Delete { owner, rows } => large_owners::delete_owned(&mut tx, context, *owner, rows),
         DeferredTask::Purge { owner, rows } => large_owners::purge(&mut tx, context, *owner, rows),
     };

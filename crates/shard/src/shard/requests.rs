@@ -40,7 +40,7 @@ pub fn serve(mut tx: Transaction, context: &mut Context, request: &Request) -> H
         Ask::Load(load) => return loads::serve_load(tx, context.schema, load),
         Ask::AroundLoad(step) => return loads::around_load(tx, context.schema, step),
         Ask::Registry(request) => return registry::serve_registry(tx, context.schema, request),
-        Ask::Upload(upload) => return uploads::serve_upload(tx, context.schema, upload),
+        Ask::Upload(upload) => return uploads::serve_upload(tx, context.schema, upload, &[]),
         Ask::DeadLetters { after, clear } => return dead_letters::serve_page(tx, *after, *clear),
         Ask::Lookup(lookup) => return lookups::serve_lookup(tx, context.schema, lookup),
         Ask::SearchArchives(search) => return searches::serve_search(tx, search),

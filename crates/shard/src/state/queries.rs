@@ -154,7 +154,7 @@ impl State {
     pub fn is_applying_upload(&self) -> bool {
         matches!(
             self.system_state.deferred_tasks.front().map(|deferred_task| &**deferred_task),
-            Some(DeferredTask::ApplyUpload { .. })
+            Some(DeferredTask::ApplyUpload { .. } | DeferredTask::UploadTimers(_))
         )
     }
 

@@ -58,6 +58,8 @@ pub struct Ticks {
 
 struct Tick {
     declared: TickDef,
+    /// See [`Schema::identity_of`].
+    identity: TickDef,
     interval: Interval,
     /// The table over whose rows it passes, unless it runs once for the zone.
     table: Option<TableId>,
@@ -125,11 +127,13 @@ impl Ticks {
                 Schedule::EveryZone(interval) => (interval, None),
                 Schedule::EveryRow(interval, table) => (interval, Some(table)),
             };
+            let identity = schema.identity_of(declared);
             let kept =
-                before.iter().position(|it| it.declared == *declared).map(|index| before.swap_remove(index));
+                before.iter().position(|it| it.identity == identity).map(|index| before.swap_remove(index));
             let kept = kept.map(|tick| Tick { runaways: Runaways::default(), ..tick });
             self.ticks.push(kept.unwrap_or(Tick {
                 declared: declared.clone(),
+                identity,
                 interval,
                 table,
                 period: None,
@@ -242,7 +246,7 @@ impl Tick {
                 writer.tick_health.on_ended::<()>(&self.declared.name, Err(why), interval, wall);
             }
         }
-        self.probes = writer.last_turns.take_left_behind(&self.declared);
+        self.probes = writer.last_turns.take_left_behind(&self.identity);
         self.probes.retain(|row| Some(*row) <= done);
         self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
         let turns = vec![(RowId::default(), period)];
@@ -272,7 +276,7 @@ impl Tick {
     fn come_by(&mut self, writer: &mut Writer, row: RowId, wall: Timestamp) {
         let last = if self.pass.rows.is_empty() { RowId::LAST } else { row };
         let rows = (self.pass.done.replace(last), last);
-        writer.last_turns.pass(&self.declared, rows, self.period.expect("a pass has a period"), wall);
+        writer.last_turns.pass(&self.identity, rows, self.period.expect("a pass has a period"), wall);
     }
 
     /// Comes by a row whose runs have stood for all the time up to the period `paid`.
@@ -286,11 +290,11 @@ impl Tick {
         if self.period == Some(paid) {
             self.runaways.on_caught_up(row);
             self.come_by(writer, row, wall);
-            writer.end_own_turn(state, row, &self.declared, paid);
+            writer.end_own_turn(state, row, &self.identity, paid);
         } else if self.table.is_none() {
-            writer.last_turns.pass(&self.declared, (None, RowId::LAST), paid, wall);
+            writer.last_turns.pass(&self.identity, (None, RowId::LAST), paid, wall);
         } else {
-            writer.set_own_turn(state, row, &self.declared, Some(paid));
+            writer.set_own_turn(state, row, &self.identity, Some(paid));
             self.come_by(writer, row, wall);
         }
     }
@@ -316,7 +320,7 @@ impl Tick {
         if !state.rows.contains_key(&row) {
             return;
         }
-        let (owed, lines) = (self.owed(writer.last_turn(state, row, &self.declared)), writer.lines.len());
+        let (owed, lines) = (self.owed(writer.last_turn(state, row, &self.identity)), writer.lines.len());
         let (name, scene) = (&self.declared.name, Scene { row, ..Scene::default() });
         let mut tx = Transaction::new(state, writer, context.wall);
         let run = tx.run(context, Entry::Tick(name), &elapsed_argument(owed.end - owed.start), scene);
@@ -402,18 +406,18 @@ impl Tick {
         row: RowId,
         suspended: Suspended,
     ) {
-        let (period, tick) = (self.period.expect("a pass has a period"), &self.declared);
+        let (period, tick) = (self.period.expect("a pass has a period"), &self.identity);
         // The clock may have been set back since the pass began, and no run comes before its period.
         let wall = period.max(context.wall);
         if !row.is_zone() && !state.rows.contains_key(&row) {
             return self.come_by(writer, row, wall);
         }
-        convert_turn(state, writer, row, (&tick.name, self.interval), wall);
+        convert_turn(state, writer, row, (&self.declared.name, self.interval), wall);
         let last = writer.last_turn(state, row, tick);
         if has_stood_for(last, period, wall) {
             return self.come_by(writer, row, wall);
         }
-        if state.is_withheld(row) || state.had_turn_elsewhere(row, &tick.name, self.interval, wall) {
+        if state.is_withheld(row) || state.had_turn_elsewhere(row, &self.declared.name, self.interval, wall) {
             writer.set_own_turn(state, row, tick, Some(last));
             return self.come_by(writer, row, wall);
         }
@@ -557,7 +561,7 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
         }
     };
     // Unless the time from which a row is owed is logged, the next writer takes its run for the first one.
-    let begins_to_owe = has_failed && tx.writer.last_turn(tx.state, row, &tick.declared) == NO_TURN;
+    let begins_to_owe = has_failed && tx.writer.last_turn(tx.state, row, &tick.identity) == NO_TURN;
     tx.writer
         .unlogged_runs
         .add(tx.state, begins_to_owe || tick.interval.duration() >= RARE_TICK_INTERVAL_MIN);

@@ -130,15 +130,16 @@ impl LastTurns {
 }
 
 impl Writer {
-    /// Takes up a game's ticks. One whose name, table or interval is new begins afresh, so no time is made up for in which
+    /// Takes up a game's ticks. One whose [identity](Schema::identity_of) is new begins afresh, so no time is made up for in which
     /// the game lacked it.
     pub fn follow_ticks(&mut self, state: &mut State, schema: &Schema) {
         self.last_turns.left_behind.clear();
         self.note_last_turns(state);
         let stored = &state.system_state.last_turns;
         let declared = schema.ticks().filter(|tick| tick.schedule != Schedule::ZoneStart);
+        let identities = declared.map(|tick| schema.identity_of(tick));
         self.last_turns.ticks =
-            declared.map(|tick| (tick.clone(), stored.get(tick).cloned().unwrap_or_default())).collect();
+            identities.map(|tick| (tick.clone(), stored.get(&tick).cloned().unwrap_or_default())).collect();
         let gone = stored.iter().filter(|(tick, _)| !self.last_turns.ticks.contains_key(tick));
         for (tick, splice) in
             Vec::from_iter(gone.map(|(tick, spans)| (tick.clone(), Splice::between(spans, &[]))))

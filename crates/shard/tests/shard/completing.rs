@@ -179,7 +179,7 @@ fn a_timer_whose_handler_a_publish_has_broken_is_kept_as_a_dead_letter() {
     let first = compile(&source, None).unwrap();
     for (later, dead) in [
         (source.clone(), 0),
-        (source.replace("export const ring", "const ring"), 1),
+        (source.replace("export const ring =", "const ring = () =>"), 1),
         (source.replace("ring = handler({}", "ring = handler({ loud: t.bool() }"), 1),
     ] {
         let mut world = World::running(&source);

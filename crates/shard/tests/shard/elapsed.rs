@@ -236,3 +236,23 @@ fn a_tick_that_runs_away_after_an_outage_catches_up_by_itself() {
         assert_eq!(paid(&world, key), before + 22_000);
     }
 }
+
+#[test]
+fn a_tick_that_comes_back_is_owed_nothing_where_the_game_in_between_was_missed() {
+    let mut world = world(Limits::default());
+    let [stays, leaves] = [(); 2].map(|()| world.join(A, A));
+    pass(&mut world, 500);
+    let before = [stays, leaves].map(|key| paid(&world, key));
+    begin(&mut world, A, leaves, "move", &[middle(B)]).unwrap();
+    let compile = |game, ticks| {
+        zonedb_script::compile(&zonedb_script::Sources::single(&format!("{HEAD}{ticks}")), Some(&game))
+            .unwrap()
+    };
+    let game = [TICKS, "", TICKS].into_iter().fold(Default::default(), compile);
+    world.wall = world.wall + Duration::from_secs(100);
+    world.switch_to(world.game_version + 2, &game);
+    pass(&mut world, 0);
+    assert_eq!(paid(&world, stays), before[0] + 500);
+    pass(&mut world, 500);
+    assert!(paid(&world, leaves) <= before[1] + 1000);
+}

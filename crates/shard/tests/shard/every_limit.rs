@@ -243,7 +243,7 @@ fn a_timer_whose_handler_is_gone_is_kept_as_a_dead_letter_within_their_quota() {
     world.call(key, "arm", &[]).unwrap();
     world.replace_game(&format!(
         "{} function complete() {{}}",
-        HEAD.replace("export const ring", "const ring")
+        HEAD.replace("export const ring =", "const ring = () =>")
     ));
     world.wait(40);
     assert_eq!(dead_letters(&world), 1);

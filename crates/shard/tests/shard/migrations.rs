@@ -243,7 +243,7 @@ fn a_dropped_tables_rows_are_deleted_and_a_new_table_of_its_name_is_empty() {
     let [stays, leaves] = [(); 2].map(|()| scene.world.join(A, A));
     [stays, leaves].into_iter().for_each(|key| _ = scene.world.call(key, "adopt", &[]).unwrap());
     scene.ask(A, leaves, "move", &[middle(B)]);
-    scene.publish(&FIRST.replace("export const pet", "const pet"), &["pet"]);
+    scene.publish(&FIRST.replace("export const pet =", "const pet = () =>"), &["pet"]);
     scene.add(adopt);
     scene.assert_gives(A, stays, "pets", "0");
     scene.world.wait(2);

@@ -3,7 +3,7 @@
 use crate::world::{GRID, SHARDS, World, key_at, middle, point};
 use std::collections::BTreeSet;
 use zonedb_format::log::{Cause, Change};
-use zonedb_format::request::{Answer, Ask, Outcome};
+use zonedb_format::request::{Answer, AroundLoad, Ask, Outcome};
 use zonedb_model::schema::Game;
 use zonedb_model::{Cells, Key, Place, Point, RowId, ShardId, Value};
 use zonedb_script::{Consent, Sources};
@@ -403,4 +403,14 @@ fn a_generated_key_is_none_under_which_others_have_put_rows() {
 
     assert_eq!(world.call(first, "plant", &[int(after(5))]), Ok(int(after(4))));
     assert_eq!(world.call(builder, "breed", &[]), Ok(int(0)));
+}
+
+#[test]
+fn a_zone_says_which_rooms_are_missing_whatever_its_clock() {
+    let mut world = world();
+    let room = RowId::new(world.schema.table_named("house").unwrap().id, Key(7));
+    world.zone(A).writer.set_clock_disputed(true);
+    let answer = world.ask(A, Ask::AroundLoad(AroundLoad::FindMissingRooms(vec![room])));
+    let Ok(Answer::Done { outcome, .. }) = answer else { panic!("{answer:?}") };
+    assert_eq!(outcome, Outcome::Committed(Value::List(vec![Value::Row(room)])));
 }

@@ -231,7 +231,8 @@ fn a_repeating_timer_follows_its_handlers_new_name_and_ends_with_its_handler() {
     world.call(key, "begin", &[]).unwrap();
     let mut game = None;
     for (exports, count) in [("beat", 3), ("beat, beat as pulse", 6), ("beat as pulse", 9), ("", 9)] {
-        let sources = zonedb_script::Sources::single(&format!("{HEAD}{BEAT} export {{ {exports} }};"));
+        let beat = if exports.is_empty() { "" } else { BEAT };
+        let sources = zonedb_script::Sources::single(&format!("{HEAD}{beat} export {{ {exports} }};"));
         game = Some(zonedb_script::compile(&sources, game.as_ref()).unwrap());
         world.logic = zonedb_script::load(game.as_ref().unwrap()).unwrap();
         world.wait(3);

@@ -1,9 +1,10 @@
 //! Uploads to the shared shard that race with other changes.
 
 use crate::world::{GRID, Reports, World};
-use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_format::request::{Answer, AroundLoad, Ask, Decline, Outcome, Request};
+use zonedb_format::shard::timers::Timer;
 use zonedb_format::shared::Upload;
-use zonedb_model::{Cells, Key, Position, RowId, TableId, Value};
+use zonedb_model::{Cells, Key, Position, RowId, TableId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};
 
 const GAME: &str = r#"import { shared, t } from "zonedb";
@@ -116,4 +117,42 @@ fn an_upload_that_has_been_applied_is_never_told_of_a_conflict() {
         }
         assert_eq!(send(&mut world, &mut shard), Ok(answer));
     }
+}
+
+#[test]
+fn an_uploads_timers_take_effect_with_its_version_whoever_finishes_it() {
+    const ROWS: u64 = 50_000;
+    let (mut world, mut shard) = (World::running(GAME), Shard::new(GRID.shared_shard(), GRID));
+    shard.lead(Limits::default(), 0);
+    let table = world.schema.table_named("ware").unwrap().clone();
+    let rows = (1..=ROWS).map(|key| RowId::new(table.id, Key(key)));
+    let edits =
+        rows.clone().map(|row| (row, Some(Cells::new([(table.columns[0].id, Value::Int(7))])))).collect();
+    let timer = Timer {
+        handler: "end".into(),
+        args: Cells::default(),
+        due: Timestamp(1 << 60),
+        repeat_micros: None,
+        unfired: Default::default(),
+        payer: None,
+    };
+    for part in Upload::parts(1, Position(0), &[table.id], edits, 100_000) {
+        let ask = match part.is_last {
+            true => Ask::AroundLoad(AroundLoad::EndUpload {
+                part,
+                timers: rows.clone().map(|it| (it, vec![timer.clone()])).collect(),
+            }),
+            false => Ask::Upload(part),
+        };
+        let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask };
+        world.lend(GRID.shards().next().unwrap(), |_, context| _ = shard.request(context, &request));
+    }
+    let timed = |shard: &Shard| zonedb_shard::timers_at_cut(std::slice::from_ref(shard)).len() as u64;
+    while shard.shared_version() == Position(0) {
+        assert_eq!(timed(&shard), ROWS);
+        world.lend(GRID.shards().next().unwrap(), |_, context| take_turn(&mut shard, context));
+        shard.step_down();
+        shard.lead(Limits::default(), 0);
+    }
+    assert_eq!(timed(&shard), ROWS);
 }

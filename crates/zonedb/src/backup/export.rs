@@ -8,8 +8,9 @@ use super::export_holdings::Holdings;
 use super::{Input, blocking, store};
 use crate::operate::claims::{CLAIMS_FILE, Claims};
 use crate::operate::load::KEYS_FILE;
+use crate::operate::spent::{SPENT_FILE, Spent};
 use crate::operate::timers::SharedTimers;
-use crate::operate::{dead_letters, log_json};
+use crate::operate::{dead_letters, log_json, publish};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
@@ -25,9 +26,9 @@ use zonedb_format::map::Issuers;
 use zonedb_model::family::Family;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::{Field, Game, Revision, Schema, Table};
-use zonedb_model::{Cells, ColumnSet, Grid, Row, ShardId};
+use zonedb_model::{Cells, ColumnSet, Grid, Phase, Row, ShardId};
 use zonedb_protocol::json::{field_value_to_json, row_to_json};
-use zonedb_script::Signatures;
+use zonedb_script::{Signatures, phase_of, with_phase};
 use zonedb_server::access::Access;
 use zonedb_server::node::RUN_LIMIT;
 use zonedb_server::printing::{json_line, one_line};
@@ -55,11 +56,13 @@ reads it from beside its file. Only their owner can read the files. `awaits_issu
 `zonedb sole-issuer --help`.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
-All the tables are of one moment. A line has its row's `timers`, `online` if its player was, and under `turns` the period
+All the tables are of one moment. A line has its row's `timers`, `online` if its player is owed `onDisconnect`, and under `turns` the period
 in which each tick last ran for it. A file's first line has the same for the world, under `ticks`, and under `lags`
 for each zone that is behind the others in an everyZone.
-FOLDER/keys.ndjson lists the keys that the world has generated, and
-FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
+FOLDER/keys.ndjson lists the keys that the world has generated. FOLDER/spent.ndjson lists its start hooks, and the
+migrations and ticks that its game no longer exports. FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
+An export of a running world that is paused begins a move, unless it has --rows-only or --tables. That world then rejects
+all calls until the next plain `zonedb publish`, also if the export fails.
 The export is refused if the world has work that no file carries: a message or an exchange under way, a timer that has
 lost its handler, a start hook that has yet to succeed, or an online player without a row. --rows-only and --tables
 are not refused for that, but --tables then marks its lines `incomplete`, and no world that is being moved takes them.";
@@ -81,14 +84,18 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (args, began) = (Arc::new(args), Instant::now());
+    let args = Arc::new(args);
+    let mut began = None;
     loop {
+        let is_whole = args.input.from.is_none() && args.input.tables.is_empty() && !args.rows_only;
+        let closed_by = if is_whole { stop_calls(&args.input.access).await? } else { None };
+        let began = *began.get_or_insert_with(Instant::now);
         let store = match &args.input.from {
             Some(location) => store::open(location, false)?,
             None => copy_present(&args.input.access).await?,
         };
         let shared_args = args.clone();
-        let obstacles = blocking(move || export(&*store, &shared_args)).await?;
+        let obstacles = blocking(move || export(&*store, &shared_args, closed_by)).await?;
         if obstacles.is_empty() {
             return Ok(());
         }
@@ -106,14 +113,38 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
+/// Has a paused world reject all further calls. Returns the version of the game that does so, if the world is such a one.
+async fn stop_calls(access: &Access) -> Result<Option<u64>> {
+    let operator = crate::operate::reach(access).await?;
+    let stop = |game: &Game| {
+        if phase_of(game) != Phase::Paused {
+            return Ok(game.clone());
+        }
+        eprintln!(
+            "This export begins a move: the paused world rejects all calls until the next plain `zonedb publish`."
+        );
+        with_phase(game, Phase::Exported)
+    };
+    let map = publish::amend(&operator, stop).await.context("nothing was exported")?;
+    if phase_of(&map.game) != Phase::Exported {
+        return Ok(None);
+    }
+    operator.enter_game_everywhere().await.context("nothing was exported")?;
+    Ok(Some(map.game_version))
+}
+
 fn list(sentences: &[String]) -> String {
     sentences.iter().map(|sentence| format!("\n  {}.", one_line(sentence))).collect()
 }
 
-/// Returns what keeps it from exporting the whole world at this moment, if anything does.
-fn export(store: &dyn Store, args: &Args) -> Result<Vec<String>> {
+/// Returns what keeps it from exporting the whole world at this moment, if anything does. For `closed_by`, see [`stop_calls`].
+fn export(store: &dyn Store, args: &Args, closed_by: Option<u64>) -> Result<Vec<String>> {
     let backup = args.input.when.open(store)?;
     let restored = backup.restore(args.input.when.target())?;
+    if let Some(shard) = restored.shards.iter().find(|shard| Some(shard.game_version()) < closed_by) {
+        let advice = "its writer lacks the newest game, and `zonedb status` says why";
+        return Ok(vec![format!("Shard {} may still take calls: {advice}", shard.id())]);
+    }
     let holdings = if args.rows_only { Holdings::default() } else { Holdings::of(&restored) };
     if args.input.tables.is_empty() && !holdings.obstacles.is_empty() {
         return Ok(holdings.obstacles);
@@ -248,7 +279,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     }
     // Readers take these files for part of the export, whoever has written them.
     let mut outdated = BTreeSet::from([CLAIMS_FILE, UNMIGRATED].map(String::from));
-    outdated.extend(is_whole.then(|| KEYS_FILE.into()));
+    outdated.extend([KEYS_FILE, SPENT_FILE].into_iter().filter(|_| is_whole).map(String::from));
     outdated.extend(folder.own_files().iter().filter(|_| names.is_empty()).cloned());
     if let Some(earlier) = folder.finish(outdated, args.replace)? {
         eprintln!("The files of the earlier export are now in {}. --replace keeps none.", earlier.display());
@@ -269,11 +300,17 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     Ok(count)
 }
 
-/// Writes the keys that the world has generated, and its dead letters. Returns how many letters it has.
+/// Writes the keys that the world has generated, its spent functions and its dead letters. Returns how many letters it has.
 fn write_past(restored: &Restored, minters: &Minters, folder: &mut ExportFolder) -> Result<usize> {
     if minters.minted().next().is_some() {
         folder
             .write(KEYS_FILE, |out| minters.minted().try_for_each(|keys| writeln!(out, "{}", json!(keys))))?;
+    }
+    let spent = Spent::of_world(restored);
+    if !spent.is_empty() {
+        folder.write(SPENT_FILE, |out| {
+            spent.iter().try_for_each(|it| writeln!(out, "{}", json_line(json!(it))))
+        })?;
     }
     let of_shards = restored.shards.iter().map(|it| it.stored_dead_letters().map(|letter| (it.id(), letter)));
     let (letters, signatures) = (Vec::from_iter(of_shards.flatten()), Signatures::of(&restored.game));

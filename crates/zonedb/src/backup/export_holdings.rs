@@ -16,9 +16,9 @@ pub struct Holdings {
     handlers: Handlers,
     /// Only those of rows that are exported.
     timers: FastMap<RowId, Vec<Timer>>,
-    /// The players who are online, and have rows.
+    /// The players who have rows, and are owed their `onDisconnect`.
     pub online: FastSet<RowId>,
-    /// The last period in which each tick has run, if the game has any tick.
+    /// The last period in which each tick has run, if the world has ever had a tick.
     pub ticks: Option<BTreeMap<String, Time>>,
     pub lags: Vec<Lag>,
     /// By the names of the ticks.
@@ -39,20 +39,24 @@ impl Holdings {
                 .filter(|id| !schema.is_dropped(id.table()))
             {
                 holdings.timers.extend(all_timers.remove_entry(&id));
-                holdings.online.extend(rowless.take(&id));
+                let is_owed =
+                    |row: &RowId| holdings.handlers.has_disconnect && schema.presence == Some(row.table());
+                holdings.online.extend(rowless.take(&id).filter(is_owed));
             }
         }
+        holdings.ticks = (!zonedb_shard::last_effects_at_cut(shards).is_empty()).then(BTreeMap::new);
         for tick in schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart) {
-            let (latest, grid) = (zonedb_shard::last_period_at_cut(shards, tick), restored.world.grid);
+            let (latest, grid) =
+                (zonedb_shard::last_period_at_cut(shards, schema, tick), restored.world.grid);
             holdings.ticks.get_or_insert_default().extend(latest.map(|it| (tick.name.clone(), Time(it))));
             for (zone, shard) in grid.shards().zip(shards) {
-                let period = zonedb_shard::last_period_at_cut(std::slice::from_ref(shard), tick);
+                let period = zonedb_shard::last_period_at_cut(std::slice::from_ref(shard), schema, tick);
                 if period != latest && matches!(tick.schedule, Schedule::EveryZone(_)) {
                     let (tick, area_mm) = (tick.name.clone(), grid.area(zone));
                     holdings.lags.push(Lag { tick, area_mm, period: period.map(Time) });
                 }
             }
-            holdings.turns.push((tick.name.clone(), zonedb_shard::turns_at_cut(shards, tick)));
+            holdings.turns.push((tick.name.clone(), zonedb_shard::turns_at_cut(shards, schema, tick)));
         }
         holdings.find_obstacles(restored, rowless);
         holdings
@@ -73,8 +77,8 @@ impl Holdings {
         let (shards, schema) = (&restored.shards[..], &restored.game.schema);
         if let Some(messages) = tally(zonedb_shard::messages_at_cut(shards).map(|it| &it.handler)) {
             self.obstacles.push(format!(
-                "Messages or exchanges are under way: {messages}. Stop the gateways, and stop the timers and ticks with \
-                 `zonedb publish --pause`. If `zonedb status` lists a function that waits, publish a correction"
+                "Messages or exchanges are under way: {messages}. Stop the calls, timers and ticks: run \
+                 `zonedb publish --pause`, and export again. If `zonedb status` lists a function that waits, publish a correction"
             ));
         }
         let unfit =
@@ -87,7 +91,8 @@ impl Holdings {
         }
         let zones = &shards[..restored.world.grid.zone_count()];
         let hooks = schema.ticks().filter(|it| it.schedule == Schedule::ZoneStart).map(|it| &it.name);
-        let owed = hooks.flat_map(|hook| zones.iter().filter(|it| !it.has_started(hook)).map(move |_| hook));
+        let owed =
+            hooks.flat_map(|hook| zones.iter().filter(|it| !it.started().contains(hook)).map(move |_| hook));
         if let Some(hooks) = tally(owed) {
             self.obstacles.push(format!(
                 "Start hooks have yet to succeed in some zones: {hooks}. `zonedb status` says why"

@@ -1,13 +1,15 @@
 //! The game of a development cluster: published at the start, and again whenever its files change.
 
 use super::scenery;
+use crate::operate::publish::{check_end_of_pause, conclude, survey};
 use crate::project;
 use anyhow::{Error, Result};
 use include_dir::{Dir, include_dir};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
-use zonedb_operator::Operator;
+use zonedb_model::Phase;
+use zonedb_operator::{Discards, Operator};
 use zonedb_protocol::json::SharedRows;
 use zonedb_script::{DRIFTMERE, Sources, Waivers};
 
@@ -94,7 +96,7 @@ impl Source {
                 let read = |rows: &mut SharedRows| {
                     rows.add_json(&text).map_err(|why| anyhow::anyhow!("{name}: {why}"))
                 };
-                crate::operate::share::share(operator, &name, read, &[], false).await
+                crate::operate::share::share(operator, &name, read, &[], Discards::UpToHalf, false).await
             }
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
             Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),
@@ -156,17 +158,20 @@ impl Source {
             let is_sound = self.path.is_some() && zonedb_script::compile(sources, None).is_ok();
             Error::msg(if is_sound { format!("{why}\n{START_AFRESH}") } else { why.to_string() })
         })?;
+        let game = zonedb_operator::as_stored(game, &map);
         let write_bindings = || self.path.as_deref().map(project::generate::refresh).transpose();
         if game == *map.game {
             return write_bindings().map(|_| None);
         }
-        let world = crate::operate::publish::survey(operator).await?;
+        let world = survey(operator).await?;
         let verdict = zonedb_script::check_succession(&map.game, &game, &world, &Waivers::All);
         for warning in verdict.map_err(Error::msg)? {
             eprintln!("{warning}. `zonedb publish` would refuse this.");
         }
+        let search = check_end_of_pause(operator, &map, Phase::Playing, &[]).await?;
         write_bindings()?;
-        Ok(Some(operator.publish(game, map.game_version).await?))
+        let version = operator.publish(game, map.game_version).await?;
+        conclude(operator, Phase::Playing, search).await.map(|()| Some(version))
     }
 
     fn complain(&self, error: &Error) {

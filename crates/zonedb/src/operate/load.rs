@@ -4,6 +4,7 @@
 
 use super::claims::{Accounts, CLAIMS_FILE, Claim, Claims, ONLY_CLAIMED};
 use super::lags::{Lag, periods_by_zone};
+use super::spent::{self, SPENT_FILE, Spent};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, ExportedTimer, Time};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -16,12 +17,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_format::map::Issuers;
 use zonedb_model::family::Destination;
-use zonedb_model::minting::{Minted, Minter, Source};
+use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::{Game, Schema};
-use zonedb_model::{HistoryId, Timestamp};
+use zonedb_model::{HistoryId, Phase, Timestamp};
 use zonedb_operator::{Error, FileRow, JobFile, Operator, ParsedRow};
 use zonedb_protocol::json;
-use zonedb_script::{Handlers, Pause};
+use zonedb_script::Handlers;
 use zonedb_server::access::Access;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -58,6 +59,12 @@ pub struct Args {
     /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     ignore_migrations: Vec<String>,
+    /// In a move: ticks that are really new, although the exported world had a tick that this game lacks.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    new_ticks: Vec<String>,
+    /// Take the rows of players who were online, although the game has no onDisconnect for them.
+    #[arg(long)]
+    ignore_online: bool,
     /// Make no rows, but claim keys: each line is the `sub` of a player whose rows have come without a claim.
     #[arg(long, conflicts_with_all = ["job", "ignore_migrations"])]
     subjects: bool,
@@ -116,13 +123,19 @@ pub async fn run(mut args: Args) -> Result<()> {
              here, give --accounts release with its {CLAIMS_FILE}"
         );
     }
-    if file_name.is_some_and(|name| name == KEYS_FILE || name == super::dead_letters::EXPORTED_FILE) {
+    if file_name.is_some_and(|name| {
+        [KEYS_FILE, SPENT_FILE, super::dead_letters::EXPORTED_FILE].iter().any(|it| name == *it)
+    }) {
         bail!(
-            "that file has no rows. A load reads {KEYS_FILE} from beside a table's file, and dead letters are only to be read"
+            "that file has no rows. A load reads {KEYS_FILE} and {SPENT_FILE} from beside a table's file, and dead letters \
+             are only to be read"
         );
     }
     let (mut notes, mut sources) = (Notes::default(), BTreeSet::new());
-    let (handlers, pause) = (Handlers::of(&map.game), zonedb_script::pause_of(&map.game));
+    let (handlers, phase) = (Handlers::of(&map.game), zonedb_script::phase_of(&map.game));
+    let mut spent =
+        if file_name.is_some() { Spent::beside(&args.file, phase).context(UNCHANGED)? } else { Vec::new() };
+    let game = spent::with_spent(&map.game, &spent);
     let spinner = ProgressBar::new_spinner()
         .with_style(ProgressStyle::with_template("{msg} {human_pos} rows {spinner}")?)
         .with_finish(ProgressFinish::AndClear);
@@ -132,7 +145,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let has_begun =
         map.game.schema.has_former_names() && operator.has_begun(job.as_deref()).await.context(UNCHANGED)?;
     let (schema, destination) =
-        (&map.game.schema, Destination { has_begun, ..destination(&operator, &map.game).await? });
+        (&game.schema, Destination { has_begun, ..destination(&operator, &map.game).await? });
     args.dialect.takes_former_names = has_begun;
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
@@ -157,25 +170,38 @@ pub async fn run(mut args: Args) -> Result<()> {
                 &mut notes,
             )),
         };
+    let mut without_hook = 0;
     let rows = rows.map(|(line, mut row)| {
         spinner.inc(1);
-        if let Ok(FileRow { source: Some(source), .. }) = &mut row {
+        if let Ok(FileRow { row, source: Some(source), .. }) = &mut row {
             sources.insert(source.cluster);
             // This world has had its own hooks for the players of its own past.
             source.online &= !source.cluster.is_related_to(map.world.history);
+            without_hook +=
+                u64::from(source.online && !(handlers.has_disconnect && schema.presence == Some(row.table)));
         }
         (line, row)
     });
-    let mut load = operator.check_load_of(job.as_deref(), Some(&job_file), rows).await.context(UNCHANGED)?;
-    let Notes { mut claims, ticks, lags, is_incomplete, awaits_issuers } = notes;
+    let mut load =
+        operator.check_load_of(job.as_deref(), Some(&job_file), phase, rows).await.context(UNCHANGED)?;
+    let Notes { mut claims, mut ticks, lags, is_incomplete, awaits_issuers, ignored } = notes;
     let is_export = !sources.is_empty();
     if load.missing > 0 {
         ensure!(
-            !is_incomplete || pause != Some(Pause::ForLoad),
+            !is_incomplete || phase != Phase::Moving,
             "{UNCHANGED}: these lines are marked `incomplete`, because their world had work that no file carries. Export it \
              without --tables, which says what to do, or with --rows-only to give that work up"
         );
-        if pause.is_none() && !load.online.is_empty() {
+        ensure!(
+            without_hook == 0 || phase == Phase::Playing || args.ignore_online,
+            "{UNCHANGED}: {without_hook} of these players were online at the export, and this game has no `onDisconnect` \
+             for their table. Publish a game that has it, or give --ignore-online"
+        );
+        if let Some(ticks) = ticks.as_mut().filter(|_| phase == Phase::Moving) {
+            check_ticks(schema, ticks, &args.new_ticks).context(UNCHANGED)?;
+            ticks.extend(spent.iter().filter_map(Spent::last_period));
+        }
+        if phase == Phase::Playing && !load.online.is_empty() {
             ensure!(
                 !operator.was_moved().await.context(UNCHANGED)?,
                 "{UNCHANGED}: {} of these players were online at the export and are owed their `onDisconnect`, but this \
@@ -186,19 +212,28 @@ pub async fn run(mut args: Args) -> Result<()> {
             load.online.clear();
         }
         // A row that joins a world in play is owed nothing for the time before, unless it comes late to that world's move.
-        if pause != Some(Pause::ForLoad)
+        if phase != Phase::Moving
             && !load.turns.is_empty()
             && !operator.has_taken_over(&sources).await.context(UNCHANGED)?
         {
             load.turns.clear();
         }
-        let is_beside_export = is_export && file_name.is_some() && pause == Some(Pause::ForLoad);
-        let minted =
-            if is_beside_export { minted_beside(&args.file).context(UNCHANGED)? } else { Vec::new() };
+        let is_beside_export = is_export && file_name.is_some() && phase == Phase::Moving;
+        let minted = if is_beside_export {
+            lines_beside(&args.file, KEYS_FILE).context(UNCHANGED)?
+        } else {
+            Vec::new()
+        };
         if is_export && file_name.is_some() {
             claims.add_beside(&args.file).context(UNCHANGED)?;
         }
         claims.check(&operator, args.accounts).await.context(UNCHANGED)?;
+        if is_export || !ignored.is_empty() {
+            spent.extend(
+                ignored.iter().flat_map(|(table, had)| Spent::ignored(table, had, &args.ignore_migrations)),
+            );
+            spent::record(&operator, &spent).await.context(UNCHANGED)?;
+        }
         // No row may be there before its claim.
         if awaits_issuers && args.accounts != Some(Accounts::Drop) {
             super::sole_issuer::close_keys(&operator).await.context(UNCHANGED)?;
@@ -209,7 +244,7 @@ pub async fn run(mut args: Args) -> Result<()> {
         } else {
             UNCHANGED
         })?;
-        if pause == Some(Pause::ForLoad) {
+        if phase == Phase::Moving {
             let ticks = ticks.map(|latest| periods_by_zone(map.world.grid, &latest, &lags));
             operator
                 .take_over(&sources, ticks, &minted)
@@ -236,9 +271,26 @@ pub async fn run(mut args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The keys in the [`KEYS_FILE`] beside this file, if there is one.
-fn minted_beside(file: &Path) -> Result<Vec<Minted>> {
-    let path = file.with_file_name(KEYS_FILE);
+/// Fails if one of the game's ticks may be one that the exported world has run under another name.
+fn check_ticks(schema: &Schema, ran: &[(String, Timestamp)], new_ticks: &[String]) -> Result<()> {
+    let ticks = Vec::from_iter(schema.ticks().filter(|it| it.schedule.period().is_some()).map(|it| &it.name));
+    let Some((gone, _)) = ran.iter().find(|(name, _)| !ticks.contains(&name)) else { return Ok(()) };
+    let is_new = |tick: &&str| ran.iter().all(|(name, _)| name != tick);
+    let added = Vec::from_iter(ticks.iter().map(|name| name.as_str()).filter(is_new));
+    match added.iter().find(|name| new_ticks.iter().all(|named| named != *name)) {
+        Some(name) => bail!(
+            "the exported world has run the tick `{gone}`, which this game lacks, and has not run `{name}`. If that is a \
+             rename, its work could be done twice in the current period: publish a game that keeps the name, with \
+             --for-load --new-ticks {gone}. If it is meant to run once the move ends, load with --new-ticks {}",
+            added.join(",")
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The lines of the export's file of this name, if there is one beside `file`.
+pub fn lines_beside<T: serde::de::DeserializeOwned>(file: &Path, name: &str) -> Result<Vec<T>> {
+    let path = file.with_file_name(name);
     let read = || {
         let text = if path.try_exists()? { zonedb_script::read_text(&path)? } else { String::new() };
         anyhow::Ok(serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?)
@@ -278,6 +330,8 @@ pub struct Notes {
     is_incomplete: bool,
     /// The world's operator had yet to say whose its unclaimed keys are.
     awaits_issuers: bool,
+    /// Each table with the migrations that its lines list, where the operator has named some of those.
+    ignored: BTreeSet<(String, Vec<String>)>,
 }
 
 /// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names.
@@ -380,15 +434,12 @@ fn row(
     let source =
         cluster.map(|cluster| Source { cluster, ancestors, minters, has_unknown_family, game, online });
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
-        let has_member = |name: &str| row.0.get(name).is_some();
+        let (has_member, had) = (|name: &str| row.0.get(name).is_some(), migrations.unwrap_or_default());
+        if had.iter().any(|name| ignored.contains(name)) {
+            notes.ignored.insert((table.name.clone(), had.clone()));
+        }
         schema
-            .check_exported(
-                table.id,
-                has_member,
-                &migrations.unwrap_or_default(),
-                ignored,
-                destination.origin_of(source.as_ref()),
-            )
+            .check_exported(table.id, has_member, &had, ignored, destination.origin_of(source.as_ref()))
             .map_err(|why| {
                 anyhow!(
                     "{why}. Once the rows fit the running game, name that migration with --ignore-migrations"

@@ -20,6 +20,7 @@ mod log_tables;
 pub mod publish;
 pub mod share;
 pub mod sole_issuer;
+pub mod spent;
 pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;

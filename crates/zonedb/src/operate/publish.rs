@@ -1,12 +1,14 @@
 //! `zonedb publish`: swaps the game's logic while the players play on.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Error, Result, anyhow, bail, ensure};
 use std::path::PathBuf;
+use std::sync::Arc;
 use zonedb_directory::ORDER_KEPT_FOR;
-use zonedb_model::Position;
-use zonedb_model::schema::Schema;
-use zonedb_operator::Operator;
-use zonedb_script::{Consent, Pause, Sources, Waivers, World};
+use zonedb_format::map::Map;
+use zonedb_model::schema::{Function, FunctionKind, Game};
+use zonedb_model::{Phase, Position};
+use zonedb_operator::{Operator, RoomSearch, as_stored};
+use zonedb_script::{Consent, Sources, Waivers, World, phase_of, with_phase};
 use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
@@ -18,13 +20,16 @@ pub struct Args {
     #[arg(long)]
     check: bool,
     /// Publish a new world's first game with its start hooks used up and its timers and ticks paused, so that it does
-    /// nothing before another world's export is loaded. Publish it again without this flag after the last load.
+    /// nothing before another world's export is loaded. Give the flag with any correction of that game, and publish without it
+    /// after the last load.
     #[arg(long)]
     for_load: bool,
-    /// Pause the game's timers and ticks until the next publish, so that the messages under way can end before an export.
+    /// Pause the game's timers and ticks until the next plain publish, so that the messages under way can end before an
+    /// export. Calls still run, until the whole world is exported.
     #[arg(long, conflicts_with = "for_load")]
     pause: bool,
-    /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
+    /// Handlers that may be removed or changed, although their messages and timers under way would then fail. An
+    /// onDisconnect must be named too if it goes, or moves to another table.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
     /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted. TABLE.onEvict
@@ -35,38 +40,41 @@ pub struct Args {
     /// brings back, or whose table loses a column or gets one back.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     spent: Vec<String>,
-    /// Ticks that may run at once, although this publish removes another tick that may have run in the same period.
+    /// Ticks and start hooks that are really new, and may run at once. A publish must name each one that could be a rename:
+    /// it removes another of the same kind, or a removed one had the same text.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     new_ticks: Vec<String>,
+    /// The same for migrations, of which only those of one table are compared.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    new_migrations: Vec<String>,
+    /// Tables of rooms of which the loads in this pause have named some that do not exist. The rows in those are deleted or
+    /// evicted.
+    #[arg(long, value_delimiter = ',', value_name = "TABLE")]
+    abandon_rooms: Vec<String>,
     #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut sources = Sources::read(&args.game)?;
+    let sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
     let consent = Consent { drops: args.drop, spent: args.spent };
-    let waivers = Waivers::Named { handlers: args.break_handlers, ticks: args.new_ticks };
-    let pause = args.for_load.then_some(Pause::ForLoad).or(args.pause.then_some(Pause::InPlay));
-    if let Some(pause) = pause {
-        let mut hooks = Schema::default();
-        if args.for_load {
-            hooks = zonedb_script::compile(&sources, None).map_err(|why| anyhow!(why))?.schema;
-        }
-        sources = sources.paused(pause, &hooks);
-    }
-    if args.for_load {
-        ensure!(
-            map.game_version == 0 || zonedb_script::compile(&sources, None).is_ok_and(|it| it == *map.game),
-            "--for-load is for a world that has had no game, so nothing was published"
-        );
-    }
+    let waivers = Waivers::Named {
+        handlers: args.break_handlers,
+        ticks: args.new_ticks,
+        migrations: args.new_migrations,
+    };
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
         let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent).map_err(refusal)?;
+        let phase =
+            next_phase(&map, &game, args.for_load, args.pause).map_err(|why| refusal(why.to_string()))?;
+        let game = as_stored(with_phase(&game, phase).map_err(refusal)?, &map);
         zonedb_script::check_succession(&map.game, &game, &survey(&operator).await?, &waivers)
             .map_err(refusal)?;
+        let search = check_end_of_pause(&operator, &map, phase, &args.abandon_rooms).await;
+        let search = search.map_err(|why| refusal(why.to_string()))?;
         let version = map.game_version;
         if game == *map.game {
             if !args.check {
@@ -84,11 +92,8 @@ pub async fn run(args: Args) -> Result<()> {
         } else {
             println!("Published as version {}.", operator.publish(game.clone(), version).await?);
         }
-        if args.for_load && !args.check {
-            operator.record_move().await?;
-        }
-        if pause.is_some() && !args.check {
-            eprintln!("No timer or tick runs until the game is published again, without this flag.");
+        if !args.check {
+            conclude(&operator, phase, search).await?;
         }
         for (_, name) in zonedb_script::removed_migrations(&map.game, &game) {
             eprintln!(
@@ -97,6 +102,78 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         return Ok(());
+    }
+}
+
+/// The phase that a publish of `game` with these flags leads to.
+fn next_phase(map: &Map, game: &Game, for_load: bool, pause: bool) -> Result<Phase> {
+    let present = phase_of(&map.game);
+    if for_load {
+        ensure!(
+            map.game_version == 0 || present == Phase::Moving,
+            "--for-load is for a world that has had no game, or none without that flag"
+        );
+        return Ok(Phase::Moving);
+    }
+    if pause && present == Phase::Moving {
+        let running = &map.game.schema;
+        let is_new = |hook: &Function| {
+            hook.kind == FunctionKind::StartHook
+                && running.ticks().all(|it| it.name != hook.name)
+                && !running.function_history().spent_hooks.contains(&hook.name)
+        };
+        if let Some(Function { name, .. }) = game.schema.ticks().map(Function::of_tick).find(is_new) {
+            bail!(
+                "this world is being moved, so the new start hook `{name}` would be used up without running. If that is \
+                 meant, publish with --for-load. Otherwise add the hook in the publish that ends the move"
+            );
+        }
+    }
+    Ok(if pause { present.paused() } else { Phase::Playing })
+}
+
+/// Fails if a publish that leads to the phase `next` would lose rows that were loaded during a pause.
+pub async fn check_end_of_pause(
+    operator: &Operator,
+    map: &Map,
+    next: Phase,
+    abandoned_rooms: &[String],
+) -> Result<Option<RoomSearch>> {
+    let ends_pause = next == Phase::Playing && phase_of(&map.game) != Phase::Playing;
+    Ok(if ends_pause { operator.check_awaited_rooms(map, abandoned_rooms).await? } else { None })
+}
+
+/// Follows a publish that has led to this phase.
+pub async fn conclude(operator: &Operator, phase: Phase, search: Option<RoomSearch>) -> Result<()> {
+    if let Some(search) = search {
+        operator.settle_rooms(search).await?;
+    }
+    if phase == Phase::Moving {
+        operator.record_move().await?;
+    }
+    let waiting = match phase {
+        Phase::Playing => return Ok(()),
+        Phase::Exported => "call, timer or tick",
+        Phase::Paused | Phase::Moving => "timer or tick",
+    };
+    eprintln!("No {waiting} runs until the game is published again, without this flag.");
+    Ok(())
+}
+
+/// Publishes what `change` makes of the running game, unless that is the same. Returns the map that has the result.
+pub async fn amend(operator: &Operator, change: impl Fn(&Game) -> Result<Game, String>) -> Result<Arc<Map>> {
+    loop {
+        let map = operator.latest_map().await?;
+        let game = as_stored(change(&map.game).map_err(Error::msg)?, &map);
+        if game == *map.game {
+            return Ok(map);
+        }
+        let published = operator.publish(game, map.game_version).await;
+        let latest = operator.latest_map().await?;
+        // After a failure, another command may have been first.
+        if published.is_ok() || latest.game_version == map.game_version {
+            return Ok(published.map(|_| latest)?);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! `zonedb share`: sets the rows of shared tables from a file.
 
+use super::spent::{self, Spent};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, SharedTimers};
 use crate::project::SHARED_TABLES;
@@ -7,11 +8,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use zonedb_format::shard::timers::Timer;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::Game;
-use zonedb_model::{Key, RowId};
-use zonedb_operator::{Operator, Shared};
+use zonedb_model::{Phase, RowId};
+use zonedb_operator::{Discards, FileTimers, Operator, Shared};
 use zonedb_protocol::json::SharedRows;
 use zonedb_script::Handlers;
 use zonedb_server::access::Access;
@@ -24,7 +24,8 @@ Each table that is named comes to hold exactly those rows, and other tables are 
 change at once. If this command is interrupted, the change is made whole or not at all, and it is safe to run it again.
 The command lists the rows that it deletes, and the values that go back to a default or to nothing because the file
 leaves them out. It needs --discard if the file has no row for a table, or no value for a column that has some. So it
-does if the file deletes over 10 rows and over half of a table, or resets a column in as many."#;
+does if the file deletes rows or resets values in more than 10 rows of one table.
+An export's timers are set for the rows that the command creates, in the same change. Other rows keep their own."#;
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -35,7 +36,7 @@ pub struct Args {
     /// Only check that the file fits the running game, and say what it would change.
     #[arg(long)]
     check: bool,
-    /// Tables, and columns as TABLE.COLUMN, that are meant to lose all or most of their rows or values.
+    /// Tables, and columns as TABLE.COLUMN, that are meant to lose more than a few of their rows or values.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     discard: Vec<String>,
     /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
@@ -58,7 +59,10 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let names = Vec::from_iter(args.file.iter().map(|path| path.display().to_string())).join(" + ");
     let operator = super::reach(&args.access).await?;
-    println!("{}", share(&operator, &names, read, &args.discard, args.check).await?);
+    println!(
+        "{}",
+        share(&operator, &names, read, &args.file, Discards::Named(&args.discard), args.check).await?
+    );
     Ok(())
 }
 
@@ -78,57 +82,65 @@ fn add_file(rows: &mut SharedRows, path: &Path, file: File, dialect: &Dialect) -
     added.map_err(|why| anyhow!(why))
 }
 
-/// `read` adds the rows of what `file` names. Returns some lines that say what changed.
+/// `read` adds the rows of what `file` names. Any of the `paths` may be in an export's folder. Returns some lines that say what changed.
 pub async fn share(
     operator: &Operator,
     file: &str,
     read: impl FnOnce(&mut SharedRows) -> Result<()>,
-    discarded: &[String],
+    paths: &[PathBuf],
+    discards: Discards<'_>,
     only_check: bool,
 ) -> Result<String> {
     let map = operator.latest_map().await?;
     ensure!(!map.game.schema.shared_tables().is_empty(), "the published game has no shared table");
     let destination = super::load::destination(operator, &map.game).await?;
-    let mut rows = SharedRows { destination, ..SharedRows::new(&map.game.schema) };
-    read(&mut rows)?;
-    let source = rows.contents.source.as_ref();
-    // The rows of this world, or of one that it is restored from, have kept their timers or have had them.
-    if source.is_some_and(|it| it.cluster.is_related_to(map.world.history)) {
-        rows.timers.clear();
+    let (phase, mut spent) = (zonedb_script::phase_of(&map.game), Vec::new());
+    for path in paths {
+        spent.extend(Spent::beside(path, phase)?);
     }
-    let (timers, named) =
-        read_timers(&rows, &map.game).with_context(|| format!("{file}: {}", Source::TIMERS_MEMBER))?;
-    let Shared { version, written, deleted, losses } = match only_check {
-        true => operator.check_share(&rows.contents, discarded).await?,
-        false => operator.share(&rows.contents, discarded).await?,
+    let game = spent::with_spent(&map.game, &spent);
+    let mut rows = SharedRows { destination, ..SharedRows::new(&game.schema) };
+    read(&mut rows)?;
+    let timers =
+        read_timers(&rows, &game, phase).with_context(|| format!("{file}: {}", Source::TIMERS_MEMBER))?;
+    for (table, had) in &rows.migrations {
+        spent.extend(Spent::ignored(table, had, &rows.ignored_migrations));
+    }
+    let is_taken_over = phase == Phase::Moving && !rows.migrations.is_empty();
+    if is_taken_over && !only_check {
+        operator.check_share(&rows.contents, &timers, discards).await?;
+        spent::record(operator, &spent).await?;
+    }
+    let Shared { version, written, deleted, losses, timed } = match only_check {
+        true => operator.check_share(&rows.contents, &timers, discards).await?,
+        false => operator.share(&rows.contents, &timers, discards).await?,
     };
-    let losses = String::from_iter(losses.iter().map(|loss| format!("\n  {}", one_line(&loss.to_string()))));
+    let mut notes =
+        String::from_iter(losses.iter().map(|loss| format!("\n  {}", one_line(&loss.to_string()))));
+    if let all @ 1.. = timers.rows.len() {
+        notes +=
+            &format!("\n  {timed} rows get their timers from the file, and {} keep their own.", all - timed);
+    }
     if only_check {
         return Ok(format!(
-            "{file} fits the running game: {written} rows would be written, and {deleted} deleted.{losses}"
+            "{file} fits the running game: {written} rows would be written, and {deleted} deleted.{notes}"
         ));
     }
     let report = if written + deleted == 0 {
-        format!("The shared tables match {file} already, at version {version}.")
+        format!("The shared tables match {file} already, at version {version}.{notes}")
     } else {
         let details = format!("{file}: version {version}, {written} rows written, {deleted} deleted");
         super::commands::record(operator, "share", &details).await;
-        format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.{losses}")
+        format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.{notes}")
     };
-    if !timers.is_empty() {
-        let loaded = operator.load_shared_timers(timers, &named, source).await;
-        loaded.context("the rows are shared, but may lack their timers: run this again")?;
-    }
     // The change is recorded first, since it is in effect even if this fails.
     operator.wait_for_copies(version).await?;
     Ok(report)
 }
 
-type RowTimers = (RowId, Vec<Timer>);
-
-/// The timers that an export gives the rows, and the keys in their arguments. A row that has left the file has none.
-fn read_timers(rows: &SharedRows, game: &Game) -> Result<(Vec<RowTimers>, Vec<Key>)> {
-    let (mut all, mut named) = (Vec::new(), Vec::new());
+/// The timers that an export gives the rows. A row that has left the file has none.
+fn read_timers(rows: &SharedRows, game: &Game, phase: Phase) -> Result<FileTimers> {
+    let mut all = FileTimers { are_for_all_rows: phase == Phase::Moving, ..FileTimers::default() };
     for json in &rows.timers {
         let handlers = Handlers::of(game);
         for SharedTimers { table, key, timers } in serde_json::from_str::<Vec<_>>(json)? {
@@ -136,9 +148,9 @@ fn read_timers(rows: &SharedRows, game: &Game) -> Result<(Vec<RowTimers>, Vec<Ke
             let Some(id) = id.filter(|id| rows.contents.rows.contains_key(id)) else { continue };
             let timers =
                 timers::read(&game.schema, &handlers, timers).with_context(|| format!("{table} {key}"))?;
-            named.extend(timers::keys_in(&handlers, &timers));
-            all.push((id, timers));
+            let named = timers::keys_in(&handlers, &timers);
+            all.rows.insert(id, (timers, named));
         }
     }
-    Ok((all, named))
+    Ok(all)
 }

@@ -88,7 +88,7 @@ pub fn write(schema: &Schema, handlers: &Handlers, timers: &[Timer]) -> Vec<Expo
         let member =
             |it: &Field| Some((it.name.clone(), json::field_value_to_json(schema, it, &args.get(it.id)?)));
         Some(ExportedTimer {
-            handler: handler.clone(),
+            handler: handlers.aliases.get(handler).unwrap_or(handler).clone(),
             due: Time(*due),
             args: params_of(handlers, timer)?.iter().filter_map(member).collect(),
             interval_micros: *repeat_micros,

@@ -95,7 +95,7 @@ async fn a_call_cannot_be_addressed_to_another_row_in_one_publish_or_two() {
     let moved = GAME.replace("buy = call(player", "buy = call(guild");
     let refusal = publish(&cluster, &moved).await.unwrap_err();
     assert!(refusal.contains("`buy`") && refusal.contains("new name"), "{refusal}");
-    publish(&cluster, &GAME.replace("export const buy", "const buy")).await.unwrap();
+    publish(&cluster, &GAME.replace("export const buy =", "const buy = () =>")).await.unwrap();
     assert_eq!(publish(&cluster, &moved).await, Err(refusal));
     publish(&cluster, &moved.replace("const buy", "const buy_for_guild")).await.unwrap();
     publish(&cluster, GAME).await.unwrap();

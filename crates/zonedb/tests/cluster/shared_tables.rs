@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use zonedb_checker::Event;
 use zonedb_model::schema::Game;
 use zonedb_model::{Grid, Key, Moment, Value};
+use zonedb_operator::{Discards, FileTimers};
 use zonedb_protocol::{Answer, Hello};
 use zonedb_script::Sources;
 
@@ -131,7 +132,11 @@ async fn prices_never_go_back_while_files_are_shared_and_servers_are_killed() {
         while stopped.try_recv().is_err() {
             price += 1;
             let contents = zonedb_protocol::json::shared_contents(&schema, &wares(1000, price, 300)).unwrap();
-            let version = operator.share(&contents, &[]).await.unwrap().version;
+            let version = operator
+                .share(&contents, &FileTimers::default(), Discards::Named(&[]))
+                .await
+                .unwrap()
+                .version;
             operator.wait_for_copies(version).await.unwrap();
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -276,10 +281,16 @@ async fn sharing_the_present_rows_undoes_a_change_that_was_interrupted() {
     share(&cluster, &good).await.unwrap();
     let contents = |text: &str| zonedb_protocol::json::shared_contents(&game().schema, text).unwrap();
     let (bad, wanted) = (contents(&wares(1, 0, 0)), contents(&good));
-    crate::publishing::interrupt(&mut cluster, async |operator| operator.share(&bad, &[]).await).await;
+    crate::publishing::interrupt(&mut cluster, async |operator| {
+        operator.share(&bad, &FileTimers::default(), Discards::Named(&[])).await
+    })
+    .await;
     share(&cluster, &good).await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
-    let again = cluster.operator.share(&wanted, &[]).await.unwrap();
+    let again = cluster.operator.share(&wanted, &FileTimers::default(), Discards::Named(&[])).await.unwrap();
     assert_eq!(again.written, 0, "the interrupted change is in force");
-    assert_eq!(cluster.operator.share(&wanted, &[]).await.unwrap().version, again.version);
+    assert_eq!(
+        cluster.operator.share(&wanted, &FileTimers::default(), Discards::Named(&[])).await.unwrap().version,
+        again.version
+    );
 }

@@ -33,7 +33,7 @@ async fn a_share_that_empties_a_table_or_a_column_must_name_it() {
     for (file, text, name, loss) in [
         ("ware.csv", sheet(HEADINGS, 0, |_, _| {}), "ware", "deleted: 30 of 30"),
         ("ware.json", r#"{ "ware": [] }"#.into(), "ware", "deleted: 30 of 30"),
-        ("ware.csv", sheet(HEADINGS, 14, |_, _| {}), "ware", "deleted: 16 of 30 rows (keys 15, 16,"),
+        ("ware.csv", sheet(HEADINGS, 19, |_, _| {}), "ware", "deleted: 11 of 30 rows (keys 20, 21,"),
         ("ware.csv", without(",price", 2), "ware.price", "reset in 30 of 30"),
         ("ware.csv", without(",lore", 3), "ware.lore", "reset in 30 of 30"),
         ("ware.csv", without(",stats.speed", 5), "ware.stats.speed", "reset in 30 of 30"),
@@ -54,7 +54,7 @@ async fn a_share_that_empties_a_table_or_a_column_must_name_it() {
 
     // These are ordinary edits: a few losses, which are shown, and defaults that are written out.
     for (text, said) in [
-        (sheet(HEADINGS, 15, |_, _| {}), "`ware` deleted: 15 of 30"),
+        (sheet(HEADINGS, 20, |_, _| {}), "`ware` deleted: 10 of 30"),
         (blank(2, 29), "`ware.price` reset in 2 of 30 rows (keys 29, 30)"),
         (sheet(HEADINGS, 30, |_, cells| cells[2] = "1".into()), "30 rows"),
     ] {

@@ -405,7 +405,11 @@ async fn finish_after_a_migration(padding: usize) {
     let schema = &cluster.operator.latest_map().await.unwrap().game.schema;
     let parsed = |id| zonedb_protocol::json::new_row(schema, "tree", tree(id).as_object().unwrap().clone());
     let parsed = (1..=1500).rev().map(|id| (id, parsed(id).map(Into::into)));
-    let load = cluster.operator.check_load_of(Some("trees"), Some(&file), parsed).await.unwrap();
+    let load = cluster
+        .operator
+        .check_load_of(Some("trees"), Some(&file), zonedb_model::Phase::Playing, parsed)
+        .await
+        .unwrap();
     cluster.operator.begin_load(&load).await.unwrap();
     stdout(give(&cluster, &["load", "taken"], line(1)).await);
     cluster.operator.finish_load(&load).await.unwrap_err();

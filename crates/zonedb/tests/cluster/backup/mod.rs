@@ -12,6 +12,7 @@ mod migrations;
 mod mishaps;
 mod moving;
 mod operating;
+mod phases;
 mod relatives;
 mod rooms;
 mod undoing;

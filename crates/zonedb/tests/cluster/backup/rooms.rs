@@ -3,9 +3,10 @@
 use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
 use crate::harness::{Cluster, Shape, eventually};
 use serde_json::{Value as Json, json};
+use zonedb_model::Phase;
 use zonedb_model::schema::Game;
 use zonedb_model::{Grid, Key};
-use zonedb_script::{Pause, Sources};
+use zonedb_script::Sources;
 
 const GAME: &str = r#"import { call, onEvict, room, t, table } from "zonedb";
 export const vault = room({ id: t.key() }).size(500, 500);
@@ -95,7 +96,9 @@ async fn rooms_that_are_half_deleted_are_finished_by_a_restored_world_and_by_one
     let (old, store) = (with_vaults().await, Store::in_folder());
     let mut agent = store.agent(&old);
     agent.start();
-    let paused = |pause| Sources::single(GAME).paused(pause, &Default::default());
+    let paused = |phase, previous| {
+        zonedb_script::with_phase(&compile(&Sources::single(GAME), previous), phase).unwrap()
+    };
     let unpause = async |cluster: &Cluster| {
         let map = cluster.operator.latest_map().await.unwrap();
         cluster
@@ -104,7 +107,7 @@ async fn rooms_that_are_half_deleted_are_finished_by_a_restored_world_and_by_one
             .await
             .unwrap();
     };
-    old.operator.publish(compile(&paused(Pause::InPlay), Some(old.game())), 1).await.unwrap();
+    old.operator.publish(paused(Phase::Paused, Some(old.game())), 1).await.unwrap();
     let client = old.client(Key(1)).await;
     for key in 0..20 {
         client.call("close", json!({ "key": key })).await.unwrap();
@@ -114,8 +117,7 @@ async fn rooms_that_are_half_deleted_are_finished_by_a_restored_world_and_by_one
     assert_eq!(exported.lines().count() as u64, 10 * VAULTS);
     backed_up_past(&old, now()).await;
 
-    let (grid, game) =
-        (Grid { columns: 3, rows: 1, zone_mm: 50_000 }, Some(compile(&paused(Pause::ForLoad), None)));
+    let (grid, game) = (Grid { columns: 3, rows: 1, zone_mm: 50_000 }, Some(paused(Phase::Moving, None)));
     let moved = Cluster::start_out_of_turn(Shape { grid, game, ..Shape::default() }).await;
     for table in ["hero", "mob", "vault"] {
         stdout(

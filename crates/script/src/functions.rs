@@ -1,0 +1,74 @@
+//! Follows a world's functions from game to game, and finds those that may only have been renamed.
+
+use crate::declare::Declared;
+use crate::evolution::has_had;
+use zonedb_model::schema::{Function, FunctionHistory, FunctionKind, Game, Schema};
+use zonedb_model::ticks::TickDef;
+
+/// The ticks, start hooks and migrations that a game exports.
+pub fn functions_of(game: &Game) -> Vec<Function> {
+    exported(crate::examine(game).ok().as_ref(), &game.schema)
+}
+
+/// `declared` is `None` for a game that can no longer be run.
+pub(crate) fn exported(declared: Option<&Declared>, schema: &Schema) -> Vec<Function> {
+    declared.map_or_else(|| schema.ticks().map(Function::of_tick).collect(), |it| it.functions.clone())
+}
+
+/// The history of a game that follows `previous`, which exports the functions `before`.
+pub(crate) fn history(new: &Declared, previous: &Schema, before: Vec<Function>) -> FunctionHistory {
+    let mut history = previous.function_history().clone();
+    let aliases = new.handlers.iter().filter(|handler| handler.is_alias());
+    history.handler_aliases = aliases.map(|it| (it.name.clone(), it.export.clone())).collect();
+    history.handler_aliases.sort();
+    history.retired.extend(before);
+    history.retired.retain(|function| !function.is_among(&new.functions));
+
+    let ticks = new.schema.ticks().filter(|tick| tick.schedule.period().is_some());
+    let is_first_game = previous.tables.is_empty();
+    let (kept, added): (Vec<&TickDef>, Vec<_>) =
+        ticks.partition(|tick| is_first_game || previous.ticks().any(|had| had == *tick));
+    history.since.retain(|(name, _)| kept.iter().any(|tick| tick.name == *name));
+    history.introductions += u32::from(!added.is_empty());
+    history.since.extend(added.iter().map(|tick| (tick.name.clone(), history.introductions)));
+    history
+}
+
+/// Each name of a game's handlers, paired with each other name of the same handler. The game's own aliases come
+/// first, so that they stay as they are if they can.
+pub(crate) fn synonyms(declared: &Declared) -> Vec<(String, String)> {
+    let pairs =
+        declared.handlers.iter().flat_map(|one| declared.handlers.iter().map(move |other| (one, other)));
+    let synonyms = pairs.filter(|(one, other)| one.number == other.number && one.name != other.name);
+    let aliases = declared.schema.function_history().handler_aliases.iter().cloned();
+    aliases.chain(synonyms.map(|(one, other)| (one.name.clone(), other.name.clone()))).collect()
+}
+
+/// A function that would run afresh, although it may be an earlier one under another name.
+pub(crate) struct Lookalike {
+    pub added: Function,
+    /// The earlier one's name.
+    pub former: String,
+}
+
+/// A new function looks like one of its kind that the same publish removes, and like any removed one that had its text.
+pub(crate) fn lookalikes(old: &Game, new: &Game) -> Vec<Lookalike> {
+    let (before, after, history) = (functions_of(old), functions_of(new), old.schema.function_history());
+    let runs_afresh = |function: &&Function| match function.kind {
+        _ if function.is_among(&before) => false,
+        FunctionKind::Tick => true,
+        FunctionKind::StartHook => {
+            !function.is_among(&history.retired) && !history.spent_hooks.contains(&function.name)
+        }
+        FunctionKind::Migration(table) => {
+            old.schema.evolution(table).is_none_or(|it| !has_had(it, &function.name))
+        }
+    };
+    let lookalike = |added: &Function| {
+        let same_text =
+            before.iter().chain(&history.retired).filter(|it| it.code.is_some() && it.code == added.code);
+        let former = same_text.chain(&before).find(|it| it.kind == added.kind && !it.is_among(&after))?;
+        Some(Lookalike { added: added.clone(), former: former.name.clone() })
+    };
+    after.iter().filter(runs_afresh).filter_map(lookalike).collect()
+}

@@ -1,0 +1,122 @@
+//! A function that is renamed or removed neither runs again nor loses its work unasked.
+
+use crate::{HEAD, assert_says};
+use zonedb_model::Cells;
+use zonedb_model::logic::HandlerName;
+use zonedb_model::schema::Game;
+use zonedb_script::{Consent, Sources, Waivers, World, check_succession};
+
+/// Each with the flag that names a new one. `BODY` stands for the function's text.
+const KINDS: [(&str, &str); 4] = [
+    ("everyRow(hero, 1000, () => BODY)", "--new-ticks"),
+    ("everyZone(1000, () => BODY)", "--new-ticks"),
+    ("onZoneStart(() => BODY)", "--new-ticks"),
+    ("migrate(hero, () => BODY)", "--new-migrations"),
+];
+
+/// Publishes each text in turn. The last publish names the functions in `named` as new or as broken.
+fn publish(texts: &[&str], named: &[&str]) -> Result<Game, String> {
+    let (mut game, world) = (Game::default(), World { tables_behind: Vec::new(), has_shared_rows: false });
+    for (index, text) in texts.iter().enumerate() {
+        let imports = "import { everyRow, everyZone, migrate, onZoneStart } from 'zonedb';";
+        let sources =
+            Sources::single(&format!("{HEAD}{imports} export const pet = table({{ id: t.key() }}); {text}"));
+        let had = game.schema.evolutions().flat_map(|it| it.migrations().cloned());
+        let next = zonedb_script::compile_with(
+            &sources,
+            Some(&game),
+            &Consent { drops: Vec::new(), spent: had.collect() },
+        )?;
+        let names =
+            Vec::from_iter(named.iter().filter(|_| index + 1 == texts.len()).map(|it| it.to_string()));
+        let waivers = Waivers::Named { handlers: names.clone(), ticks: names.clone(), migrations: names };
+        check_succession(&game, &next, &world, &waivers)?;
+        zonedb_script::load(&next).unwrap();
+        assert!(zonedb_script::compile(&sources, Some(&next)) == Ok(next.clone()));
+        game = next;
+    }
+    Ok(game)
+}
+
+#[test]
+fn a_function_that_may_be_a_renamed_one_must_be_named() {
+    for (kind, flag) in KINDS {
+        let export =
+            |name: &str, body: &str| format!("export const {name} = {};", kind.replace("BODY", body));
+        let (old, renamed, other) = (export("a", "({})"), export("b", "({})"), export("b", "({ level: 2 })"));
+        let refused: [&[&str]; 4] =
+            [&[&old, &renamed], &["", &old, &renamed], &[&old, &other], &[&old, "", &renamed]];
+        for texts in refused {
+            assert_says(publish(texts, &[]), &["`a` is gone and `b` is new", &format!("{flag} b")]);
+            assert_says(publish(texts, &["a"]), &[flag]);
+            publish(texts, &["b"]).unwrap();
+        }
+        let accepted: [&[&str]; 3] =
+            [&[&old, &(old.clone() + &renamed)], &[&old, "", &other], &[&old, "", &old]];
+        for texts in accepted {
+            publish(texts, &[]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn only_functions_of_one_kind_can_stand_for_each_other() {
+    let texts = [
+        "export const a = migrate(hero, () => ({}));",
+        "export const b = migrate(pet, () => ({}));",
+        "export const c = onZoneStart(() => ({}));",
+        "export const d = everyZone(1000, () => ({}));",
+    ];
+    publish(&texts, &[]).unwrap();
+}
+
+#[test]
+fn a_tick_keeps_its_identity_for_just_as_long_as_every_game_has_it() {
+    let [tick, slower] = [1000, 2000].map(|ms| format!("export const a = everyZone({ms}, () => {{}});"));
+    let other = tick.clone() + "export const b = everyZone(5, () => 1);";
+    let identity = |texts: &[&str]| {
+        let schema = publish(texts, &[]).unwrap().schema;
+        schema.identity_of(schema.ticks().next().unwrap())
+    };
+    assert_eq!(identity(&[&tick]), identity(&[&tick, &other, &tick]));
+    assert_eq!(identity(&["", &tick]), identity(&["", &tick, &other]));
+    assert_ne!(identity(&[&tick]), identity(&[&tick, "", &tick]));
+    assert_ne!(identity(&["", &tick]), identity(&["", &tick, "", &tick]));
+    assert_ne!(identity(&[&tick]), identity(&[&tick, &slower, &tick]));
+}
+
+#[test]
+fn a_table_loses_its_disconnect_hook_only_if_the_publish_names_that() {
+    let hook = |name, table| format!("export const {name} = onDisconnect({table}, () => {{}});");
+    let old = hook("save", "hero");
+    for new in ["", "export const greet = onConnect(hero, () => {});", &hook("save", "pet")] {
+        assert_says(publish(&[&old, new], &[]), &["never get `save`", "--break-handlers save"]);
+        publish(&[&old, new], &["save"]).unwrap();
+    }
+    publish(&[&old, &hook("leave", "hero")], &[]).unwrap();
+}
+
+#[test]
+fn a_name_that_a_renamed_handler_has_given_up_leads_to_the_present_one() {
+    let named = |names: &str| {
+        let exports = Vec::from_iter(names.split(' ').map(|name| format!("pay as {name}"))).join(", ");
+        format!("const pay = handler({{}}, () => {{}}); export {{ {exports} }};")
+    };
+    let [old, both, new, more, last] = ["upkeep", "upkeep rent", "rent", "rent fee", "fee"].map(named);
+    let histories: [(&[&str], _); 4] = [
+        (&[&old, &both, &new], "rent"),
+        (&[&both, &new], "rent"),
+        (&[&old, &both, &new, &both, &new], "rent"),
+        (&[&both, &new, &more, &last], "fee"),
+    ];
+    for (texts, present) in histories {
+        let (logic, args) = (zonedb_script::load(&publish(texts, &[]).unwrap()).unwrap(), Cells::default());
+        assert!(
+            matches!(logic.handler_name("upkeep", &args), HandlerName::Replaced(name, _) if name == present)
+        );
+        assert!(matches!(logic.handler_name(present, &args), HandlerName::Current));
+    }
+    assert_says(publish(&[&old, &new], &[]), &["--break-handlers upkeep"]);
+    publish(&[&both, &new, ""], &["rent"]).unwrap();
+    publish(&[&both, &new, &(new.clone() + "export const upkeep = call(hero, {}, () => {});")], &[]).unwrap();
+}

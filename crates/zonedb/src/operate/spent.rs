@@ -1,0 +1,125 @@
+//! What an exported world has had of ticks, start hooks and migrations that a later game may lack, and may bring back.
+//!
+//! An export lists these, and the world that takes over records them, so that none runs a second time there.
+
+use super::timers::Time;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::path::Path;
+use zonedb_backup::Restored;
+use zonedb_model::schema::{Function, FunctionKind, Game};
+use zonedb_model::{Phase, Timestamp};
+use zonedb_operator::Operator;
+
+/// In an export's folder.
+pub const SPENT_FILE: &str = "spent.ndjson";
+
+/// One line of the [`SPENT_FILE`]. `code` is a checksum of the function's text.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Spent {
+    /// A migration that the game no longer exports.
+    Migration { name: String, table: String, code: Option<u32> },
+    /// Any start hook that has run.
+    StartHook { name: String, code: Option<u32> },
+    /// A tick that the game no longer exports, with the last period in which it took effect.
+    Tick { name: String, period: Time, code: Option<u32> },
+}
+
+impl Spent {
+    pub fn of_world(restored: &Restored) -> Vec<Self> {
+        let (schema, exported) = (&restored.game.schema, zonedb_script::functions_of(&restored.game));
+        let history = schema.function_history();
+        let code = |name: &str, kind| {
+            exported.iter().chain(&history.retired).find(|it| it.name == name && it.kind == kind)?.code
+        };
+        let is_gone =
+            |name: &str, kind| !Function { name: name.into(), kind, code: None }.is_among(&exported);
+        let mut spent = Vec::new();
+        for table in schema.declared_tables() {
+            let kind = FunctionKind::Migration(table.id);
+            let had = schema.evolution(table.id).into_iter().flat_map(|evolution| evolution.migrations());
+            spent.extend(had.filter(|name| is_gone(name, kind)).map(|name| Self::Migration {
+                name: name.clone(),
+                table: table.name.clone(),
+                code: code(name, kind),
+            }));
+        }
+        let started = restored.shards.iter().flat_map(|shard| shard.started());
+        for name in BTreeSet::from_iter(started.chain(&history.spent_hooks)) {
+            spent.push(Self::StartHook { name: name.clone(), code: code(name, FunctionKind::StartHook) });
+        }
+        let periods = zonedb_shard::last_effects_at_cut(&restored.shards);
+        for (name, period) in periods.into_iter().filter(|(name, _)| is_gone(name, FunctionKind::Tick)) {
+            spent.push(Self::Tick {
+                name: name.clone(),
+                period: Time(period),
+                code: code(name, FunctionKind::Tick),
+            });
+        }
+        spent
+    }
+
+    /// What the export that has this file lists, if a world in this phase takes it over.
+    pub fn beside(file: &Path, phase: Phase) -> Result<Vec<Self>> {
+        if phase == Phase::Moving { super::load::lines_beside(file, SPENT_FILE) } else { Ok(Vec::new()) }
+    }
+
+    /// The migrations that a file lists for a table, and in which the operator has let it differ from the world.
+    pub fn ignored<'a>(
+        table: &'a str,
+        had: &'a [String],
+        ignored: &'a [String],
+    ) -> impl Iterator<Item = Self> {
+        let names = had.iter().filter(|name| ignored.contains(name) && !zonedb_model::schema::is_tag(name));
+        names.map(|name| Self::Migration { name: name.clone(), table: table.into(), code: None })
+    }
+
+    /// A tick's name and last period.
+    pub fn last_period(&self) -> Option<(String, Timestamp)> {
+        if let Self::Tick { name, period, .. } = self { Some((name.clone(), period.0)) } else { None }
+    }
+}
+
+/// The game of a world that has had these functions.
+pub fn with_spent(game: &Game, spent: &[Spent]) -> Game {
+    let (mut amended, mut history) = (game.clone(), game.schema.function_history().clone());
+    let exported = if spent.is_empty() { Vec::new() } else { zonedb_script::functions_of(game) };
+    for line in spent.iter().cloned() {
+        let function = match line {
+            Spent::Migration { name, table, code } => {
+                let Some(table) = game.schema.table_named(&table) else { continue };
+                amended.schema.skip_migration(table.id, &name);
+                Function { name, kind: FunctionKind::Migration(table.id), code }
+            }
+            Spent::StartHook { name, code } => {
+                history.spent_hooks.extend((!history.spent_hooks.contains(&name)).then(|| name.clone()));
+                Function { name, kind: FunctionKind::StartHook, code }
+            }
+            Spent::Tick { name, code, .. } => Function { name, kind: FunctionKind::Tick, code },
+        };
+        if !function.is_among(&exported) && !function.is_among(&history.retired) {
+            history.retired.push(function);
+        }
+    }
+    amended.schema.set_function_history(history);
+    amended
+}
+
+/// Publishes the running game [`with_spent`] these, while the world is being moved.
+pub async fn record(operator: &Operator, spent: &[Spent]) -> Result<()> {
+    let amend = |game: &Game| {
+        Ok(if zonedb_script::phase_of(game) == Phase::Moving {
+            with_spent(game, spent)
+        } else {
+            game.clone()
+        })
+    };
+    if !spent.is_empty() {
+        super::publish::amend(operator, amend)
+            .await
+            .context("cannot record what the exported world has had")?;
+    }
+    Ok(())
+}
