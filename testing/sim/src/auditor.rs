@@ -5,6 +5,7 @@
 
 use crate::hoarding::HoardTally;
 use crate::network::node_id;
+use crate::pausing::PauseTally;
 use crate::rooms::RoomTally;
 use crate::scenario::Scenario;
 use crate::sharing::PriceTally;
@@ -34,6 +35,7 @@ pub struct Auditor {
     /// The rows with minted keys that have been created, oldest first. Bots use them to predict the next keys.
     pub minted: Vec<RowId>,
     pub ticks: TickTally,
+    pub pauses: PauseTally,
     pub hoards: HoardTally,
     pub prices: PriceTally,
     pub rooms: RoomTally,
@@ -60,6 +62,7 @@ impl Auditor {
             under_way: 0,
             minted: Vec::new(),
             ticks: TickTally::default(),
+            pauses: PauseTally::default(),
             hoards: HoardTally::default(),
             prices: PriceTally::default(),
             rooms: RoomTally::default(),
@@ -135,6 +138,7 @@ impl Auditor {
         for (txn, story) in batch.txns().flatten().zip(batch.stories().flatten()) {
             self.ticks.record(committed, shard, &story);
             self.hoards.record(&story);
+            self.pauses.record(&story);
             self.rooms.record(shard, &txn, &story);
             self.prices.record(shard, self.shared_shard, &txn, &story);
             self.under_way +=

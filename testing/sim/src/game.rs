@@ -31,6 +31,8 @@ pub enum Edition {
     Admitting,
     /// The extended game with `migrating.ts`, whose tables change at each publish.
     Migrating,
+    /// The extended game with `pausing.ts`, whose publishes pause it and take functions away.
+    Pausing,
     /// The extended game with `rooms.ts`.
     Rooms,
     /// The extended game with `gems.ts`: rows that have owners of two tables.
@@ -80,6 +82,11 @@ impl Edition {
             LazyLock::new(|| crate::migrating::compile_sequence(&extended()));
         if self == Self::Migrating {
             return &MIGRATING[(version as usize).clamp(1, MIGRATING.len()) - 1];
+        }
+        static PAUSING: LazyLock<Vec<Arc<Game>>> =
+            LazyLock::new(|| crate::pausing::compile_sequence(&extended()));
+        if self == Self::Pausing {
+            return &PAUSING[(version as usize).clamp(1, PAUSING.len()) - 1];
         }
         static ROOMS: LazyLock<[Arc<Game>; 2]> =
             LazyLock::new(|| sources(&extended()).map(crate::rooms::compile));

@@ -43,6 +43,7 @@ mod nodes;
 mod operator;
 mod outages;
 mod parting;
+mod pausing;
 mod report;
 mod rest;
 mod restore;

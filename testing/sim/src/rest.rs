@@ -111,6 +111,9 @@ impl Sim {
         }
         if self.operator.is_idle() {
             self.undrain();
+            if self.is_game_paused() {
+                self.publish();
+            }
         }
         let unrest = self.unrest();
         self.auditor.wants_feed_snapshots |= unrest.is_ok();
@@ -136,6 +139,7 @@ impl Sim {
 
     /// The simulator's own checks of the logs, which need no rest. The checker judges every run, however it ends.
     fn check_safety(&self) -> Result<(), String> {
+        self.auditor.pauses.check()?;
         self.check_times()?;
         self.check_arrivals()?;
         self.check_absences()?;

@@ -79,6 +79,8 @@ pub enum Focus {
     Upgrade,
     /// Each of the frequent publishes renames, drops and migrates, while rows cross borders. No seed draws this.
     Migrations,
+    /// The frequent publishes pause the game, and take a tick, a start hook and a migration away and back. No seed draws this.
+    Pauses,
     /// Nodes restart in order while another is away, and disks go back to such stops. No seed draws this.
     Stops,
     /// Machines are away until they are demoted. Others then reboot, lose power or go back to that time. No seed draws this.
@@ -195,6 +197,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Migrations) => Edition::Migrating,
+            Some(Focus::Pauses) => Edition::Pausing,
             Some(Focus::Rooms) => Edition::Rooms,
             Some(Focus::SeveralOwners) => Edition::Gems,
             Some(Focus::Stealth) => Edition::Stealth,
@@ -311,7 +314,7 @@ impl Scenario {
     fn into_focused(mut self, focus: Focus, dice: &mut Dice) -> Self {
         let all_faults: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
         match focus {
-            Focus::Publishes | Focus::Growth | Focus::Migrations => {
+            Focus::Publishes | Focus::Growth | Focus::Migrations | Focus::Pauses => {
                 self.faults.push((Kind::Publish, all_faults / 2 + 1))
             }
             Focus::Large | Focus::Huge => {

@@ -241,12 +241,14 @@ impl Sim {
         drained.into_iter().for_each(|node| self.drain(node, false));
     }
 
-    fn publish(&mut self) {
+    pub fn publish(&mut self) {
         let Some(replacing) = self.newest_map().map(|map| map.game_version) else { return };
         let game = self.scenario.edition.game(replacing + 1).clone();
         // Otherwise a node has an older game than its peers for only one round trip.
-        if matches!(self.scenario.edition, Edition::Evolving(crate::revisions::GROWING) | Edition::Migrating)
-        {
+        if matches!(
+            self.scenario.edition,
+            Edition::Evolving(crate::revisions::GROWING) | Edition::Migrating | Edition::Pausing
+        ) {
             let late = Host::Node(self.dice.roll(0..self.nodes.len()));
             let until = self.now + self.dice.up_to(std::time::Duration::from_secs(2));
             self.network.maps_held_until.insert(late, until);

@@ -332,6 +332,11 @@ fn games_that_migrate_at_each_publish_pass() {
 }
 
 #[test]
+fn games_that_are_paused_and_lose_functions_for_a_while_pass() {
+    all_pass_with(Some(Focus::Pauses), &Vec::from_iter(1..=12));
+}
+
+#[test]
 fn it_finds_rows_that_are_migrated_never_twice_or_too_late() {
     is_found_with(Some(Focus::Migrations), Bug::MissArrivalsInMigration, &["migrated"]);
     is_found_with(Some(Focus::Migrations), Bug::MigrateWithoutMarking, &["migrated and not marked"]);

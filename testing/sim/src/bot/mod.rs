@@ -38,7 +38,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating | Edition::Rooms | Edition::Gems | Edition::Stealth);
+                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating | Edition::Pausing | Edition::Rooms | Edition::Gems | Edition::Stealth);
                 let edition = if is_extended { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*

@@ -1,6 +1,7 @@
 //! Backup, restore and export, through the `zonedb` command.
 
 mod destroying;
+mod edits;
 mod files;
 mod from_folders;
 mod games;
