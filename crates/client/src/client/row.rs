@@ -1,6 +1,6 @@
 //! Rows with their columns by name, and the changes that callbacks are told of.
 
-use crate::{Core, Observer};
+use crate::{Core, Observer, Rows};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use zonedb_model::query::QueryDef;
@@ -120,19 +120,23 @@ fn shows(schema: &Schema, query: &QueryDef, table: &str) -> bool {
     schema.table_named(table).is_some_and(|table| sources.any(|source| source.table == table.id))
 }
 
-/// Whether the subscription goes on, and its query shows no table of that name.
+/// Whether the subscription goes on or still has rows, and its query shows no table of that name.
 pub(super) fn lacks_table(core: &Core, subscription: SubscriptionId, table: &str) -> bool {
     let schema = core.schema_of_results();
-    let query = core.wanted(subscription).and_then(|wanted| schema.query_named(&wanted.query));
-    query.is_some_and(|query| !shows(schema, query, table))
+    let wanted = || core.wanted(subscription).map(|wanted| &*wanted.query);
+    let query = result(core, subscription).map(|(query, _)| query).or_else(wanted);
+    query.and_then(|name| schema.query_named(name)).is_some_and(|query| !shows(schema, query, table))
 }
 
-/// By key. There are none once the subscription has failed.
+/// A subscription's rows, with the name of its query. One that has failed keeps them until the next frame, as its callback does.
+fn result(core: &Core, id: SubscriptionId) -> Option<(&str, &Rows)> {
+    core.results().find(|(it, _)| it.id == id).map(|(subscription, rows)| (&*subscription.query, rows))
+}
+
+/// By key.
 pub(super) fn all(core: &Core, subscription: SubscriptionId) -> Vec<Row> {
-    let Some((wanted, rows)) = core.wanted(subscription).zip(core.rows(subscription)) else {
-        return Vec::new();
-    };
-    let row = |(id, cells)| Row::new(core.schema_of_results(), &wanted.query, id, cells);
+    let Some((query, rows)) = result(core, subscription) else { return Vec::new() };
+    let row = |(id, cells)| Row::new(core.schema_of_results(), query, id, cells);
     let mut rows: Vec<_> = rows.iter().map(row).collect();
     rows.sort_unstable_by_key(Row::id);
     rows
@@ -142,7 +146,7 @@ pub(super) fn all(core: &Core, subscription: SubscriptionId) -> Vec<Row> {
 pub(super) fn sorted(core: &Core, subscription: SubscriptionId, table: &str) -> Vec<Row> {
     let (schema, mut rows) = (core.schema_of_results(), all(core, subscription));
     rows.retain(|row| row.table() == table);
-    let query = core.wanted(subscription).and_then(|wanted| schema.query_named(&wanted.query));
+    let query = result(core, subscription).and_then(|(query, _)| schema.query_named(query));
     let key = schema.table_named(table).and_then(|table| Some(query?.order(table.id)?.of(table)));
     if let Some(key) = key {
         rows.sort_by_cached_key(|row| key.rank(row.id, &row.cells));
@@ -153,7 +157,8 @@ pub(super) fn sorted(core: &Core, subscription: SubscriptionId, table: &str) -> 
 pub(super) fn one(core: &Core, subscription: SubscriptionId, table: &str, key: Key) -> Option<Row> {
     let schema = core.schema_of_results();
     let id = RowId::new(schema.table_named(table)?.id, key);
-    Some(Row::new(schema, &core.wanted(subscription)?.query, id, core.rows(subscription)?.get(id)?))
+    let (query, rows) = result(core, subscription)?;
+    Some(Row::new(schema, query, id, rows.get(id)?))
 }
 
 /// Keeps a frame's changes until it has been applied whole.

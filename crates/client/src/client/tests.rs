@@ -56,6 +56,23 @@ async fn a_call_that_is_made_while_the_history_changes_has_the_ids_that_the_core
     }
 }
 
+/// The bug reed-1.
+#[test]
+fn a_failed_subscription_has_its_rows_for_as_long_as_it_has_a_result() {
+    use zonedb_protocol::{Frame, Op, Ops, Section};
+    let mut core = Core::new(Config::new(["ws://a".to_owned()], 1));
+    visit(&mut core, 0);
+    let (id, cells) = (core.subscribe("view", Cells::default()), Cells::default());
+    let enter = Op::Enter { id: zonedb_model::RowId::new(TableId(0), Key(1)).into(), cells: cells.view() };
+    let mut packed = Vec::new();
+    enter.pack(zonedb_model::ColumnSet::ALL, &mut packed);
+    let sections = vec![Section { subscription: id, fresh: true, ops: Ops(packed.into()) }];
+    core.on_frame(Moment(0), &Frame { sections, ..Frame::default() }, &mut ());
+    let error = zonedb_protocol::Error::new(ErrorCode::UnknownName, "it was dropped");
+    core.on_message(Moment(0), ServerMessage::SubscriptionFailed { id, error }, &mut ());
+    assert_eq!((core.rows(id).is_some(), row::all(&core, id).len()), (true, 1));
+}
+
 /// The bug k-guest-not-kept.
 #[tokio::test]
 async fn a_new_guest_of_another_machines_world_must_be_asked_for() {
