@@ -68,6 +68,13 @@ namespace ZoneDb.Tests
                 Check.Equal(1026, player.core.Effects.Count);
             });
 
+            Program.Test("an argument that is left out may be one that the game no longer has", () =>
+            {
+                var player = new Scenes(scenes[0], 3);
+                player.Call("ping", new Arguments { { "removed", default(Value) } });
+                Check.Throws<Refusal>(() => player.Call("ping", new Arguments { { "removed", Value.Null } }));
+            });
+
             Program.Test("half of a surrogate pair is refused, and not replaced in silence", () =>
             {
                 var player = new Scenes(scenes[0], 3);

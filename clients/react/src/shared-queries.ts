@@ -166,6 +166,7 @@ class SharedQuery {
   ) {}
 
   start(): void {
+    const packedFor = this.db.schema;
     try {
       this.subscription = this.db.subscribe(this.name, this.args);
     } catch (error) {
@@ -186,7 +187,13 @@ class SharedQuery {
       this.wasReady = true;
     });
     this.subscription.on("result", () => this.copySoon());
-    this.subscription.on("failed", (error) => this.fail(error));
+    this.subscription.on("failed", (error) => {
+      // The publish that has failed these arguments came first, and they may fit once they are packed for it.
+      if (error.code !== "bad_arguments" || packedFor === this.db.schema || this.hasEnded)
+        return this.fail(error);
+      this.start();
+      this.copySoon();
+    });
   }
 
   end(): void {

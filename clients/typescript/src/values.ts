@@ -114,7 +114,8 @@ export function packArguments(name: string, params: Field[], given: Record<strin
 
 /** Returns what is wrong with `given`, if anything is. */
 function writeCells(writer: Writer, fields: Field[], given: Record<string, unknown>): string | undefined {
-  const stray = Object.keys(given).find((key) => !fields.some((field) => field.name === key));
+  const isStray = (key: string) => given[key] !== undefined && !fields.some((field) => field.name === key);
+  const stray = Object.keys(given).find(isStray);
   if (stray !== undefined) return `there is no argument \`${stray}\``;
 
   const present = fields.filter(

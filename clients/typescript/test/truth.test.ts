@@ -7,6 +7,7 @@ import { setImmediate, setTimeout } from "node:timers/promises";
 import ts from "typescript";
 import { type Options, Refusal } from "../src/index.js";
 import { packArguments } from "../src/values.js";
+import { Writer } from "../src/bytes.js";
 import { address } from "../src/guest.js";
 import { FakeServer, GUEST, receivedIn, scenes, welcomeWith } from "./fake.js";
 
@@ -161,6 +162,38 @@ test("React asks again for a refused query after a change of player, a publish o
     await setImmediate();
     assert.equal(resultOf("near").status, "ready");
   }
+});
+
+// Bug reed-5.
+test("React packs a query's arguments again if a publish has failed them, and only then", async (t) => {
+  const { server, db, watch, resultOf } = await start(t);
+  const fail = async (id: number) => {
+    server.send(new Writer().varint(5).varint(id).varint(3).text("it does not fit").finish());
+    await setImmediate();
+  };
+  watch("near");
+  await setImmediate();
+  db.goOffline();
+  db.goOnline();
+  await server.accept(receivedIn(scenes[0])[0]); // This brings a schema, as a publish does.
+  await fail(1);
+  assert.equal(resultOf("near").status, "loading");
+  await fail(2);
+  assert.deepEqual([resultOf("near").status, resultOf("near").error.code], ["failed", "bad_arguments"]);
+});
+
+// Bug reed-2.
+test("a parameter that was never given may be removed", () => {
+  const [radius, tier]: any = ["radius", "tier"].map((name, id) => ({
+    id,
+    name,
+    type: { kind: "float" },
+    absent: 1,
+  }));
+  const db = { schema: { queries: [{ name: "view", params: [radius, tier] }] } };
+  const copy = react.copyOfArguments(db, "view", { radius: 30 });
+  assert.deepEqual(packArguments("view", [radius], copy), packArguments("view", [radius], { radius: 30 }));
+  assert.throws(() => packArguments("view", [radius], { tier: null }), /no argument `tier`/);
 });
 
 /** With this React, a call of the hook is a render, and returns what React would call in an effect. */

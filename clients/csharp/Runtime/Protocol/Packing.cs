@@ -128,7 +128,7 @@ namespace ZoneDb
         /// <summary>Returns what is wrong with the given values, or null.</summary>
         static string WriteCells(Writer writer, IReadOnlyList<Field> fields, Arguments given)
         {
-            string stray = given.Keys.FirstOrDefault(key => fields.All(each => each.Name != key));
+            string stray = given.Keys.FirstOrDefault(key => given[key].Kind != ValueKind.Missing && fields.All(each => each.Name != key));
             if (stray != null) return $"there is no argument `{stray}`";
 
             ulong present = 0;
