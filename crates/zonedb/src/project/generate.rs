@@ -84,8 +84,24 @@ pub fn refresh(game: &Path) -> Result<()> {
 
 /// Whether nothing is there but earlier bindings. A licence or a linter's comment may have been put above their mark.
 fn may_overwrite(path: &Path) -> bool {
-    let is_own = |text: String| text.trim().is_empty() || text.contains(OWN_MARK);
+    let is_own = |text: String| text.trim().is_empty() || begins_with_mark(&text);
     !path.is_file() || zonedb_script::read_text(path).is_ok_and(is_own)
+}
+
+/// Whether the mark begins a comment that comes before any code. Users' own files may mention it beside an import.
+fn begins_with_mark(text: &str) -> bool {
+    let mut rest = text.trim_start();
+    loop {
+        let end = match rest.strip_prefix("//") {
+            Some(comment) if comment.trim_start_matches(['!', ' ']).starts_with(OWN_MARK) => return true,
+            Some(_) => "\n",
+            None if rest.starts_with("/*") => "*/",
+            // A linter's directive in Rust or C#.
+            None if rest.starts_with('#') => "\n",
+            None => return false,
+        };
+        rest = rest.split_once(end).map_or("", |(_, rest)| rest.trim_start());
+    }
 }
 
 fn usual_place(game: &Path) -> PathBuf {
@@ -112,4 +128,22 @@ pub fn write_packages(folder: &Path) -> Result<()> {
         });
         write(&folder.join(TYPES).join(name).join("package.json"), format!("{manifest:#}\n"))
     })
+}
+
+/// The bug reed-6.
+#[test]
+fn only_a_mark_before_all_code_is_that_of_bindings() {
+    for (before, is_own) in [
+        ("", true),
+        ("/* A licence\r\nof two lines */\r\n// eslint-disable\r\n#nullable disable\r\n", true),
+        ("import { connect } from './bindings.js'; ", false),
+        ("import React from 'react';\n", false),
+        ("// The next file is ", false),
+    ] {
+        assert_eq!(
+            begins_with_mark(&format!("{before}// Written by `zonedb generate`.\n")),
+            is_own,
+            "{before}"
+        );
+    }
 }
