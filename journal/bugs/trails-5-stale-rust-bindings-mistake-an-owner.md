@@ -16,7 +16,7 @@ After a publish had changed `t.owner(hero)` to `t.owner(hero, market)`, both ite
 
 ## Fix
 
-Bindings record the one table of an `Owned`, and an owner of any other gives `Outdated`, also within a `Place` or an `OrIn`. Bindings of 0.5 record none, so with this library they give `Outdated` for every owner once the column has several tables. TypeScript and C# give a game the owner's table, whatever its bindings know.
+Bindings record the one table of an `Owned`, and an owner of any other gives `Outdated`, also within a `Place` or an `OrIn`. Bindings of 0.5 record none, so with this library they give `Outdated` for every owner once the column has several tables. C# bindings now record the same, and whether the row can be in a room, and throw for any other place. TypeScript's bindings are only types, and its rows always have the owner's table where there are several.
 
 ## Cost
 

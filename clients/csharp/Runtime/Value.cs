@@ -123,6 +123,14 @@ namespace ZoneDb
             Kind == ValueKind.Owner ? new Place(null, bits, (string)reference)
             : Kind == ValueKind.InRoom ? new Place(Metres, null, room: (RoomName)reference)
             : new Place(AsPoint(), null);
+        /// <summary>For bindings, which say what they know of. It throws for a room, or an owner of another table, that a later game has added.</summary>
+        public Place AsPlace(string onlyOwner, bool mayBeInRoom)
+        {
+            var place = AsPlace();
+            if (place.Room != null && !mayBeInRoom || onlyOwner != null && (place.OwnerTable ?? onlyOwner) != onlyOwner)
+                throw new InvalidCastException($"the place {this} does not fit the bindings, so generate them again");
+            return place;
+        }
         public ValueList<T> AsList<T>(Func<Value, T> convert) => new ValueList<T>(Items, convert);
 
         /// <summary>A member of a struct, which is missing if the struct has none of that name.</summary>

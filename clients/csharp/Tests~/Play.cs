@@ -125,6 +125,7 @@ namespace ZoneDb.Tests
             Commit(game.Calls.Stow(key));
             Until("a stall has it", () => packs.Single().At.OwnerTable == "stall");
             Check.That(packs.Single().At.Owner == carried.Owner, "the two owners have one key");
+            Check.Throws<InvalidCastException>(() => packs.Single().Untyped["at"].AsPlace("walker", mayBeInRoom: false));
         }
 
         void Rooms()
@@ -140,6 +141,7 @@ namespace ZoneDb.Tests
                 Until("it has flown", () => bats.Single().At.Position.Value.X == 1.5 + step);
                 Check.That(bats.Single().At.Room == client.Me && bats.Single().At.RoomTable == "cave", "a step leaves it in its room");
             }
+            Check.Throws<InvalidCastException>(() => bats.Single().Untyped["at"].AsPlace(null, mayBeInRoom: false));
             Commit(game.Calls.Flit(key, true));
             Until("it has left", () => bats.Count == 1 && bats.Single().At.Room == null);
             Check.That(bats.Single().At.Position.Value.Equals(new Point(3, 4)), "it is in the open world");

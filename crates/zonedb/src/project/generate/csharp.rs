@@ -187,9 +187,15 @@ fn row(
         key = format!("        public long {} => Untyped.Key;\n", members.claim(pascal(&table.key_name)));
     }
     let shown = table.columns.iter().filter(|column| is_shown(column));
+    let has_rooms = !schema.rooms_for(table.id).is_empty();
     let declare = |column: &Field| match (&column.kind, cell(column, column.optional)) {
-        (Type::Place { .. }, cell) if !schema.rooms_for(table.id).is_empty() => {
-            format!("        public Place {} => {cell}.AsPlace();\n", members.claim(pascal(&column.name)))
+        (Type::Place { owner, .. }, cell) if owner.is_some() || has_rooms => {
+            let only_owner = match schema.owners(table) {
+                [only] => schema.table(*only).map(|it| format!("{:?}", it.name)),
+                _ => None,
+            };
+            let (member, owner) = (members.claim(pascal(&column.name)), only_owner.unwrap_or("null".into()));
+            format!("        public Place {member} => {cell}.AsPlace({owner}, mayBeInRoom: {has_rooms});\n")
         }
         (_, cell) => property(names, &mut members, column, &cell),
     };
