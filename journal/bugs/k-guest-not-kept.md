@@ -26,4 +26,4 @@ A bot that makes guests in a remote world needs one more option.
 
 ## Test
 
-The last test of `clients/typescript/test/first-welcome.test.ts`, and `a_new_guest_of_another_machines_world_must_be_asked_for` in `crates/client/src/client/tests.rs`. They were not run without the fix. `a_new_guest_of_this_machines_world_must_be_asked_for` there is expected to fail.
+The last test of `clients/typescript/test/first-welcome.test.ts`, and `a_new_guest_of_another_machines_world_must_be_asked_for` in `crates/client/src/client/tests.rs`. Both failed without the fix. `a_new_guest_of_this_machines_world_must_be_asked_for` there is expected to fail.

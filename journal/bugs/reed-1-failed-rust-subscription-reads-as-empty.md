@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`a_failed_subscription_has_its_rows_for_as_long_as_it_has_a_result` in `crates/client/src/client/tests.rs`. It was not run without the fix. The finder's script holds.
+`a_failed_subscription_has_its_rows_for_as_long_as_it_has_a_result` in `crates/client/src/client/tests.rs`. It failed without the fix. The finder's script holds.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-"a parameter that was never given may be removed" in `clients/typescript/test/truth.test.ts`, and its like in `clients/csharp/Tests~/Scenes.cs`. They were not run without the fix. The finder's script holds.
+"a parameter that was never given may be removed" in `clients/typescript/test/truth.test.ts`, and its like in `clients/csharp/Tests~/Scenes.cs`. The first failed without the fix. The finder's script holds.

@@ -24,4 +24,4 @@ Arguments that no longer fit are refused one attempt later.
 
 ## Test
 
-"React packs a query's arguments again if a publish has failed them, and only then" in `clients/typescript/test/truth.test.ts`. It was not run without the fix. The finder's script holds.
+"React packs a query's arguments again if a publish has failed them, and only then" in `clients/typescript/test/truth.test.ts`. It failed without the fix. The finder's script holds.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`only_a_mark_before_all_code_is_that_of_bindings` in `crates/zonedb/src/project/generate.rs`. It was not run without the fix. The finder's script holds.
+`only_a_mark_before_all_code_is_that_of_bindings` in `crates/zonedb/src/project/generate.rs`. It failed without the fix. The finder's script holds.

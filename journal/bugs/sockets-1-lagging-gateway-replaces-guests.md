@@ -27,4 +27,4 @@ The first guest to meet a gateway that does not yet know that it is behind recon
 
 ## Test
 
-`a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_worlds` in `crates/zonedb/tests/cluster/rotating.rs`, and `a_secret_that_comes_after_a_credential_has_failed_does_not_make_that_another_worlds` in the gateway's tests. No test was run without the fix, on which the finder saw the script fail. The finder's script holds.
+`a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_worlds` in `crates/zonedb/tests/cluster/rotating.rs`, and `a_secret_that_comes_after_a_credential_has_failed_does_not_make_that_another_worlds` in the gateway's tests. Both failed without the fix. The finder's script holds.

@@ -24,4 +24,4 @@ A request that does not fit has its parameters encoded and hashed.
 
 ## Test
 
-`arguments_count_as_wrong_only_if_the_welcomes_game_has_the_parameters_that_judged_them` in `crates/protocol/tests/vectors.rs`. It was not run without the fix. The finder's script holds.
+`arguments_count_as_wrong_only_if_the_welcomes_game_has_the_parameters_that_judged_them` in `crates/protocol/tests/vectors.rs`. It failed without the fix. The finder's script holds.

@@ -24,4 +24,4 @@ A refused payment takes a row until the game deletes it.
 
 ## Test
 
-`crates/zonedb/tests/cluster/purchase.rs` reports a refunded payment again once an order fits it. It was not run without the fix. The finder's script holds.
+`crates/zonedb/tests/cluster/purchase.rs` reports a refunded payment again once an order fits it. It failed without the fix. The finder's script holds.

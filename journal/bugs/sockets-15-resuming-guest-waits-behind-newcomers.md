@@ -24,4 +24,4 @@ Challenges are no longer deferred, like hellos with a token. Each still needs a 
 
 ## Test
 
-`a_guests_challenge_waits_behind_no_newcomer_and_takes_no_opening` in `crates/edge/src/edge/tests/logins.rs`. No test was run without the fix, on which the finder saw the script fail. The finder's script holds, with 100 ms for the guest.
+`a_guests_challenge_waits_behind_no_newcomer_and_takes_no_opening` in `crates/edge/src/edge/tests/logins.rs`. That failed without the fix. The finder's script holds, with 100 ms for the guest.

@@ -24,4 +24,4 @@ None. A first version also outdated bindings when the owner's table was renamed,
 
 ## Test
 
-`old_bindings_do_not_take_an_owner_of_another_table_for_their_own` in `crates/zonedb/tests/cluster/rust_bindings/mod.rs`. It was not run without the fix. The finder's script holds, in a copy that links the debug libraries.
+`old_bindings_do_not_take_an_owner_of_another_table_for_their_own` in `crates/zonedb/tests/cluster/rust_bindings/mod.rs`. It failed without the fix. The finder's script holds, in a copy that links the debug libraries.

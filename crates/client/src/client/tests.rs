@@ -63,7 +63,7 @@ fn a_failed_subscription_has_its_rows_for_as_long_as_it_has_a_result() {
     let mut core = Core::new(Config::new(["ws://a".to_owned()], 1));
     visit(&mut core, 0);
     let (id, cells) = (core.subscribe("view", Cells::default()), Cells::default());
-    let enter = Op::Enter { id: zonedb_model::RowId::new(TableId(0), Key(1)).into(), cells: cells.view() };
+    let enter = Op::Enter { id: zonedb_model::RowId::new(TableId(0), Key(1)), cells: cells.view() };
     let mut packed = Vec::new();
     enter.pack(zonedb_model::ColumnSet::ALL, &mut packed);
     let sections = vec![Section { subscription: id, fresh: true, ops: Ops(packed.into()) }];

@@ -235,7 +235,10 @@ async fn a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_wo
     let connect = async |urls: &[String], credential: String| {
         Client::builder(urls).credential(credential).patience(PATIENCE).connect().await
     };
-    connect(&urls, String::new()).await.unwrap();
+    // A gateway that had never seen the old secret on record would stop, and not fall behind.
+    for gateway in &rotation.cluster.gateways {
+        eventually("a first guest", async || Wire::greet(gateway, hello("")).await.ok()).await;
+    }
     rotation.change(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]);
     rotation.write_file(&rotation.cluster.gateways[0]);
     rotation.wait_for(&rotation.cluster.gateways[0]).await;
