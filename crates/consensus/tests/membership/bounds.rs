@@ -9,6 +9,8 @@ pub struct Bounds {
     pub absent: &'static [usize],
     /// An operator may have a demoted voter count again without a nomination. No disk goes back unnoticed after that.
     pub reinstates: bool,
+    /// The voter that the operator gives up for that. The voter has stopped for good, so a disk may then go back unnoticed.
+    pub given_up: Option<usize>,
     /// What the map wants once one move has been made.
     pub sequel: Option<Sequel>,
     /// Who may lead the first term. Founder 1 is like 0 if it is leaving, and like 2 if it is staying.
@@ -112,6 +114,8 @@ pub enum Flaw {
     KeepsVotesAtReinstatement,
     /// A replica that is vouched for may skip a voter that nobody has named, as one that has counted its witnesses may.
     WordExcusesUnnamed,
+    /// The voter that the operator gives up is only cut off, and runs on.
+    GivesUpRunningVoter,
 }
 
 impl Bounds {

@@ -29,6 +29,7 @@ const LEAST: Bounds = Bounds {
     voters: 3,
     absent: &[],
     reinstates: false,
+    given_up: None,
     sequel: None,
     first_leaders: &[0, 2],
     terms: 2,
@@ -107,6 +108,8 @@ const ONE_UNNOTICED_DISK: Bounds =
 const FIVE: Bounds = Bounds { machines: &[0, 1, 2, 3, 4], voters: 5, fragile: Some(1), ..ONE_UNNOTICED_DISK };
 const DEMOTION: Bounds = Bounds { absent: &[0], changes: 3, ..ONE_UNNOTICED_DISK };
 const REINSTATEMENT: Bounds = Bounds { changes: 1, reinstates: true, waivers: true, ..DEMOTION };
+const GIVEN_UP: Bounds =
+    Bounds { given_up: Some(1), fragile: Some(2), terms: 3, campaigns: 2, calls: 0, ..REINSTATEMENT };
 const CLONE_IN_A_DEMOTION: Bounds = Bounds { twins: true, losses: 2, changes: 1, ..DEMOTION };
 const DEMOTION_IN_A_MOVE: Bounds =
     Bounds { machines: &[0, 1, 2, 3], changes: 4, calls: 0, fragile: Some(2), ..DEMOTION };
@@ -122,6 +125,7 @@ const SHORT: &[Bounds] = &[
     FIVE,
     DEMOTION,
     REINSTATEMENT,
+    GIVEN_UP,
     AN_UNNOTICED_CLONE,
     AN_UNNOTICED_DISK_AMONG_OTHERS,
     SEVERAL_DISKS,
@@ -275,6 +279,12 @@ fn it_finds_a_voter_that_is_excused_while_it_may_count() {
     finds(Flaw::PromotesWithoutNomination, DEMOTION, NOTHING_LOST);
     finds(Flaw::DoubtedExcusesDemoted, REINSTATEMENT, NOTHING_LOST);
     finds(Flaw::KeepsVotesAtReinstatement, REINSTATEMENT, NOTHING_LOST);
+}
+
+/// Bug quorum-2.
+#[test]
+fn it_finds_a_voter_that_is_given_up_while_it_runs() {
+    finds(Flaw::GivesUpRunningVoter, GIVEN_UP, NOTHING_LOST);
 }
 
 #[test]

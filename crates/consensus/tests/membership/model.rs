@@ -383,8 +383,10 @@ impl Model for Group {
             if let Some(floor) = me.floor {
                 self.election_steps(state, who, floor, steps);
                 self.follower_steps(state, who, steps);
-                let may_be_told =
-                    self.bounds.reinstates && !has(state.reinstating, who) && state.unmended == 0;
+                let may_be_told = self.bounds.reinstates
+                    && !has(state.reinstating, who)
+                    && state.unmended == 0
+                    && self.bounds.given_up != Some(who);
                 if may_be_told && me.end.index > 0 && self.in_force(state, me.end).members.demoted.is_some() {
                     steps.push(Step::Reinstate { who });
                 }
@@ -429,6 +431,7 @@ impl Model for Group {
             Step::AcceptUnheard { who, term, index } => self.accept(&mut state, who, term, index, false),
             Step::Reinstate { who } => {
                 state.reinstating |= 1 << who;
+                self.stop_given_up_voter(&mut state);
                 if !self.bounds.has(Flaw::KeepsVotesAtReinstatement) {
                     state.replicas[who].role = Role::Follower;
                 }

@@ -65,6 +65,13 @@ impl Group {
         (state.spent, state.has_false_word) = (spent, true);
     }
 
+    pub fn stop_given_up_voter(&self, state: &mut State) {
+        if let Some(who) = self.bounds.given_up.filter(|_| !self.bounds.has(Flaw::GivesUpRunningVoter)) {
+            let voter = &mut state.replicas[who];
+            (voter.role, voter.floor, voter.hearing) = (Role::Follower, None, None);
+        }
+    }
+
     /// The committed rosters that some version of the map may know of.
     fn mapped_rosters(&self, state: &State) -> impl Iterator<Item = u8> {
         let runs = state.log(state.committed()).chunk_by(|one, other| one.roster == other.roster);
@@ -84,7 +91,7 @@ impl Group {
         // Beside a demoted voter, a replaced process that runs on is itself an old disk that nobody else may know of.
         let has_old_process = state.superseded.is_some_and(|it| !state.replicas[Who::from(it)].has_stopped());
         let may_go_unnoticed = self.bounds.unnoticed
-            && state.reinstating == 0
+            && (state.reinstating == 0 || self.bounds.given_up.is_some())
             && (self.bounds.absent.is_empty() || !has_old_process);
         let is_elsewhere = |who| !has(self.on_machine(machine), self.replica_of(state, who));
         let are_others_mended =
