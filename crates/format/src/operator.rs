@@ -270,13 +270,19 @@ pub enum StallCause {
 impl StallCause {
     /// The nodes to name in `zonedb stop-waiting`, if that would end the wait.
     pub fn nodes_to_write_off(&self) -> Option<Vec<NodeId>> {
-        if let Self::Demoted { absent, .. } = self {
-            return Some(absent.clone());
+        match self {
+            Self::Demoted { absent, .. } => Some(absent.clone()),
+            Self::Doubted { absent, .. } => Some([&self.folders_to_write_off()?[..], absent].concat()),
+            _ => None,
         }
-        let Self::Doubted { doubted, absent } = self else { return None };
+    }
+
+    /// Those of [`Self::nodes_to_write_off`] that may be named while they run, because their folders are in doubt. The others
+    /// are only out of the reporting node's reach, and may hold every call.
+    pub fn folders_to_write_off(&self) -> Option<Vec<NodeId>> {
+        let Self::Doubted { doubted, .. } = self else { return None };
         let (unproven, lost): (Vec<_>, Vec<_>) = doubted.iter().partition(|(_, it)| *it == Doubt::Unproven);
-        let lost = lost.into_iter().map(|(node, _): &(NodeId, Doubt)| node);
-        (!unproven.is_empty()).then(|| lost.chain(absent).copied().collect())
+        (!unproven.is_empty()).then(|| lost.into_iter().map(|(node, _): &(NodeId, Doubt)| *node).collect())
     }
 
     /// A short name, for the label of a metric.
@@ -304,6 +310,24 @@ impl StallCause {
 
 impl fmt::Display for Stall {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write(f, |_| false)
+    }
+}
+
+impl Stall {
+    /// The stall as it is displayed, for a reader who knows which nodes run. It advises giving up no node that `answers`.
+    pub fn describe(&self, answers: impl Fn(NodeId) -> bool) -> String {
+        fmt::from_fn(|f| self.write(f, &answers)).to_string()
+    }
+
+    fn write(&self, f: &mut fmt::Formatter<'_>, answers: impl Fn(NodeId) -> bool) -> fmt::Result {
+        let advice_for_running = |absent: &[NodeId]| {
+            let node = absent.iter().find(|it| answers(**it))?;
+            Some(format!(
+                "But node {node} answers, so it is not lost: mend its network or its disk. To give it up, stop it first, and \
+                 look at the status again"
+            ))
+        };
         write!(f, "is NOT COMMITTING, for {} s so far: ", self.span.as_secs())?;
         f.write_str(match &self.cause {
             StallCause::Unreplicated { bytes, lacking } => {
@@ -315,6 +339,13 @@ impl fmt::Display for Stall {
                 let reasons = Vec::from_iter(doubts.chain(absent.iter().map(|node| format!("node {node} is away"))));
                 let first = if absent.is_empty() { "" } else { "Bring back a node that is away, with its folder. " };
                 if let Some(nodes) = self.cause.nodes_to_write_off() {
+                    if let Some(advice) = advice_for_running(absent) {
+                        let reasons = reasons.join("; ");
+                        return write!(
+                            f,
+                            "its latest calls may be only on disks that it cannot trust or reach ({reasons}). {advice}"
+                        );
+                    }
                     return write!(
                         f,
                         "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If no restarted \
@@ -337,11 +368,15 @@ impl fmt::Display for Stall {
             }
             StallCause::Demoted { demoted, absent } => {
                 let nodes = Vec::from_iter(absent.iter().map(NodeId::to_string)).join(" ");
+                let advice = advice_for_running(absent).unwrap_or_else(|| {
+                    format!(
+                        "Bring them back. If they have stopped and will never start on their folders again, and no other node's \
+                         disk has been put back to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored --for-good`"
+                    )
+                });
                 return write!(
                     f,
-                    "node {demoted} was demoted while it was away, and counts again only once these nodes agree: {nodes}. Bring \
-                     them back. If they will never start on their folders again, and no other node's disk has been put back \
-                     to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored --for-good`"
+                    "node {demoted} was demoted while it was away, and counts again only once these nodes agree: {nodes}. {advice}"
                 );
             }
             StallCause::MapLost => {

@@ -252,7 +252,7 @@ impl Operator {
     }
 
     /// Tells every node not to wait for the `lost` ones. Those are away, or have folders that a group waits for.
-    /// `is_for_good` says that they will never start on those folders again.
+    /// `is_for_good` says that they have stopped, and will never start on those folders again.
     pub async fn stop_waiting_for(&self, lost: Vec<NodeId>, is_for_good: bool) -> Result<()> {
         let status = self.status().await?;
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
@@ -265,10 +265,19 @@ impl Operator {
         let unasked = self.those_that_answer(&status.map, silent).await;
         let refusal = |status: &Status| {
             let stalls = status.map.groups().filter_map(|(group, _)| status.stall(group));
-            let awaited = FastSet::from_iter(stalls.filter_map(|it| it.cause.nodes_to_write_off()).flatten());
-            let answers = |node| status.reports.contains_key(node) || unasked.contains(node);
-            let alive = lost.iter().find(|node| answers(node) && !awaited.contains(node))?;
-            Some(format!("node {alive} answers, so it is not lost: mend its network, or stop it first"))
+            let doubted = stalls.filter_map(|it| it.cause.folders_to_write_off()).flatten();
+            let doubted = FastSet::from_iter(doubted);
+            let mut running =
+                lost.iter().filter(|it| status.reports.contains_key(it) || unasked.contains(it));
+            match running.clone().find(|it| !doubted.contains(it)) {
+                Some(node) => Some(format!(
+                    "node {node} answers, so it is not lost: mend its network or its disk, or stop it first"
+                )),
+                // A folder that one group doubts may be sound in another, which would then have two majorities.
+                None => running.next().filter(|_| is_for_good).map(|node| {
+                    format!("node {node} runs on its folder, so it is not gone for good: name it without --for-good, or stop it first")
+                }),
+            }
         };
         match refusal(&status) {
             Some(_) if lost.iter().any(is_starting) => _ = self.wait_until(REPORTED_WITHIN, refusal).await?,

@@ -146,6 +146,11 @@ impl Status {
         doubt.or(others.into_iter().find(|(term, _)| *term == latest)).map(|(_, stall)| stall)
     }
 
+    /// That reason and what to do about it, as the rest of a sentence whose subject is the group.
+    pub fn describe_stall(&self, group: impl Into<Group>) -> Option<String> {
+        Some(self.stall(group)?.describe(|node| self.reports.contains_key(&node)))
+    }
+
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.
     /// That happens when a node is started again with other flags, and lasts until the directory finds another place.
     pub fn misplacement(&self, group: impl Into<Group>) -> Option<String> {
@@ -185,13 +190,19 @@ impl Status {
         let uncalled = self.reports.values().flat_map(|report| report.roll_call.iter().copied());
         let awaited = BTreeSet::from_iter(silent.chain(uncalled));
         let nodes = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(" ");
+        let lost = awaited.iter().filter(|it| !self.reports.contains_key(it));
+        let lost = Vec::from_iter(lost.map(NodeId::to_string)).join(" ");
+        let wait = format!(
+            "all nodes that answer have restarted, so no zone writes until these answer the directory's writer: {nodes}"
+        );
         Some(if awaited.is_empty() {
             "no zone writes until the directory has a writer with a confirmed time, which starts the logical clock".into()
+        } else if lost.is_empty() {
+            format!("{wait}. They are running, so mend their network if this lasts")
         } else {
             format!(
-                "all nodes that answer have restarted, so no zone writes until these answer the directory's writer: {nodes}. Start them, \
-                 or mend their network. If they are not running and will not be soon, and no other node's disk has been \
-                 put back to an earlier state, run `zonedb stop-waiting {nodes} --no-disk-was-restored`"
+                "{wait}. Start them, or mend their network. If they are not running and will not be soon, and no other node's \
+                 disk has been put back to an earlier state, run `zonedb stop-waiting {lost} --no-disk-was-restored`"
             )
         })
     }
@@ -451,6 +462,29 @@ mod tests {
             map.placements[0].replicas = vec![(ReplicaId(1), NodeId(2))];
             let why = Status::new(Arc::new(map), status.reports, None).wait_for_clock().unwrap();
             assert_eq!(why.contains("stop-waiting 2"), is_advised, "{why}");
+        }
+    }
+
+    /// Bug quorum-2.
+    #[test]
+    fn no_advice_gives_up_a_node_that_answers() {
+        let (absent, doubted) = (vec![NodeId(2)], vec![(NodeId(1), zonedb_format::doubt::Doubt::Unproven)]);
+        let causes = [
+            Some(StallCause::Demoted { demoted: NodeId(3), absent: absent.clone() }),
+            Some(StallCause::Doubted { doubted, absent: absent.clone() }),
+            None,
+        ];
+        for cause in causes {
+            let mut status = one_node(|it| match cause {
+                Some(cause) => {
+                    it.replicas[1].role = Role::Starting;
+                    it.replicas[1].stall = Some(Stall { span: Duration::ZERO, cause });
+                }
+                None => (it.lacks_clock, it.roll_call) = (true, absent.clone().into()),
+            });
+            assert!(status.trouble().unwrap().contains("stop-waiting 2"), "{:?}", status.trouble());
+            status.reports.insert(NodeId(2), NodeReport { id: NodeId(2), ..NodeReport::default() });
+            assert!(!status.trouble().unwrap().contains("stop-waiting"), "{:?}", status.trouble());
         }
     }
 

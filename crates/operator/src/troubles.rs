@@ -52,7 +52,7 @@ impl Status {
 }
 
 fn stalled(status: &Status) -> Option<String> {
-    let stall = |(group, _)| Some(format!("{group} {}", status.stall(group)?));
+    let stall = |(group, _)| Some(format!("{group} {}", status.describe_stall(group)?));
     let unconfirmed = status.clock_doubt_among(|replica| replica.role == Role::Writer);
     // The logical clock cannot start while the directory waits for a folder.
     let wait = || status.wait_for_clock().filter(|_| !status.stall(Group::Directory).is_some_and(is_doubted));

@@ -463,7 +463,7 @@ fn quorum(status: &Status, group: Group) -> Quorum {
         writer: status.writer(group),
         followers: status.followers(group),
         trouble: nodes.filter_map(trouble).collect(),
-        stall: status.stall(group).map(ToString::to_string),
+        stall: status.describe_stall(group),
         misplacement: status.misplacement(group),
     }
 }

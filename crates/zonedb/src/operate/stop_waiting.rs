@@ -25,7 +25,7 @@ pub struct Args {
     /// The nodes that are gone, or whose disks are: ids, addresses or machines' names.
     #[arg(required = true)]
     lost: Vec<String>,
-    /// Your word that the nodes will never start on their present folders again. A shard needs it if a demoted replica must
+    /// Your word that the nodes have stopped, and will never start on their present folders again. A shard needs it if a demoted replica must
     /// take their place. Empty the folders before you start those nodes, or a later restore of another disk can lose calls.
     #[arg(long)]
     for_good: bool,
@@ -60,8 +60,8 @@ pub async fn run(args: Args) -> Result<()> {
 /// Names a group that has no writer yet.
 fn lacks_writer(status: &Status) -> Option<String> {
     let (group, _) = status.map.groups().find(|(group, _)| status.writer(*group).is_none())?;
-    if let Some(stall) = status.stall(group).filter(|it| it.cause.nodes_to_write_off().is_some()) {
-        return Some(format!("{group} still has no writer. It {stall}"));
+    if status.stall(group).is_some_and(|it| it.cause.nodes_to_write_off().is_some()) {
+        return Some(format!("{group} still has no writer. It {}", status.describe_stall(group)?));
     }
     let why = || format!("{group} still has no writer: `zonedb status` says whom it waits for");
     Some(status.wait_for_clock().unwrap_or_else(why))
@@ -79,7 +79,7 @@ fn cannot_start(status: &Status, lost: &[NodeId], is_for_good: bool) -> Option<S
         };
         match status.stall(group) {
             Some(stall) if stays(&stall.cause) => {
-                Some(format!("{group} goes on waiting, because it could lose calls. It {stall}"))
+                Some(format!("{group} goes on waiting, because it could lose calls. It {}", status.describe_stall(group)?))
             }
             _ => (left * 2 <= replicas).then(|| {
                 format!(

@@ -180,8 +180,17 @@ async fn a_demoted_machine_takes_the_place_of_one_that_is_gone_for_good() {
     cluster.nodes[1].start();
     crowd.carry_on().await;
 
-    cluster.nodes[1].kill();
+    // Bug quorum-2. The second machine is at first only cut off from the other nodes.
+    cluster.nodes[1].switch_now("isolate both").await;
     cluster.nodes[0].start();
+    let complaint = format!("agree: {0}. But node {0} answers", node_id(1));
+    let complaint = crate::lost_files::wait_for_complaint(&cluster, &complaint).await;
+    assert!(!complaint.contains(&format!("stop-waiting {}", node_id(1))), "{complaint}");
+    let refused = cluster.cli(&["stop-waiting", "--no-disk-was-restored", "--for-good", &machine]).await;
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("is not lost"), "{refused:?}");
+    assert!(!String::from_utf8_lossy(&refused.stderr).contains("taken the order"), "{refused:?}");
+
+    cluster.nodes[1].kill();
     crate::lost_files::wait_for_complaint(&cluster, "--no-disk-was-restored --for-good").await;
     let refused = cluster.cli(&["stop-waiting", "--no-disk-was-restored", &machine]).await;
     assert!(
