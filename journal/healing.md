@@ -29,7 +29,7 @@ An acknowledgement names only its group's nodes. During a move, every voter that
 - Its log sets a floor, so it may be the only one that can be elected. It may therefore stand, and needs the votes of a majority of the others.
 - To raft-rs it is a learner. That keeps the majority's size only for an odd number of voters, so even groups demote nobody.
 - It is stored among both the voters and the learners, which no earlier membership was. So no stored record has changed.
-- A node proposes at most 64 demotions in 50 ms, and only while the remaining majority is well. From its third absence within ten minutes, the same process is given 10, 20 and then 40 s.
+- A node proposes at most 10,240 demotions a second, and only while the remaining majority can store entries. Release 0.5 allowed 1,280 ([quorum-1](bugs/quorum-1-stop-ends-before-its-demotions.md)), and required that majority to be well ([quorum-4](bugs/quorum-4-slow-node-prevents-demotion.md)). From its third absence within ten minutes, the same process is given 10, 20 and then 40 s.
 
 **Store no name.** `stop-waiting` and `adopt` set one flag in memory: this disk is its node's latest. A name excuses a voter only for a replica that has that flag. Running nodes pass names on to one that restarts, for its jury and the roll call.
 That deleted the stored names, their check by a started voter, the forced restart of a named process, and the list of written-off disks.

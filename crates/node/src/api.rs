@@ -57,6 +57,8 @@ pub struct Limits {
     pub feed_snapshots_waiting: usize,
     /// What one shard may have on its way to another, unacknowledged.
     pub outbox_sender_bytes: usize,
+    /// A node proposes no more demotions than this, so that its calls go on meanwhile.
+    pub demotions_per_second: u64,
 }
 
 impl Default for Limits {
@@ -70,6 +72,8 @@ impl Default for Limits {
             piece_bytes: 128 << 10,
             feed_snapshots_waiting: 256,
             outbox_sender_bytes: 512 << 10,
+            // Two nodes then demote a third in all the zones of the largest world within a second.
+            demotions_per_second: 10_240,
         }
     }
 }

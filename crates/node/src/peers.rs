@@ -97,6 +97,7 @@ struct Link {
     is_stopping: bool,
     silent: bool,
     down: bool,
+    gone: bool,
 }
 
 /// What this node says of itself in every header.
@@ -123,13 +124,25 @@ pub struct Peers {
     /// No peer can fall silent before this, on the waking clock.
     judge_at: Moment,
     changed: bool,
+    is_stopping: bool,
 }
 
 impl Peers {
     pub fn new(me: NodeId, now: Moment) -> Self {
-        let (badge, links, urgent, clock, changed) = Default::default();
+        let (badge, links, urgent, clock, changed, is_stopping) = Default::default();
         let waking = Moment(0) + SHARED_FOR;
-        Self { me, badge, clock, links, urgent, waking, last_input: now, judge_at: waking, changed }
+        Self {
+            me,
+            badge,
+            clock,
+            links,
+            urgent,
+            waking,
+            last_input: now,
+            judge_at: waking,
+            changed,
+            is_stopping,
+        }
     }
 
     pub fn advance_clock(&mut self, now: Moment) {
@@ -143,7 +156,7 @@ impl Peers {
             let link = self.links.entry(node).or_default();
             if link.shared_until <= self.waking {
                 (link.watched_since, link.mutual, link.unfit_at) = (self.waking, self.waking, self.waking);
-                (link.silent, link.down) = (false, false);
+                (link.silent, link.down, link.gone) = (false, false, false);
             }
             link.shared_until = self.waking + SHARED_FOR;
         }
@@ -229,20 +242,20 @@ impl Peers {
 
     /// Whether `node` has long been down. One whose disk has failed still answers, and so is not gone.
     pub fn is_gone(&self, node: NodeId) -> bool {
-        self.links
-            .get(&node)
-            .is_some_and(|link| link.down && self.waking - link.mutual >= link.patience(self.waking))
+        self.links.get(&node).is_some_and(|link| link.gone)
     }
 
-    /// The process of `node` is about to stop, and waits for the demotion of a voter that is down.
+    /// The process of `node`, which may be this one, is about to stop.
     pub fn on_stopping(&mut self, node: NodeId) {
-        if let Some(link) = self.links.get_mut(&node) {
-            self.changed |= !std::mem::replace(&mut link.is_stopping, true);
+        let of_peer = self.links.get_mut(&node).map(|link| &mut link.is_stopping);
+        if let Some(is_stopping) = if node == self.me { Some(&mut self.is_stopping) } else { of_peer } {
+            self.changed |= !std::mem::replace(is_stopping, true);
         }
     }
 
     pub fn is_stopping(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.is_stopping && !link.down)
+        node == self.me && self.is_stopping
+            || self.links.get(&node).is_some_and(|link| link.is_stopping && !link.down)
     }
 
     /// Whether something has come from `node` within `span`, and it is not down.
@@ -440,8 +453,10 @@ impl Link {
         let down = is_watched && (now - self.mutual > DOWN_AFTER + self.grace || self.health == Health::Gone);
         let silent =
             down || self.is_absent || is_watched && now - self.unheard_since() >= SILENT_AFTER + self.grace;
+        let gone = down && now - self.mutual >= self.patience(now);
+        let was_gone = std::mem::replace(&mut self.gone, gone);
         if (silent, down) == (self.silent, self.down) {
-            return false;
+            return gone != was_gone;
         }
         if down {
             // One outage is no slowness, and its samples would unseat the peer's writers just as it has come back.

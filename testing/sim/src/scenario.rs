@@ -657,9 +657,10 @@ fn limits(dice: &mut Dice) -> Limits {
         outbox_sender_bytes: dice.pick(&[1_000, usual.outbox_sender_bytes]),
         ..usual
     };
-    // Nothing is drawn for this, so that old seeds keep their faults.
+    // Nothing is drawn for these, so that old seeds keep their faults.
     Limits {
         feed_snapshots_waiting: if limits.piece_bytes == 3_000 { 1 } else { usual.feed_snapshots_waiting },
+        demotions_per_second: if limits.piece_bytes == 300 { 2 } else { usual.demotions_per_second },
         ..limits
     }
 }

@@ -357,7 +357,7 @@ impl Node {
             roll_call: self.roll_call.awaited(node, &self.replicas).into(),
             clock_doubt: node.time.doubt().filter(|_| node.time.is_doubt_lasting()).map(Box::new),
             is_joining: self.map().is_some() && self.context.join_order().is_some(),
-            stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
+            stopping: self.stopping.is_some() && !node.writes.has_failed(),
             replicas,
         }
     }

@@ -13,6 +13,7 @@ mod roll_call;
 mod routing;
 mod searching;
 mod staging;
+mod stopping;
 
 pub use functions::function_report;
 pub use identity::Fenced;
@@ -35,7 +36,7 @@ use zonedb_format::map::{Atlas, Map};
 use zonedb_format::memory::Memory;
 use zonedb_format::operator::{Disk, Order, Response, Role, Stall};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, Item};
+use zonedb_format::replication::Health;
 use zonedb_format::request::{Ask, Decline, Presence, Request};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::logic::LoadLogic;
@@ -49,8 +50,6 @@ const TICK: Duration = Duration::from_millis(50);
 
 const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
 const HANDOVERS_PER_TICK: usize = 8;
-/// At this pace, the writer of 2,000 zones demotes a machine in all of them within an orderly stop.
-const DEMOTIONS_PER_TICK: usize = 64;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
@@ -59,15 +58,19 @@ const FEED_BYTES_PER_POLL: usize = 32 << 10;
 
 /// A node is given no writers for this long after its start.
 const WARM_UP: Duration = Duration::from_millis(500);
-/// A node that stops stays at least this long, for the votes and readers that count on it, and at most that long.
-const STOP_MIN: Duration = Duration::from_millis(250);
-const STOP_MAX: Duration = Duration::from_secs(3);
 /// A gateway is told of new writers for this long after its last ping.
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
 const WAITS_FOR_ID: &str = "the node's id was last used at another address. It waits to hear from a node that has stayed \
     where it was, or from every other node if all have moved. Start the missing nodes, and list every node's address in \
     --join. If all have moved and some are gone for good, stop the rest, run `zonedb adopt FOLDER --address ADDRESS \
     --no-disk-was-restored` on their latest folders, start them, and name the lost ones in `zonedb stop-waiting`";
+
+/// Adds what a budget has earned between two ticks. A budget holds one tick's worth at most, rounded up.
+fn refill(budget: usize, per_second: u64, last_tick: Moment, now: Moment) -> usize {
+    let earned_by = |at: Moment| u128::from(at.0) * u128::from(per_second) / 1_000_000;
+    let most = (TICK.as_micros() * u128::from(per_second)).div_ceil(1_000_000);
+    (budget as u128 + earned_by(now).saturating_sub(earned_by(last_tick))).min(most) as usize
+}
 
 pub struct Node {
     context: NodeContext,
@@ -91,7 +94,7 @@ pub struct Node {
     last_poll: Moment,
     last_tick: Moment,
     tick_at: Moment,
-    stopping_since: Option<Moment>,
+    stopping: Option<stopping::Stopping>,
     stopped: bool,
     is_damaged: bool,
     memory: Memory,
@@ -129,7 +132,7 @@ impl Node {
             last_poll: now,
             last_tick: now,
             tick_at: now,
-            stopping_since: None,
+            stopping: None,
             stopped: false,
             is_damaged: false,
             memory: Memory::default(),
@@ -334,14 +337,14 @@ impl Node {
     /// Hands over writers, has voters that are down demoted, and sends readers elsewhere.
     pub fn begin_shutdown(&mut self, now: Moment) {
         self.context.set_time(now);
-        self.stopping_since.get_or_insert(now);
+        self.stopping.get_or_insert(stopping::Stopping::new(now));
         self.tick_at = now;
     }
 
     /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could, and stored what it has heard.
     pub fn has_stopped(&self) -> bool {
         let node = &self.context;
-        let is_overdue = self.stopping_since.is_some_and(|since| node.now - since >= STOP_MAX);
+        let is_overdue = self.stopping.as_ref().is_some_and(|it| it.is_overdue(node.now));
         self.stopped && (is_overdue || node.writes.has_failed() || node.trust.is_stored(&node.writes))
     }
 
@@ -433,8 +436,9 @@ impl Node {
         self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
         node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
         node.budgets.handovers = HANDOVERS_PER_TICK;
-        node.budgets.demotions = DEMOTIONS_PER_TICK;
         let last_tick = std::mem::replace(&mut self.last_tick, now);
+        node.budgets.demotions =
+            refill(node.budgets.demotions, node.config.limits.demotions_per_second, last_tick, now);
         node.writes.watch(now, last_tick);
         if !self.stopped && self.replicas.iter().next().is_some() {
             node.writes.probe(now);
@@ -479,21 +483,13 @@ impl Node {
 
     fn judge_health(&mut self) {
         let node = &mut self.context;
-        if let Some(stopping) = self.stopping_since.map(|since| node.now - since) {
-            let awaited = BTreeSet::from_iter(self.replicas.iter().flat_map(|it| it.demoters_to_await(node)));
-            awaited.iter().for_each(|other| node.post(*other, Item::Stopping));
-            let handed_over =
-                || node.health() >= Health::Unwell && !self.replicas.iter().any(Replica::is_handing_over);
-            if !self.stopped
-                && (stopping >= STOP_MAX || stopping >= STOP_MIN && handed_over() && awaited.is_empty())
-            {
-                self.stopped = true;
-                node.trust.store_news(&mut node.writes);
-            }
+        if !self.stopped && self.stopping.as_mut().is_some_and(|it| it.tick(node, &self.replicas)) {
+            self.stopped = true;
+            node.trust.store_news(&mut node.writes);
         }
         let health = if self.stopped {
             Health::Gone
-        } else if self.stopping_since.is_some()
+        } else if self.stopping.is_some()
             || node.writes.condition(node.now) != Disk::Well
             || node.is_listed_elsewhere()
             || self.slowness.is_failing
@@ -579,7 +575,7 @@ impl Node {
     fn has_caught_up(&self) -> bool {
         self.map().is_some_and(|map| map.nodes.contains_key(&self.context.me()))
             && self.identity.is_held()
-            && self.stopping_since.is_none()
+            && self.stopping.is_none()
             && !self.context.lacks_shared_tables()
             && !roll_call::lacks_clock(&self.context, &self.replicas)
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))

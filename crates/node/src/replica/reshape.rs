@@ -9,7 +9,7 @@ use zonedb_consensus::members::{self, Beliefs};
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::record::Payload;
 use zonedb_format::replication::Health;
-use zonedb_model::{NodeId, ReplicaId, rare};
+use zonedb_model::{ReplicaId, rare};
 
 /// A follower is level enough to be promoted, or to take over, if it lacks no more committed entries than this,
 const LAG_MAX: u64 = 64;
@@ -85,6 +85,17 @@ fn hand_over(replica: &mut Replica, node: &mut NodeContext, transferee: GroupMem
         writing.log_idle_runs(node);
     }
     replica.consensus.hand_over(node.now, transferee)
+}
+
+/// Until a demoted voter is promoted again, its group depends on the others. So a majority must be able to store entries, however
+/// slowly, and they must not all be stopping, as when the whole cluster is.
+fn can_do_without_absent(node: &NodeContext, members: &Members) -> bool {
+    let can_store = |it: GroupMember| match it.node == node.me() {
+        true => !node.writes.is_blocked(node.now),
+        false => node.peers.is_up(it.node) && !node.peers.is_blocked(it.node),
+    };
+    let stays = |it: GroupMember| !node.peers.is_silent(it.node) && !node.peers.is_stopping(it.node);
+    members.has_majority(can_store) && members.counted().any(|it| can_store(it) && stays(it))
 }
 
 impl Replica {
@@ -175,11 +186,7 @@ impl Replica {
         let demoted = self.log().members().demoted;
         let Some(next) = self.followers().next_members(node, members::next_for_absence) else { return false };
         if demoted.is_none() {
-            // Until it is promoted again, the group cannot do without the others. So they must be in good order.
-            let is_well = |it: GroupMember| {
-                node.peers.health(it.node) < Health::Unwell || node.peers.is_stopping(it.node)
-            };
-            if !next.has_majority(is_well) {
+            if !can_do_without_absent(node, &next) {
                 return false;
             }
             if node.budgets.demotions == 0 {
@@ -201,21 +208,16 @@ impl Replica {
         true
     }
 
-    /// For a node that is stopping: the nodes that could still demote a voter that is down, so that this replica can restart.
-    pub fn demoters_to_await(&self, node: &NodeContext) -> Vec<NodeId> {
+    /// For a node that is stopping: whether the group could still demote a voter that is away, so that this replica can restart.
+    pub fn awaits_demotion(&self, node: &NodeContext) -> bool {
         let members = self.log().settled_members();
-        let is_well = |it: &GroupMember| node.peers.health(it.node) < Health::Unwell;
-        let is_wanted = members.demoted.is_none()
+        members.demoted.is_none()
             && members.can_demote()
-            && members.counted().any(|it| !node.peers.is_up(it.node))
-            && members.has_majority(|it| it.replica == self.id || is_well(&it));
-        let is_possible = self.consensus.has_started()
+            && members.counted().any(|it| node.peers.is_silent(it.node))
+            && can_do_without_absent(node, members)
+            && self.consensus.has_started()
             && members.is_voter(self.id)
-            && self.consensus.leaderless_for(node.now) < DELAY_MAX
-            && node.health() != Health::Gone
-            && !node.writes.is_blocked(node.now);
-        let others = members.counted().filter(|it| it.replica != self.id && is_wanted && is_possible);
-        others.filter(is_well).map(|it| it.node).collect()
+            && !node.writes.is_blocked(node.now)
     }
 
     fn propose_members(&mut self, node: &mut NodeContext, next: Members) {

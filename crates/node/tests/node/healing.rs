@@ -7,11 +7,12 @@ use crate::names::{
 };
 use crate::old_disks::{commit_more, stop, stop_waiting};
 use crate::rig::{Rig, Shape, ZONE, ms};
+use std::sync::Arc;
 use zonedb_format::operator::{Order, Role, StallCause};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
-use zonedb_node::Recovered;
 use zonedb_node::trust::Trust;
+use zonedb_node::{Limits, Recovered};
 
 fn five_replicas() -> Rig {
     Rig::new(Shape { nodes: 5, replicas: 5, columns: 1, ..Shape::default() })
@@ -74,6 +75,100 @@ fn a_machine_that_has_just_died_is_demoted_before_another_stops_in_order() {
         rig.restart(stopped);
         rig.finish();
     }
+}
+
+fn wide_world(columns: u16, limits: Limits) -> Rig {
+    Rig::within(Shape { columns, ..Shape::default() }, Arc::new(zonedb_script::driftmere()), limits)
+}
+
+fn stop_within(rig: &mut Rig, node: usize, seconds: u64) {
+    rig.hosts[node].node.as_mut().unwrap().begin_shutdown(rig.now);
+    rig.until("it has stopped", ms(1000 * seconds), |rig| core(rig, node).has_stopped());
+}
+
+/// Bug quorum-1. The budget makes twelve zones take as long as thousands would.
+#[test]
+fn a_stop_lasts_for_as_long_as_demotions_go_on() {
+    let mut rig = wide_world(12, Limits { demotions_per_second: 2, ..Limits::default() });
+    take_away(&mut rig, 0, Absence::Down);
+    stop_within(&mut rig, 1, 10);
+    assert!(has_demoted(&rig, 1, Some(0)), "{:?}", demoted(&rig, 1));
+    rig.restart(1);
+    rig.finish();
+}
+
+#[test]
+fn a_stop_ends_once_demotions_have_ceased() {
+    let mut rig = Rig::new(Shape::default());
+    take_away(&mut rig, 0, Absence::Down);
+    rig.lose(|_, _, it| matches!(it, ReplicaMessage::Append { .. }));
+    stop_within(&mut rig, 1, 5);
+    assert_eq!(demoted(&rig, 1).iter().filter(|it| it.is_none()).count(), 1);
+}
+
+/// Bug quorum-1. The manual's "later" is 6 s in a world of any size, so no group may wait for its next upkeep.
+#[test]
+fn every_group_demotes_as_soon_as_a_machine_is_gone() {
+    let mut rig = wide_world(24, Limits::default());
+    rig.hosts[0].crash();
+    rig.run(ms(5200));
+    assert!(has_demoted(&rig, 1, Some(0)), "{:?}", demoted(&rig, 1));
+}
+
+#[test]
+fn a_stop_that_begins_as_a_machine_dies_waits_for_its_demotion() {
+    for (stopped, dead) in [(0, 1), (1, 2), (2, 0)] {
+        let mut rig = Rig::new(Shape::default());
+        rig.hosts[dead].crash();
+        stop(&mut rig, stopped);
+        rig.restart(stopped);
+        rig.finish();
+    }
+}
+
+/// Bug quorum-4.
+#[test]
+fn a_node_restarts_beside_a_dead_machine_and_a_slow_one() {
+    let slowdowns: [fn(&mut Rig); 2] =
+        [|rig| rig.hosts[2].send_delay = ms(60), |rig| rig.hosts[2].sync_time = ms(480)];
+    for slow_down in slowdowns {
+        for (after, is_orderly) in [(1000, true), (7000, true), (8000, false)] {
+            let mut rig = Rig::new(Shape { nodes: 4, columns: 4, ..Shape::default() });
+            slow_down(&mut rig);
+            rig.until("the slow node's writers leave", ms(5000), |rig| rig.metrics(2).writers == 0);
+            rig.hosts[0].crash();
+            rig.run(ms(after));
+            if is_orderly {
+                stop(&mut rig, 1);
+            }
+            rig.restart(1);
+            rig.until("its replicas have started", ms(5000), |rig| {
+                rig.replicas(1).iter().all(|it| it.role != Role::Starting) && rig.is_ready()
+            });
+            (rig.hosts[2].send_delay, rig.hosts[2].sync_time) = (ms(0), ms(1));
+            rig.finish();
+        }
+    }
+}
+
+#[test]
+fn nobody_is_demoted_beside_a_disk_that_has_hung() {
+    let mut rig = one_zone();
+    let [writer, hung, away] = rig.cast();
+    rig.hosts[hung].sync_time = ms(3_600_000);
+    lose_for_long(&mut rig, away, Absence::Down);
+    assert!(core(&rig, writer).logs().all(|log| log.members().demoted.is_none()));
+}
+
+#[test]
+fn a_cluster_that_stops_as_a_whole_demotes_nobody() {
+    let mut rig = Rig::new(Shape::default());
+    for node in 0..3 {
+        rig.hosts[node].node.as_mut().unwrap().begin_shutdown(rig.now);
+        rig.run(ms(70));
+    }
+    rig.until("all have stopped", ms(1000), |rig| (0..3).all(|node| core(rig, node).has_stopped()));
+    assert!((0..3).all(|node| core(&rig, node).logs().all(|log| log.members().index == 1)));
 }
 
 #[test]

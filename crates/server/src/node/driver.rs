@@ -39,8 +39,6 @@ const LOOP_SLICE: Duration = Duration::from_micros(600);
 const CHORES_EVERY: Duration = Duration::from_millis(250);
 /// How many damaged checkpoints are written again at a time. Each holds a frozen copy of a shard.
 const REPAIRS_AT_ONCE: usize = 64;
-/// A node that was told to stop does so after this long, whatever it could not hand over.
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
 /// Its last messages get this long to leave. Closing a socket with unread input would destroy them.
 const LINGER: Duration = Duration::from_millis(100);
 /// A disk that has hung must not keep the process from ending.
@@ -78,7 +76,7 @@ pub struct Driver {
     /// The addresses that the network was last given in place of the map's.
     moved_nodes: Vec<(NodeId, String)>,
     next_chores: Moment,
-    stop_by: Option<Moment>,
+    is_stopping: bool,
     /// Why the node cannot go on at the cluster's version. No effect is carried out once this is set.
     version_error: Option<anyhow::Error>,
     effects: Vec<Effect>,
@@ -157,7 +155,7 @@ impl Driver {
             followed: (0, false, false),
             moved_nodes: Vec::new(),
             next_chores: clock.now(),
-            stop_by: None,
+            is_stopping: false,
             version_error: None,
             effects: Vec::new(),
             worker: super::worker::Worker::start()?,
@@ -463,7 +461,7 @@ impl Driver {
     fn restart_if_reopened(&mut self) {
         if matches!(self.storage, Storage::Reopened(..))
             && self.node.has_stopped()
-            && self.stop_by.is_none()
+            && !self.is_stopping
             && let Storage::Reopened(disk, recovered) =
                 std::mem::replace(&mut self.storage, Storage::Changing)
         {
@@ -485,7 +483,7 @@ impl Driver {
             .for_each(|disk| self.node.set_room(disk.room(), disk.spare_room()));
         let disk_works = self.storage.working().is_some() && !self.node.is_disk_useless();
         self.monitor.set_ready(match self.node.map() {
-            _ if self.stop_by.is_some() => Err("stopping"),
+            _ if self.is_stopping => Err("stopping"),
             _ if !disk_works => Err("the disk is full, or has failed or hung"),
             None if self.node.is_damaged() && self.holds_nothing() => {
                 Err("its files were changed or deleted while it held no data: restart it")
@@ -537,7 +535,7 @@ impl Driver {
         let help = "Damaged or missing files found while running";
         self.monitor.counter("damage_found_total", help, self.scrubber.found());
         if self.node.has_stopped() {
-            if self.stop_by.is_none() {
+            if !self.is_stopping {
                 self.begin_reopening();
             }
         } else if is_log_damaged && !self.is_repairing_log && !self.holds_nothing() {
@@ -609,16 +607,16 @@ impl Driver {
     }
 
     fn begin_shutdown(&mut self) {
-        if self.stop_by.is_none() {
+        if !self.is_stopping {
             tracing::info!("handing over before stopping");
-            self.stop_by = Some(self.clock.now() + HAND_OVER_WITHIN);
+            self.is_stopping = true;
             self.monitor.set_ready(Err("stopping"));
             self.node.begin_shutdown(self.clock.now());
         }
     }
 
     fn has_stopped(&self) -> bool {
-        self.stop_by.is_some_and(|limit| self.node.has_stopped() || self.clock.now() >= limit)
+        self.is_stopping && self.node.has_stopped()
     }
 }
 

@@ -1,0 +1,86 @@
+//! When a node that has been told to stop may do so.
+//!
+//! A replica that restarts waits for every voter that counts. So the node stays until each of its groups has demoted a voter that
+//! is down. That takes longer in a larger world, and the node therefore gives up only once demotions have ceased.
+
+use crate::context::NodeContext;
+use crate::replica::Replica;
+use crate::replicas::Replicas;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use zonedb_format::replication::{Health, Item};
+use zonedb_model::{Moment, rare};
+
+/// A node that stops stays at least this long, for the votes and readers that count on it.
+const STAY_MIN: Duration = Duration::from_millis(250);
+/// A node gives up after this long without a further demotion.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A warning names at most this many groups.
+const NAMED_MAX: usize = 32;
+
+pub struct Stopping {
+    since: Moment,
+    /// The most groups that have had a demoted voter, and when that last rose.
+    demotions: usize,
+    progress_at: Moment,
+}
+
+impl Stopping {
+    pub fn new(now: Moment) -> Self {
+        Self { since: now, demotions: 0, progress_at: now }
+    }
+
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        now - self.progress_at >= PATIENCE
+    }
+
+    /// Call it at every tick, until it returns that the node may stop.
+    pub fn tick(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
+        announce(node, replicas);
+        let demotions = replicas.iter().filter(|it| it.log().settled_members().demoted.is_some()).count();
+        if demotions > self.demotions {
+            (self.demotions, self.progress_at) = (demotions, node.now);
+        }
+        let mut awaited = replicas.iter().filter(|it| it.awaits_demotion(node));
+        if self.is_overdue(node.now) {
+            warn_of_waits(awaited);
+            return true;
+        }
+        if awaited.next().is_some() {
+            if node.now - self.since >= PATIENCE {
+                rare!("node: a stop was prolonged for demotions");
+            }
+            return false;
+        }
+        node.now - self.since >= STAY_MIN
+            && node.health() >= Health::Unwell
+            && !replicas.iter().any(Replica::is_handing_over)
+    }
+}
+
+/// Tells the writers, who then demote a voter that is down at once. A node whose disk is blocked could store no demotion.
+fn announce(node: &mut NodeContext, replicas: &Replicas) {
+    if node.writes.is_blocked(node.now) {
+        return;
+    }
+    node.peers.on_stopping(node.me());
+    let voters = replicas.iter().flat_map(|it| it.log().members().counted()).map(|it| it.node);
+    for other in BTreeSet::from_iter(voters) {
+        if other != node.me() && node.peers.is_up(other) {
+            node.post(other, Item::Stopping);
+        }
+    }
+}
+
+fn warn_of_waits<'a>(awaited: impl Iterator<Item = &'a Replica>) {
+    let groups = Vec::from_iter(awaited.map(Replica::group));
+    if !groups.is_empty() {
+        let first = Vec::from_iter(groups.iter().take(NAMED_MAX).map(ToString::to_string)).join(", ");
+        tracing::warn!(
+            count = groups.len(),
+            first,
+            "stopping although these groups have not demoted a node that is down. After a restart they may wait for that node, \
+             and `zonedb status` then says what to do"
+        );
+    }
+}
