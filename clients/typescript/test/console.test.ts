@@ -260,6 +260,37 @@ test("the console of a live world", async (t) => {
     assert.match(opened, /^In zone 12 at.*"drum"$/);
   });
 
+  // Bug panel-2. A starved machine may fail a round, but without the fix nearly every read failed.
+  await t.test("shows and finds rows in every zone while a node hangs", async () => {
+    const player = await dev.player();
+    await player.call("enrol", { name: "Eve", to: { x: 130, y: 130 }, holds: "harp" });
+    const headers = { authorization: `Bearer ${dev.links.console.split("#")[1]}` };
+    const isRead = async (path: string) =>
+      (await tab.request.get(new URL(`/console/api/${path}`, tab.url()).href, { headers })).ok();
+    const pages = Array.from({ length: 16 }, (_, zone) => `zones/${zone}/tables/hero`);
+    const paths = [...pages, `tables/hero/rows/${player.me}`, "tables/hero/matches?column=name&value=Eve"];
+    await isHealthy();
+    const pid = dev.pidOf("node-2")!;
+    process.kill(pid, "SIGSTOP");
+    try {
+      await shows("#nodes .pill", "silent");
+      await until("every zone is read in one round", async () =>
+        (await Promise.all([...paths, ...paths].map(isRead))).every(Boolean),
+      );
+      await tab.selectOption("#search-table", "hero");
+      await tab.selectOption("#search-column", "name");
+      await tab.fill("#search input", "Eve");
+      await until("the page finds the row", async () => {
+        await tab.click("#search .row button");
+        await tab.locator("#found", { hasNotText: "Looking" }).waitFor();
+        return /"harp"$/.test((await tab.textContent("#found"))!);
+      });
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    await isHealthy();
+  });
+
   await t.test("keeps a selected key while the rows around it change", async () => {
     // Fixed answers, since one that came late would rightly clear the rows.
     let rows = [5, 7000123].map((id) => ({ id, gold: 0 }));

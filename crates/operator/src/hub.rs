@@ -1,8 +1,8 @@
 //! One task that owns the connections, matches answers to questions and keeps the map.
 
 use crate::{Error, RETRY_AFTER, Result};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -12,9 +12,11 @@ use zonedb_format::map::Map;
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Answer, Ask, Decline, Request};
 use zonedb_format::{Message, Peer};
-use zonedb_model::{FastMap, HistoryId, NodeId, ShardId};
+use zonedb_model::{FastMap, FastSet, HistoryId, NodeId, ShardId};
 use zonedb_net::{Config, Event, ForeignAddresses, Net, Refusal};
 
+/// A node that has not answered for this long may have hung, so other replicas are asked as well.
+pub const LOOK_ELSEWHERE_AFTER: Duration = Duration::from_millis(250);
 /// Askers wait when this many messages are unsent.
 const OUTGOING_MAX: usize = 256;
 /// How long to try for a node that has a map.
@@ -33,6 +35,7 @@ pub struct Hub {
     outgoing: mpsc::Sender<Outgoing>,
     known: watch::Receiver<Known>,
     last_ticket: Arc<AtomicU64>,
+    hung: Arc<Mutex<FastSet<NodeId>>>,
 }
 
 struct Outgoing {
@@ -69,7 +72,7 @@ impl Hub {
             waiting: FastMap::default(),
         };
         tokio::spawn(task.run(inbox));
-        Self { seeds, outgoing, known, last_ticket: Arc::default() }
+        Self { seeds, outgoing, known, last_ticket: Arc::default(), hung: Arc::default() }
     }
 
     /// A map of `version` or later, and no older than that of some node that answers now.
@@ -121,13 +124,22 @@ impl Hub {
     }
 
     fn informants(&self, round: usize) -> Vec<Peer> {
-        let some = |all: Vec<Peer>| {
-            let count = all.len();
-            all.into_iter().cycle().skip(round * ASKED_AT_ONCE).take(count.min(ASKED_AT_ONCE))
-        };
         let known = self.known.borrow();
         let nodes = known.map.iter().flat_map(|map| map.nodes.keys()).copied().map(Peer::Node).collect();
-        some((0..self.seeds.len() as u16).map(Peer::Seed).collect()).chain(some(nodes)).collect()
+        let seeds = (0..self.seeds.len() as u16).map(Peer::Seed).collect();
+        spread_over(seeds, round).chain(spread_over(nodes, round)).collect()
+    }
+
+    /// The nodes that have left a request unanswered while another wrote its shard, and have answered none since.
+    pub fn hung(&self) -> MutexGuard<'_, FastSet<NodeId>> {
+        self.hung.lock().expect("nothing panics while it holds the lock")
+    }
+
+    /// The nodes that have a shard's replicas, by the last map that has come. This asks nobody.
+    pub fn holders_of(&self, shard: ShardId) -> Vec<NodeId> {
+        let known = self.known.borrow();
+        let placement = known.map.as_ref().and_then(|map| map.placement_of(shard.into()));
+        placement.into_iter().flat_map(|it| it.nodes()).collect()
     }
 
     /// Fails if a node has turned us away and none has let us in, or if the cluster has outgrown this release.
@@ -154,7 +166,9 @@ impl Hub {
         limit: Duration,
     ) -> Option<std::result::Result<Answer, Decline>> {
         let request = |ticket| Message::Request(Request { ticket, shard, awaiting: None, ask });
-        match self.ask(Peer::Node(node), request, limit).await? {
+        let answer = self.ask(Peer::Node(node), request, limit).await?;
+        self.hung().remove(&node);
+        match answer {
             Message::Reply(reply) => Some(reply.result),
             _ => None,
         }
@@ -169,6 +183,12 @@ impl Hub {
             .ok()?;
         timeout(limit, answered).await.ok()?.ok()
     }
+}
+
+/// A few peers that are far apart in the list, since neighbours often share a machine, and hang with it.
+fn spread_over(all: Vec<Peer>, round: usize) -> impl Iterator<Item = Peer> {
+    let asked = all.len().min(ASKED_AT_ONCE);
+    (0..asked).map(move |place| all[(round + place * all.len() / asked) % all.len()])
 }
 
 struct Task {
@@ -251,6 +271,21 @@ impl Task {
         };
         if let Some((_, asker)) = self.waiting.remove(&ticket) {
             _ = asker.send(message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug panel-2.
+    #[test]
+    fn every_round_asks_each_of_three_machines_for_the_map() {
+        for round in 0..50 {
+            let asked = spread_over((0..48).map(Peer::Seed).collect(), round);
+            let machine = |peer| if let Peer::Seed(seed) = peer { seed / 16 } else { unreachable!() };
+            assert_eq!(std::collections::BTreeSet::from_iter(asked.map(machine)).len(), 3);
         }
     }
 }

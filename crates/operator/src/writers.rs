@@ -1,7 +1,9 @@
 //! Asking a shard's writer, wherever it is and through any failover.
 
+use crate::hub::LOOK_ELSEWHERE_AFTER;
 use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
 use std::time::Duration;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use zonedb_format::log::DeadLetter;
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
@@ -9,6 +11,8 @@ use zonedb_model::{NodeId, Position, RowId, ShardId, Stamp, Value, codec};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The longest pause between two searches for a writer's successor.
+const SEARCH_GAP_MAX: Duration = Duration::from_secs(1);
 
 impl Operator {
     /// The next few after a position, oldest first, and none at the end. With `clear`, those up to it are deleted.
@@ -74,7 +78,12 @@ impl Operator {
     ) -> Result<(Outcome, ShardId, Position)> {
         let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
         while started.elapsed() < 2 * PATIENCE {
-            match self.hub.request(*writer, shard, ask.clone(), ANSWER_WITHIN).await {
+            let answer = tokio::select! {
+                biased;
+                answer = self.hub.request(*writer, shard, ask.clone(), ANSWER_WITHIN) => answer,
+                successor = self.successor_of(*writer, shard) => Some(Err(Decline::NotWriter(Some(successor)))),
+            };
+            match answer {
                 Some(Ok(Answer::Done { outcome, position, .. })) => return Ok((outcome, shard, position)),
                 Some(Ok(Answer::Unknown)) => {
                     return Err(Error::Failed(format!(
@@ -97,5 +106,36 @@ impl Operator {
             pause = BACKOFF_MAX.min(pause * 2);
         }
         Err(Error::TimedOut(format!("shard {shard} does not answer: `zonedb status` says what it lacks")))
+    }
+
+    /// Returns only once another node has shown, by a commit, that it writes the shard. So a node that has hung is left as soon
+    /// as it has a successor, and one that is only slow is not left for a follower's stale hint.
+    async fn successor_of(&self, silent: NodeId, shard: ShardId) -> NodeId {
+        // The map names a hung writer for a while, and a command may ask thousands of shards in turn.
+        if !self.hub.hung().contains(&silent) {
+            sleep(LOOK_ELSEWHERE_AFTER).await;
+        }
+        let watch = |node| {
+            let hub = self.hub.clone();
+            async move {
+                let mut gap = LOOK_ELSEWHERE_AFTER;
+                while !matches!(
+                    hub.request(node, shard, Ask::Head(shard), ANSWER_WITHIN).await,
+                    Some(Ok(Answer::Done { .. }))
+                ) {
+                    sleep(gap).await;
+                    gap = SEARCH_GAP_MAX.min(gap * 2);
+                }
+                node
+            }
+        };
+        let others = self.hub.holders_of(shard).into_iter().filter(|node| *node != silent);
+        match others.map(watch).collect::<JoinSet<_>>().join_next().await {
+            Some(Ok(successor)) => {
+                self.hub.hung().insert(silent);
+                successor
+            }
+            _ => std::future::pending().await,
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! Every committed transaction of some shards, with its story: no gaps and no repeats, through any failover.
 //!
 //! A task with connections of its own keeps one feed open for each shard, on any replica. A feed that breaks, falls
-//! silent or skips is opened again on the next replica, after the last position handed on.
+//! silent or skips is opened again on the next replica that answers, after the last position handed on.
 
+mod contacts;
 mod cursor;
 
 use crate::{Error, Operator, RETRY_AFTER, Result};
+use contacts::Contacts;
 use cursor::{Cursor, Trouble};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -119,6 +121,7 @@ struct Task {
     net: Net,
     map: Option<Map>,
     feeds: BTreeMap<ShardId, Feed>,
+    contacts: Contacts,
     /// Whether any feed may be waiting to open.
     has_closed: bool,
     /// The nodes that have refused the admin token, and have said nothing since.
@@ -144,6 +147,7 @@ impl Task {
             net,
             map: Some(map),
             feeds,
+            contacts: Contacts::default(),
             has_closed: true,
             refusing: BTreeSet::new(),
             ready: Vec::new(),
@@ -189,12 +193,14 @@ impl Task {
 
     fn wake(&mut self) {
         for feed in self.feeds.values_mut() {
-            self.has_closed |= std::mem::take(&mut feed.resting);
+            feed.resting = false;
+            self.has_closed |= feed.node.is_none();
         }
     }
 
     fn open(&mut self) {
         let map = self.map.as_ref().expect("a tail starts with a map");
+        let now = Instant::now();
         let mut feed_snapshots = FastMap::<NodeId, usize>::default();
         for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node)
         {
@@ -206,7 +212,11 @@ impl Task {
             let nodes = placement.nodes().cycle().skip_while(|node| *node != placement.writer);
             let count = placement.nodes().count();
             let first = 1 + self.luck % (count - 1).max(1);
-            let node = nodes.skip(first).nth(feed.opening as usize % count).expect("it cycles");
+            // Once a replica has trimmed the log, none is passed over, since a slow one may still have it.
+            let choices = if feed.trimmed > 0 { 1 } else { count };
+            let nodes = nodes.skip(first + feed.opening as usize % count).take(choices);
+            let ping = |node| self.net.send(Peer::Node(node), &Message::Ping(None));
+            let Some(node) = self.contacts.choose(now, nodes, ping) else { continue };
             if feed.cursor.at().is_none() {
                 let asked = feed_snapshots.entry(node).or_default();
                 if *asked >= FEED_SNAPSHOTS_AT_ONCE {
@@ -237,7 +247,10 @@ impl Task {
             let is_receiving = feed.node.is_some_and(|node| receiving.contains(&Peer::Node(node)));
             feed.unanswered = if is_receiving { 0 } else { feed.unanswered + 1 };
             match feed.node {
-                Some(_) if RENEW_EVERY * feed.unanswered > SILENT_AFTER => silent.push(shard),
+                Some(node) if RENEW_EVERY * feed.unanswered > SILENT_AFTER => {
+                    self.contacts.lose(node);
+                    silent.push(shard);
+                }
                 Some(node) => {
                     renewals.entry(node).or_default().push(FeedId { shard, track: 0, opening: feed.opening })
                 }
@@ -248,6 +261,7 @@ impl Task {
         for (node, feeds) in renewals {
             self.net.send(Peer::Node(node), &Message::FeedRequest(FeedRequest::Renew(feeds)));
         }
+        self.contacts.silent().for_each(|node| self.net.send(Peer::Node(node), &Message::Ping(None)));
         // Replicas move, so some node is asked for news of that each time.
         let map = self.map();
         if let Some(node) = map.nodes.keys().nth(zonedb_net::random() as usize % map.nodes.len()) {
@@ -282,6 +296,11 @@ impl Task {
 
     fn on_event(&mut self, event: Event) -> Result<()> {
         self.note_refusals(&event)?;
+        match event {
+            Event::Message(Peer::Node(node), _) => self.has_closed |= self.contacts.hear(node),
+            Event::Broken(Peer::Node(node)) | Event::Refused(Peer::Node(node), _) => self.contacts.lose(node),
+            _ => {}
+        }
         match event {
             Event::Message(_, Message::FeedEvent(event)) => return self.on_feed_event(event),
             Event::Message(_, Message::Map(update)) => {
