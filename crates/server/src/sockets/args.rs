@@ -36,17 +36,16 @@ pub struct Args {
     #[arg(long, env = "ZONEDB_ADDRESS_RATE", value_name = "COUNT")]
     pub(super) address_rate: Option<u32>,
     // It lets the limits on addresses and guests see each client's own address behind a load balancer. It is off
-    // because the header is believed, so a client that reached the port could claim any address, and because a
-    // connection without one is refused. Turn it on only behind a balancer that sends it. It is not for speed, and its
+    // because a connection without the header is refused. Turn it on only behind a balancer that sends it. It is not for speed, and its
     // cost was not measured. journal/listener.md explains those limits, and no entry is about this switch itself.
-    /// Require a PROXY header, version 1 or 2, and believe it. Only the load balancer may be able to reach --listen.
+    /// Require a PROXY header, version 1 or 2, and take connections only from a --trusted-proxy, or without one from loopback.
     #[arg(long, env = "ZONEDB_PROXY_PROTOCOL")]
     pub(super) proxy_protocol: bool,
     // It lets the limits on addresses and guests see each client's own address, and whether it used TLS, behind a balancer
     // that ends HTTP. It is empty because those headers are believed, and behind NAT every player has a private address
     // and could claim any other. List only balancers that write them. It is not for speed, and its cost was not
     // measured. See journal/reach.md.
-    /// The addresses or networks of balancers that end HTTP. Their X-Forwarded-For and X-Forwarded-Proto are believed, and nobody else's.
+    /// The addresses or networks of balancers. Their PROXY header, X-Forwarded-For and X-Forwarded-Proto are believed, and nobody else's.
     #[arg(long, env = "ZONEDB_TRUSTED_PROXY", value_delimiter = ',', value_name = "ADDRESS[/BITS]", value_parser = forwarding::network)]
     pub(super) trusted_proxy: Vec<IpNet>,
     // It lets several edges on one machine share a port, and so serve more clients than one process may have open
@@ -83,6 +82,15 @@ impl Args {
             "give both --tls-cert and --tls-key, or neither"
         );
         Ok(self.tls_cert.clone().zip(self.tls_key.clone()))
+    }
+
+    /// The proxies that are believed.
+    pub(super) fn proxies(&self) -> Result<forwarding::Proxies> {
+        ensure!(
+            !self.proxy_protocol || !self.trusted_proxy.is_empty() || self.address()?.ip().is_loopback(),
+            "--proxy-protocol needs --trusted-proxy, with the balancers' addresses, or any client could claim any address"
+        );
+        Ok(forwarding::Proxies(self.trusted_proxy.clone()))
     }
 
     /// Fails unless the process will have a URL to which others can send clients.

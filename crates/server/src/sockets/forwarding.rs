@@ -37,6 +37,11 @@ impl Proxies {
         self.0.iter().any(|network| network.contains(&address))
     }
 
+    /// Whether this peer's PROXY header is believed. Only a process that listens on loopback may leave the list empty.
+    pub fn may_send_header(&self, peer: IpAddr) -> bool {
+        self.has(peer) || self.0.is_empty() && peer.is_loopback()
+    }
+
     /// Each proxy adds its own peer to the end of the list. So the client is the last address that is no proxy's,
     /// and all before it is that client's own word.
     pub fn visitor(&self, peer: IpAddr, headers: &[httparse::Header]) -> Result<Visitor, &'static str> {

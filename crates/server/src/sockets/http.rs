@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 const BUFFER_BYTES: usize = super::request::REQUEST_BYTES_MAX;
 
 /// Answers one request. `start` is what has already been read of it.
-pub async fn serve(router: Router, visitor: Visitor, stream: Stream, start: Vec<u8>) {
+pub async fn serve(router: Router, visitor: Visitor, stream: &mut Stream, start: Vec<u8>) {
     let (reader, writer) = tokio::io::split(stream);
     let stream = TokioIo::new(tokio::io::join(Cursor::new(start).chain(reader), writer));
     let routes = TowerToHyperService::new(router);
@@ -31,16 +31,24 @@ pub async fn serve(router: Router, visitor: Visitor, stream: Stream, start: Vec<
 }
 
 /// A `Transport` for use in a task.
-pub struct Stream(AsyncFd<Transport>);
+pub struct Stream {
+    transport: AsyncFd<Transport>,
+    has_written: bool,
+}
 
 impl Stream {
     pub fn new(transport: Transport) -> io::Result<Self> {
         // SAFETY: a transport owns its socket, and this module never replaces it.
-        Ok(Self(unsafe { AsyncFd::register(transport) }?))
+        Ok(Self { transport: unsafe { AsyncFd::register(transport) }?, has_written: false })
+    }
+
+    /// Whether a response has begun.
+    pub fn has_written(&self) -> bool {
+        self.has_written
     }
 
     pub fn into_transport(self) -> Transport {
-        self.0.into_inner()
+        self.transport.into_inner()
     }
 
     fn when_writable<T>(
@@ -49,9 +57,9 @@ impl Stream {
         mut attempt: impl FnMut(&mut Transport) -> io::Result<T>,
     ) -> Poll<io::Result<T>> {
         loop {
-            match attempt(self.0.get_mut()) {
+            match attempt(self.transport.get_mut()) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    ready!(self.0.poll_write_ready(cx))?.clear_ready();
+                    ready!(self.transport.poll_write_ready(cx))?.clear_ready();
                 }
                 result => return Poll::Ready(result),
             }
@@ -66,12 +74,12 @@ impl AsyncRead for Stream {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            if self.0.get_ref().is_handshaking() {
+            if self.transport.get_ref().is_handshaking() {
                 ready!(self.when_writable(cx, Transport::flush))?;
             }
-            match self.0.get_mut().read(into.initialize_unfilled()) {
+            match self.transport.get_mut().read(into.initialize_unfilled()) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    ready!(self.0.poll_read_ready(cx))?.clear_ready();
+                    ready!(self.transport.poll_read_ready(cx))?.clear_ready();
                 }
                 // The allowance for records without data, and the size of a record, bound these rounds.
                 Ok(Some(received)) if received.bytes == 0 => {}
@@ -87,6 +95,7 @@ impl AsyncRead for Stream {
 
 impl AsyncWrite for Stream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.has_written = true;
         self.when_writable(cx, |transport| transport.write(bytes))
     }
 

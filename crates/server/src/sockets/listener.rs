@@ -1,7 +1,6 @@
 //! Everything between a TCP accept and an open WebSocket, on threads of a lower priority than the workers.
 
 use super::Args;
-use super::forwarding::Proxies;
 use super::inlet::{self, Inlet};
 use super::opening::Opener;
 use super::request::Origins;
@@ -72,7 +71,7 @@ impl Listener {
         let runtime = start_threads(threads)?;
         let _entered = runtime.enter();
         let tls = start_tls(&args, ticket_secret)?;
-        let wanted = args.address()?;
+        let (wanted, proxies) = (args.address()?, args.proxies()?);
         let socket = listen(wanted, args.reuse_port).with_context(|| format!("cannot listen on {wanted}"))?;
         let address = socket.local_addr()?;
         let url = args.url(address)?;
@@ -83,7 +82,7 @@ impl Listener {
             Limits { connections: args.address_connections, connections_a_second: args.address_rate };
         let opener = Opener {
             proxy_protocol: args.proxy_protocol,
-            proxies: Proxies(args.trusted_proxy),
+            proxies,
             tls,
             origins: Origins::new(args.allow_origin, address, &url),
             router: routes(&url),

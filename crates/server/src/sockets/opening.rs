@@ -9,6 +9,7 @@ use super::sources::{Network, Source, Sources};
 use super::transport::Transport;
 use super::{PATIENCE, proxy};
 use axum::Router;
+use futures_util::FutureExt;
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -45,8 +46,18 @@ pub struct Opener {
 impl Opener {
     /// Returns once the connection is a worker's, or is closed. An error of the kind `QuotaExceeded` means that a
     /// limit closed it, and `InvalidData` that it broke a protocol.
+    ///
+    /// A trusted proxy's request is always answered. A proxy takes silence for this process's failure, and would then keep
+    /// all its clients away for the sake of one.
     pub async fn open(&self, mut socket: TcpStream, mut address: IpAddr) -> io::Result<()> {
         if self.proxy_protocol {
+            if !self.proxies.may_send_header(address.to_canonical()) {
+                static WARNING: std::sync::Once = std::sync::Once::new();
+                WARNING.call_once(
+                    || tracing::warn!(%address, "a PROXY header is taken only from a --trusted-proxy"),
+                );
+                return Err(io::Error::new(ErrorKind::InvalidData, "it is no --trusted-proxy"));
+            }
             address = self.as_handshake(address, proxy::read_header(&mut socket)).await?.unwrap_or(address);
         }
         let peer = address.to_canonical();
@@ -59,7 +70,13 @@ impl Opener {
         let (mut stream, mut bytes, (request, visitor)) = self.as_handshake(peer, handshake).await?;
         let address = visitor.address;
         if address != peer {
-            source = self.admit(address)?;
+            let Ok(own) = self.admit(address) else {
+                let response =
+                    request::refusal("429 Too Many Requests", "too many connections from this address");
+                self.refuse(stream, address, &source, &response).await;
+                return Err(ErrorKind::QuotaExceeded.into());
+            };
+            source = own;
         }
         match request {
             Request::WebSocket { response, subprotocol, length } => {
@@ -68,15 +85,33 @@ impl Opener {
                 Ok(())
             }
             Request::Http => {
-                let served = source.in_turns(http::serve(self.router.clone(), visitor, stream, bytes));
+                let served = source.in_turns(http::serve(self.router.clone(), visitor, &mut stream, bytes));
                 let place = self.requests.enter(Network::of(address), REQUESTS_MAX);
-                Ok(timeout(REQUEST_LIMIT, place.hold(served)).await?.ok_or(ErrorKind::QuotaExceeded)?)
+                let outcome = timeout(REQUEST_LIMIT, place.hold(served)).await;
+                if outcome != Ok(Some(())) && self.proxies.has(peer) && !stream.has_written() {
+                    // A call may have run by now, and only this status says so.
+                    let response =
+                        request::refusal("504 Gateway Timeout", "the request was given up, and may have run");
+                    self.refuse(stream, address, &source, &response).await;
+                }
+                Ok(outcome?.ok_or(ErrorKind::QuotaExceeded)?)
             }
             Request::Refused { response } => {
-                _ = self.as_handshake(address, source.in_turns(refuse(&mut stream, &response))).await;
+                self.refuse(stream, address, &source, &response).await;
                 Err(io::Error::new(ErrorKind::InvalidData, "its HTTP request was refused"))
             }
         }
+    }
+
+    /// The response fits the socket's empty buffer, so it is sent before this can lose its place. The socket is then read to
+    /// its end, because closing it with bytes unread could destroy the response on its way.
+    async fn refuse(&self, mut stream: Stream, address: IpAddr, source: &Source, response: &str) {
+        _ = async { stream.write_all(response.as_bytes()).await.and(stream.shutdown().await) }.now_or_never();
+        let rest = async {
+            stream.flush().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        _ = self.as_handshake(address, source.in_turns(rest)).await;
     }
 
     fn admit(&self, address: IpAddr) -> io::Result<Source> {
@@ -127,18 +162,78 @@ impl Opener {
     }
 }
 
-/// The socket is read to its end, because closing it with bytes unread could destroy the response on its way.
-async fn refuse(stream: &mut Stream, response: &str) -> io::Result<()> {
-    stream.write_all(response.as_bytes()).await?;
-    stream.shutdown().await?;
-    tokio::io::copy(stream, &mut tokio::io::sink()).await.map(drop)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::sockets::sources::Limits;
     use std::io::{Read, Write};
+
+    fn opener(router: Router, proxies: &[&str], limits: Limits) -> Opener {
+        Opener {
+            proxy_protocol: false,
+            proxies: Proxies(
+                proxies.iter().map(|it| crate::sockets::forwarding::network(it).unwrap()).collect(),
+            ),
+            tls: None,
+            origins: Origins::new(Vec::new(), ([127, 0, 0, 1], 1).into(), "ws://127.0.0.1:1"),
+            router,
+            sources: Sources::new(limits, 1),
+            handshakes: Roster::default(),
+            requests: Roster::default(),
+            workers: Vec::new(),
+            connections_max: 1,
+        }
+    }
+
+    /// Sends a request for the client at 203.0.113.7 after `prefix`, and returns the response's status, if there is one.
+    async fn status(opener: &Opener, prefix: &str) -> Option<u16> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let request =
+            format!("{prefix}GET / HTTP/1.1\r\nHost: localhost\r\nX-Forwarded-For: 203.0.113.7\r\n\r\n");
+        client.write_all(request.as_bytes()).await.unwrap();
+        let (socket, peer) = listener.accept().await.unwrap();
+        let response = async move {
+            let mut response = String::new();
+            client.read_to_string(&mut response).await.ok()?;
+            response.split(' ').nth(1)?.parse().ok()
+        };
+        tokio::join!(opener.open(socket, peer.ip()), response).1
+    }
+
+    /// The bug sockets-5. The first request never ends, so the second is one too many for its address.
+    #[tokio::test]
+    async fn a_trusted_proxy_is_answered_when_its_client_meets_a_limit() {
+        let (has_begun, mut begun) = tokio::sync::mpsc::unbounded_channel();
+        let router = Router::new().fallback(async move || {
+            has_begun.send(()).unwrap();
+            std::future::pending::<()>().await
+        });
+        let opener =
+            opener(router, &["127.0.0.1"], Limits { connections: Some(1), connections_a_second: None });
+        let second = async {
+            begun.recv().await;
+            let status = status(&opener, "").await;
+            opener.requests.evict_one();
+            status
+        };
+        assert_eq!(tokio::join!(status(&opener, ""), second), (Some(504), Some(429)));
+    }
+
+    /// The bug k-open-port.
+    #[tokio::test]
+    async fn a_proxy_header_is_taken_only_from_a_trusted_proxy() {
+        for (proxies, expected) in
+            [(&["127.0.0.1"][..], Some(404)), (&[], Some(404)), (&["10.0.0.0/8"], None)]
+        {
+            let opener = Opener { proxy_protocol: true, ..opener(Router::new(), proxies, Limits::default()) };
+            assert_eq!(
+                status(&opener, "PROXY TCP4 203.0.113.7 127.0.0.1 1 2\r\n").await,
+                expected,
+                "{proxies:?}"
+            );
+        }
+    }
 
     /// The gateway answers *unknown* at its first upkeep after an exchange has taken 30 s.
     #[tokio::test(start_paused = true)]
@@ -153,18 +248,7 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(41)).await;
             axum::http::StatusCode::GATEWAY_TIMEOUT
         };
-        let opener = Opener {
-            proxy_protocol: false,
-            proxies: Proxies::default(),
-            tls: None,
-            origins: Origins::new(Vec::new(), address, &format!("ws://{address}")),
-            router: Router::new().fallback(answer),
-            sources: Sources::new(Limits::default(), 1),
-            handshakes: Roster::default(),
-            requests: Roster::default(),
-            workers: Vec::new(),
-            connections_max: 1,
-        };
+        let opener = opener(Router::new().fallback(answer), &[], Limits::default());
         let (mut client, mut response) = (std::net::TcpStream::connect(address).unwrap(), String::new());
         client.write_all(b"POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n").unwrap();
         opener.open(listener.accept().await.unwrap().0, address.ip()).await.unwrap();

@@ -67,12 +67,13 @@ fn classify(request: &httparse::Request, length: usize, origins: &Origins) -> Re
 }
 
 fn refuse(status: &str, why: &str) -> Request {
+    Request::Refused { response: refusal(status, why) }
+}
+
+/// The whole response to a request that is not served.
+pub fn refusal(status: &str, why: &str) -> String {
     let length = why.len() + 1;
-    Request::Refused {
-        response: format!(
-            "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{why}\n"
-        ),
-    }
+    format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{why}\n")
 }
 
 /// The pages that may use a gateway. A request with no origin is not a page's, and is not checked.
