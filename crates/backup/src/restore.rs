@@ -65,7 +65,9 @@ impl Restored {
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
-        (map.ticks_from, map.issuers) = (self.ticks_from, self.issuers);
+        map.ticks_from = self.ticks_from;
+        // The new world's record of commands cannot tell how the old one began.
+        map.issuers = if self.issuers == Issuers::Settled { Issuers::Settled } else { Issuers::Awaited };
         map.cluster_version = self.cluster_version.max(Release::running().oldest);
         // The shared shard, if there is one, begins beside the first zone.
         map.placements.resize(self.shards.len(), map.placements[0].clone());

@@ -14,6 +14,7 @@ use crate::trust::Trust;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_consensus::{Durable, Log};
 use zonedb_directory::Directory;
+use zonedb_format::map::Issuers;
 use zonedb_format::map::Map;
 use zonedb_format::members::GroupMember;
 use zonedb_format::record::Payload;
@@ -103,10 +104,13 @@ impl Salvage {
     pub fn finish(mut self, empty: &[ShardId]) -> Result<Salvaged, String> {
         let mut map = self.map.take().ok_or("none of the folders has a cluster's map")?;
         let has_every_command = self.has_every_commit(GroupId::DIRECTORY, &map);
-        if let Some(Machine::Directory(Some(directory))) = self.take_best(GroupId::DIRECTORY)
-            && directory.map().version > map.version
-        {
-            map = directory.map().clone();
+        if let Some(Machine::Directory(Some(directory))) = self.take_best(GroupId::DIRECTORY) {
+            if directory.map().version > map.version {
+                map = directory.map().clone();
+            }
+            if map.issuers == Issuers::Unexamined {
+                map.issuers = Issuers::examined(directory.commands());
+            }
         }
         if let Some(shard) = empty.iter().find(|shard| map.placement_of((**shard).into()).is_none()) {
             return Err(format!("--empty-shard names {shard}, but the world has no such shard"));

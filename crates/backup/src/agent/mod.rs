@@ -27,7 +27,7 @@ use upload::Object;
 use zonedb_format::backup::objects::{Base, Catalog, Landmark, Limit, Point, Segment};
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Takeover, Tip};
 use zonedb_format::command::Command;
-use zonedb_format::map::{Map, MapUpdate};
+use zonedb_format::map::{Issuers, Map, MapUpdate};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_format::{Message, Peer};
@@ -124,6 +124,8 @@ pub struct Confirmed {
     limits: Vec<Limit>,
     bases: Vec<Base>,
     game_version: u64,
+    /// What the map said before the first survey. The cut has every claim that was made before that word.
+    issuers: Issuers,
     /// The shards whose writers were not heard from.
     doubts: Vec<usize>,
 }
@@ -580,6 +582,7 @@ impl Agent {
             began: self.now,
             deadline: self.now + SURVEY_WITHIN,
             segment: self.next_segment,
+            issuers: self.map.issuers,
             bases: self.catalog.bases.clone(),
             known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
@@ -714,6 +717,7 @@ impl Agent {
                 limits,
                 bases,
                 game_version,
+                issuers: survey.issuers,
                 doubts,
             }));
         }
@@ -757,17 +761,18 @@ impl Agent {
             }
             let games = versions.map(|version| self.games.stored(version));
             let (true, [Some(first), Some(second)]) = (is_copied, games) else { return };
-            let Confirmed { time, segment, ends, limits, bases, .. } =
+            let Confirmed { time, segment, ends, limits, bases, issuers, .. } =
                 self.confirmed.pop_front().expect("it is there");
             let positions = ends.iter().map(|end| end.position).collect();
             let point = Point { time, surveyed_in: segment, positions, bases, games: [first, second] };
-            self.seal(Some((point, limits)));
+            self.seal(Some((point, limits, issuers)));
         }
     }
 
     /// Ends the segment that is being filled.
-    fn seal(&mut self, point: Option<(Point, Vec<Limit>)>) {
-        let (point, limits) = point.unzip();
+    fn seal(&mut self, point: Option<(Point, Vec<Limit>, Issuers)>) {
+        let issuers = point.as_ref().map_or(self.map.issuers, |it| it.2.stricter(self.map.issuers));
+        let (point, limits) = point.map(|(point, limits, _)| (point, limits)).unzip();
         if let Some(point) = &point {
             self.note_point(point);
         }
@@ -778,7 +783,7 @@ impl Agent {
             logs,
             limits,
             ticks_from: self.map.ticks_from,
-            issuers: self.map.issuers,
+            issuers,
             cluster_version: self.cluster_version(),
         };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));

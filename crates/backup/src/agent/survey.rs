@@ -11,6 +11,7 @@ use super::Confirmed;
 use std::collections::BTreeMap;
 use zonedb_format::backup::objects::{Base, Limit};
 use zonedb_format::backup::{ReplicaSurvey, Survey, Takeover, Tip};
+use zonedb_format::map::Issuers;
 use zonedb_model::{Moment, NodeId, ShardId, TimelineId};
 
 /// A survey that is waiting for answers.
@@ -20,6 +21,8 @@ pub struct OpenSurvey {
     pub deadline: Moment,
     /// The segment that was being filled when it began.
     pub segment: u64,
+    /// What the agent's map said by then.
+    pub issuers: Issuers,
     /// The bases that were complete by then.
     pub bases: Vec<Base>,
     /// By shard: how much of the log had been copied by then, and how much an earlier survey and a snapshot had found.

@@ -919,3 +919,23 @@ fn keys_of_a_first_restore(random: u64) -> std::ops::Range<u64> {
     restored.scatter_keys(random);
     restored.shards[0].minted()..restored.shards[0].key_limit().unwrap()
 }
+
+/// The bugs desk-10 and desk-4.
+#[test]
+fn no_restore_ends_the_wait_for_issuers() {
+    use zonedb_format::map::Issuers::{Awaited, Settled, Unexamined};
+    for (before, after) in [(Awaited, Settled), (Settled, Awaited)] {
+        let mut rig = Rig::new();
+        (rig.map.version, rig.map.issuers) = (rig.map.version + 1, before);
+        rig.run(4);
+        let changed = rig.wall;
+        (rig.map.version, rig.map.issuers) = (rig.map.version + 1, after);
+        rig.run(4);
+        assert_eq!(rig.restore(Target::At(changed)).unwrap().issuers, Awaited);
+        let mut latest = rig.restore(Target::Latest).unwrap();
+        assert_eq!(latest.issuers, after);
+        latest.issuers = Unexamined;
+        latest.complete_map(&mut rig.map);
+        assert_eq!(rig.map.issuers, Awaited);
+    }
+}

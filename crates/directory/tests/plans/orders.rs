@@ -236,6 +236,8 @@ fn a_world_of_release_0_4_awaits_a_word_on_its_issuers_once_unless_that_release_
         (Issuers::Unexamined, vec![("found", ""), ("finalize", "cluster version 4")], Issuers::Settled),
         (Issuers::Unexamined, vec![("found", ""), ("finalize", "cluster version 2")], Issuers::Awaited),
         (Issuers::Unexamined, vec![("restore", "")], Issuers::Awaited),
+        // The bug desk-4: a restore may be killed before it is recorded.
+        (Issuers::Unexamined, vec![("publish", "")], Issuers::Awaited),
         (Issuers::Unexamined, [vec![("found", "")], many(Command::KEPT)].concat(), Issuers::Awaited),
         (Issuers::Settled, [many(Command::KEPT), vec![("restore", "")]].concat(), Issuers::Settled),
         (Issuers::Settled, vec![(Command::ISSUERS_AWAITED, "")], Issuers::Awaited),

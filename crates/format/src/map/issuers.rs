@@ -25,11 +25,12 @@ impl Issuers {
         let has = |name: &str| commands.iter().any(|it| it.name == name);
         let was_upgraded =
             commands.iter().any(|it| it.name == "finalize" && it.details == "cluster version 2");
-        let has_lost_its_beginning = has("restore") || commands.len() >= Command::KEPT && !has("found");
-        if (was_upgraded || has_lost_its_beginning) && !has(Command::ISSUERS) {
-            Self::Awaited
-        } else {
-            Self::Settled
-        }
+        let was_founded = has("found") && !has("restore") && !was_upgraded;
+        if was_founded || has(Command::ISSUERS) { Self::Settled } else { Self::Awaited }
+    }
+
+    /// Whichever of the two lets fewer users have an unclaimed key.
+    pub fn stricter(self, other: Self) -> Self {
+        if self == Self::Settled || other == Self::Awaited { other } else { self }
     }
 }
