@@ -8,7 +8,7 @@ A gateway with a provider still took guests unless it was told not to. A banned 
 |---|---|
 | Any key for JWTs | `--jwt-secret` is also how operators, bots and `zonedb dev` act as players, so nearly every world with guests has one |
 | Only `--jwt-key-set` | It misses a provider's public key in a file, and Supabase's shared secret |
-| **A key set, a public key, an audience or an issuer** | Chosen. A studio's own sign-in with only a shared secret must still say `--guests off` |
+| **A key set, a public key, an audience or an issuer** | Chosen. A studio's own sign-in with only a shared secret must still say `--guests off`, and a public gateway does not start until it has said ([reports-11](bugs/reports-11-banned-player-returns-as-a-guest.md)) |
 
 A public key can also come and go with the secrets file. Following it would let guests in when the last key is removed, so such a change is refused until `--guests` is given.
 

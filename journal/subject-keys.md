@@ -59,7 +59,7 @@ A subject is unique only within its issuer, and two issuers' users `1001` were o
 | **A second claim at the key's home, and refuse another account** | Kept |
 
 The claim is an ordinary entry, under the key with bit 62 set, so nodes and backups of release 0.3 keep it. It has the same copies, and an edge's record of an admission stands in for it too.
-A number used to need no zone to sign in. To keep that, a gateway with one issuer at first let an account in after 0.5 s without an answer, unless a copy named another. That let strangers in (keys-2), so every account now waits for its claim or a copy. Tokens of the operator's own keys have no issuer unless one is asked for, since tools and backends use those to act as any player.
+A number used to need no zone to sign in. To keep that, a gateway with one issuer at first let an account in after 0.5 s without an answer, unless a copy named another. That let strangers in (keys-2), so every account now waits for its claim or a copy. Tokens of the operator's own keys have no issuer unless one is asked for, since tools and backends use those to act as any player. That was [sockets-8](whose-key.md), and now holds only for a secret without a provider.
 
 ## Exports
 

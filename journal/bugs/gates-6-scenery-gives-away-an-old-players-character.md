@@ -1,6 +1,8 @@
 # gates-6: Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer`
 
-**Status:** part of apps-3
+**Status:** open
+
+**Class:** security hole
 
 ## How it showed
 
@@ -15,11 +17,11 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 
 ## Fix
 
-The flag has gone. A key whose issuer the operator has named with `zonedb load --subjects` is safe: the tester's scene, with that command in place of the flag, has its load refused. A key of release 0.3 whose issuer nobody has named is the open rest of [apps-3](apps-3-issuers-share-a-character.md), and such a load is one more way for a stranger to come first.
+The flag has gone. A key whose issuer the operator has named with `zonedb load --subjects` is safe: the tester's scene, with that command in place of the flag, has its load refused. A stranger's sign-in no longer gets a key that has rows and no claim ([the design](../whose-key.md)), but a reservation by `--accounts keep` still does. The load would have to ask each key's home for rows before it reserves any, and list the keys for the operator to decide. That has not been tried.
 
 ## Test
 
-Those of apps-3.
+`a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names` in `crates/zonedb/tests/cluster/identities.rs` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 # leads-8: A subject signs in as another's character after a load
 
-**Status:** fixed for exports. Rows of release 0.2 need the operator's list
+**Status:** fixed
+
+**Class:** security hole
 
 ## How it showed
 
@@ -16,9 +18,11 @@ Each exported row's line has the claims to its key, and `claims.ndjson` has all 
 
 Release 0.2 stored only the key, so no program can tell whose its rows are. `zonedb load --subjects` takes the operator's list for those.
 
+A player's row that is loaded without its account no longer goes to the first provider's user who asks for its key. That user is refused until the operator has said whose such keys are ([the design](../whose-key.md)).
+
 ## Test
 
-`an_export_and_a_load_leave_each_key_with_its_account` and `a_listed_subject_has_its_key_before_it_signs_in` in `crates/zonedb/tests/cluster/identities.rs`.
+`an_export_and_a_load_leave_each_key_with_its_account` and `a_listed_subject_has_its_key_before_it_signs_in` in `crates/zonedb/tests/cluster/identities.rs`. `a_loaded_player_goes_to_no_issuers_user_until_the_operator_has_said_whose_it_is` there has the rows without accounts.
 
 ## Cost
 

@@ -17,6 +17,9 @@ pub const GUEST_KEYS: Range<u64> = 3 << 50..4 << 50;
 /// No row's key has this bit.
 const ACCOUNT_BIT: u64 = 1 << 62;
 const RESERVATION_BIT: u64 = 1 << 61;
+/// A zone has this entry once the operator has said that the world has had only one issuer. No claim is to this key, and
+/// the first such entry is the record of the signing secret.
+pub const SOLE_ISSUER: Key = Key(1);
 
 /// The entry that is there for as long as the claim in this entry is only reserved.
 pub fn reservation_of(entry: Key) -> Key {
@@ -73,10 +76,23 @@ pub struct Claimant {
 }
 
 /// One issuer's user, who may have its subject's key only if no other issuer's user has it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     /// Stands for the issuer together with the subject.
     pub fingerprint: Fingerprint,
+    /// What stood for this user before its issuer had a name. A key that was claimed under that is this account's too.
+    pub former: Option<Fingerprint>,
+    pub title: Title,
+}
+
+/// Which of the unclaimed keys an account may have. One that has rows may be another issuer's user's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Title {
+    /// One without a player's row, unless the world waits for a word on its issuers.
+    Unused,
+    /// Any, unless the world waits for that word.
+    Unawaited,
+    Any,
 }
 
 /// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.
@@ -93,6 +109,7 @@ pub enum RegistryAction {
     /// To the key's home. It records the fingerprint unless there is one.
     Claim(Fingerprint),
     /// The same, unless any table has a row of this key. That may be of a player from before there was a registry.
+    /// Against an account only players' tables count, and none in a zone that has [`SOLE_ISSUER`].
     ClaimUnused(Fingerprint),
     /// It replaces what is there, and so is never sent to a claimed key's home.
     Set(Fingerprint),

@@ -16,7 +16,9 @@ use std::time::Duration;
 use zonedb_edge::{Dismissal, Input};
 use zonedb_format::map::Issuers;
 use zonedb_format::map::WELCOME_WAIT_MAX;
-use zonedb_format::registry::{Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{
+    Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest, Title,
+};
 use zonedb_format::request::{Answer, Ask, Outcome};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
@@ -96,12 +98,19 @@ impl Waiting {
         std::iter::once(self.key).chain(self.second_key)
     }
 
+    /// The caller's account, while the claim is for that.
+    fn account(&self) -> Option<Account> {
+        self.caller.account().filter(|_| self.kind == ClaimKind::Account)
+    }
+
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
-        let claim = match self.kind {
+        let claim = match self.account().map(|account| account.title) {
             _ if self.is_guest => RegistryAction::ClaimUnused,
-            ClaimKind::Account if cx.map().issuers != Issuers::Settled => RegistryAction::ClaimListed,
-            _ => RegistryAction::Claim,
+            None | Some(Title::Any) => RegistryAction::Claim,
+            Some(_) if cx.map().issuers != Issuers::Settled => RegistryAction::ClaimListed,
+            Some(Title::Unawaited) => RegistryAction::Claim,
+            Some(Title::Unused) => RegistryAction::ClaimUnused,
         };
         let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));
         ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(self.fingerprint) });
@@ -119,7 +128,8 @@ impl Waiting {
             ClaimKind::Account => Error::new(
                 ErrorCode::Forbidden,
                 "another issuer's account has this `sub`: issue it another `sub` or, if both issuers have the same \
-                 users, give the gateways --jwt-issuer-alias",
+                 users, give the gateways --jwt-issuer-alias. If this issuer's users are those that --jwt-secret or \
+                 --jwt-public-key signs in or has signed in, name it in --jwt-own-issuer",
             ),
         }
     }
@@ -282,7 +292,7 @@ impl KeyClaims {
             return;
         };
         let (own, (kind, key)) = (waiting.fingerprint, ClaimKind::of_entry(request.key));
-        let copy = own.in_history(cx.history());
+        let (copy, former) = (own.in_history(cx.history()), waiting.account().and_then(|it| it.former));
         match (request.action, recorded(finished)) {
             _ if kind != waiting.kind => {}
             (RegistryAction::Read, Some(Some(found))) if found == copy => {
@@ -295,7 +305,16 @@ impl KeyClaims {
                            operator must run `zonedb sole-issuer`, or `zonedb load --subjects FILE --issuer ISS`";
                 self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
             }
-            (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {
+            (RegistryAction::ClaimUnused(_), Some(None)) if !waiting.is_guest => {
+                let why = "this key has a player's row, and no issuer is on record for it, so it may be another issuer's user's. The \
+                           operator must say whose it is: with --jwt-own-issuer on the gateways, with `zonedb load \
+                           --subjects FILE --issuer ISS`, or with `zonedb sole-issuer`";
+                self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
+            }
+            (_, Some(owner))
+                if owner.is_some_and(|it| it == own || Some(it) == former)
+                    || Bug::TakeAnothersClaim.is_planted() =>
+            {
                 if !waiting.is_guest {
                     ask_copies(cx, router, ticket, request.key, RegistryAction::Set(copy));
                 }

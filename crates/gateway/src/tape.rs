@@ -42,7 +42,7 @@ pub enum Record<'a> {
 pub struct Identity {
     caller: Key,
     claimant: Option<(Fingerprint, Option<Key>)>,
-    account: Option<Fingerprint>,
+    account: Option<Account>,
     is_guest: bool,
     credential: Option<String>,
     claims: Claims,
@@ -53,7 +53,7 @@ impl Identity {
         Self {
             caller: admitted.caller,
             claimant: admitted.claimant.map(|it| (it.fingerprint, it.second_key)),
-            account: admitted.account.map(|it| it.fingerprint),
+            account: admitted.account,
             is_guest: admitted.is_guest,
             credential: admitted.credential.clone(),
             claims: Claims::clone(&admitted.claims),
@@ -64,7 +64,7 @@ impl Identity {
         Admitted {
             caller: self.caller,
             claimant: self.claimant.map(|(fingerprint, second_key)| Claimant { fingerprint, second_key }),
-            account: self.account.map(|fingerprint| Account { fingerprint }),
+            account: self.account,
             is_guest: self.is_guest,
             credential: self.credential,
             claims: self.claims.into(),

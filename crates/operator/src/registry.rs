@@ -2,7 +2,7 @@
 
 use crate::{Error, Operator, Result};
 use zonedb_format::map::Map;
-use zonedb_format::registry::{ClaimKind, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{ClaimKind, Fingerprint, RegistryAction, RegistryRequest, SOLE_ISSUER};
 use zonedb_format::request::{Ask, Outcome};
 use zonedb_model::Key;
 
@@ -15,8 +15,24 @@ impl Operator {
         kind: ClaimKind,
         action: RegistryAction,
     ) -> Result<Option<Fingerprint>> {
-        let shard = map.world.grid.home(key);
-        let request = RegistryRequest { shard, key: kind.entry(key), action };
+        self.ask_registry_of(
+            map,
+            RegistryRequest { shard: map.world.grid.home(key), key: kind.entry(key), action },
+        )
+        .await
+    }
+
+    /// Lets each unclaimed key go to the first issuer's user who asks for it, whatever rows it has.
+    pub async fn declare_sole_issuer(&self, map: &Map) -> Result<()> {
+        for shard in map.world.grid.shards() {
+            let action = RegistryAction::Set(Fingerprint([0; 16]));
+            self.ask_registry_of(map, RegistryRequest { shard, key: SOLE_ISSUER, action }).await?;
+        }
+        Ok(())
+    }
+
+    async fn ask_registry_of(&self, map: &Map, request: RegistryRequest) -> Result<Option<Fingerprint>> {
+        let (shard, (_, key)) = (request.shard, ClaimKind::of_entry(request.key));
         let mut writer = map.placement(shard).writer;
         match self.ask_writer(shard, Ask::Registry(request), &mut writer).await? {
             Outcome::Committed(found) => Ok(Fingerprint::of_outcome(&found)),

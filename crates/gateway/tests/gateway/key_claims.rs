@@ -4,7 +4,7 @@ use crate::rig::{Rig, goodbye};
 use crate::signing_record::Registries;
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_format::registry::{Account, Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{Account, Claimant, Fingerprint, RegistryAction, RegistryRequest, Title};
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, ShardId, Value};
@@ -27,6 +27,10 @@ fn owners(owners: [Fingerprint; 2]) -> impl FnMut(&Ask) -> Result<Answer, Declin
         let outcome = Outcome::Committed(Value::Bytes(owners[request.key.0 as usize - 1].0.into()));
         Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome })
     }
+}
+
+fn account(fingerprint: Fingerprint) -> Account {
+    Account { fingerprint, former: None, title: Title::Unused }
 }
 
 fn stopped(_: &Ask) -> Result<Answer, Decline> {
@@ -105,7 +109,7 @@ fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
             world.stopped = stopped;
             let mut rig = world.gateway(&[]);
             for (fingerprint, verdict) in [(OURS, Ok(())), (THEIRS, Err(refusal)), (OURS, Ok(()))] {
-                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint }));
+                (rig.claimant, rig.account) = (claimant, Some(account(fingerprint)));
                 assert_eq!(world.sign_in(&mut rig), verdict);
             }
         }
@@ -117,7 +121,7 @@ fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
 fn an_account_without_a_copy_of_its_claim_waits_for_its_home() {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    rig.account = Some(Account { fingerprint: OURS });
+    rig.account = Some(account(OURS));
     for stopped in [vec![0, 1, 2, 3], vec![3]] {
         world.stopped = stopped;
         assert_eq!(world.sign_in(&mut rig), Err(ErrorCode::Unavailable));
@@ -150,8 +154,22 @@ fn the_user_of_an_issuer_that_has_replaced_another_is_kept_out_while_a_claim_and
 {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    rig.account = Some(Account { fingerprint: OURS });
+    rig.account = Some(account(OURS));
     world.sign_in(&mut rig).unwrap();
-    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS }));
+    (world.stopped, rig.account) = (vec![3, 0, 1], Some(account(THEIRS)));
     assert!(world.sign_in(&mut rig).is_err(), "the other issuer's user was let in");
+}
+
+/// The bug sockets-8.
+#[test]
+fn an_account_has_the_key_that_it_claimed_before_its_issuer_had_a_name() {
+    let mut world = Registries::default();
+    let mut rig = world.gateway(&[]);
+    let heir = Account { former: Some(THEIRS), ..account(OURS) };
+    for (account, verdict) in
+        [(account(THEIRS), Ok(())), (account(OURS), Err(ErrorCode::Forbidden)), (heir, Ok(()))]
+    {
+        rig.account = Some(account);
+        assert_eq!(world.sign_in(&mut rig), verdict);
+    }
 }

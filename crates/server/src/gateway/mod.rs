@@ -139,7 +139,13 @@ pub async fn run(args: Args) -> Result<()> {
         is_public: public_address.is_some(),
         has_weak_keys: sign_in.has_weak_keys(&file, access.secrets(&file))?,
     };
-    follow_secrets(access, edge_secret, edge_listener.local_addr()?, sign_in.authenticator(), &monitor)?;
+    let (edge_address, authenticator) = (edge_listener.local_addr()?, sign_in.authenticator());
+    let is_public = public_address.is_some() || !edge_address.ip().is_loopback();
+    // An edge or a proxy on this machine may still bring the public here.
+    if !is_public && let Err(advice) = authenticator.check_guests(&file) {
+        tracing::warn!(target: "guests", "{advice}");
+    }
+    follow_secrets(access, edge_secret, (edge_address, is_public), authenticator, &monitor)?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
     let routes = |url: &str| {
         monitor.routes().merge(call_route).merge(crate::site::routes(args.site, &args.access, url))
@@ -224,7 +230,7 @@ fn check_for_public(args: &Args, address: &str) -> Result<()> {
 fn follow_secrets(
     access: Access,
     edge_secret: EdgeSecret,
-    edge_address: SocketAddr,
+    (edge_address, is_public): (SocketAddr, bool),
     authenticator: Authenticator,
     monitor: &Monitor,
 ) -> Result<()> {
@@ -235,6 +241,9 @@ fn follow_secrets(
         others.extend(authenticator.secrets(file));
         edge_secret.check_differs(file, &others)?;
         edge_secret.check(edge_address, file, &access.secrets(file))?;
+        if is_public {
+            authenticator.check_guests(file)?;
+        }
         authenticator.replace_keys(file, access.secrets(file))
     };
     accept(&secrets_file.current())?;

@@ -4,7 +4,7 @@ use crate::outputs::Held;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
 use zonedb_format::registry::RegistryAction::{Claim, ClaimListed, ClaimUnused, Read, Release, Reserve, Set};
-use zonedb_format::registry::{Fingerprint, RegistryRequest, reservation_of};
+use zonedb_format::registry::{ClaimKind, Fingerprint, RegistryRequest, SOLE_ISSUER, reservation_of};
 use zonedb_format::request::{Answer, Outcome};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
@@ -14,7 +14,7 @@ pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRe
     let (key, registry) = (request.key, &tx.state.system_state.registry);
     let [old, old_reservation] = [key, reservation_of(key)].map(|entry| registry.get(&entry).copied());
     let (new, reservation) = match request.action {
-        ClaimUnused(_) if old.is_none() && has_rows(&tx, schema, key) => (None, None),
+        ClaimUnused(_) if old.is_none() && may_be_anothers(&tx, schema, key) => (None, None),
         Claim(owner) | ClaimUnused(owner) if old.is_none_or(|old| old == owner) => (Some(owner), None),
         ClaimListed(owner) if old == Some(owner) => (old, None),
         Reserve(owner) if old.is_none() => (Some(owner), Some(owner)),
@@ -36,10 +36,23 @@ pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRe
     tx.answer(Cause::Upkeep, outcome(new))
 }
 
-/// A key's home has each of its rows, or a pointer to it.
-fn has_rows(tx: &Transaction, schema: &Schema, key: Key) -> bool {
-    let mut rows = schema.tables.iter().map(|table| RowId::new(table.id, key));
-    rows.any(|row| tx.state.rows.contains_key(&row) || tx.state.system_state.pointers.contains_key(&row))
+/// A guest can draw another key, so any row counts against it. An account cannot, and scenery may have its number. So only
+/// the tables count in which the game looks for a row of the caller's key.
+fn may_be_anothers(tx: &Transaction, schema: &Schema, entry: Key) -> bool {
+    let (kind, key) = ClaimKind::of_entry(entry);
+    // A key's home has each of its rows, or a pointer to it.
+    let has_row = |table| {
+        let row = RowId::new(table, key);
+        tx.state.rows.contains_key(&row) || tx.state.system_state.pointers.contains_key(&row)
+    };
+    match kind {
+        ClaimKind::Subject => schema.tables.iter().map(|table| table.id).any(has_row),
+        ClaimKind::Account => {
+            let of_callers = schema.calls.iter().filter(|call| call.key.is_none()).map(|call| call.table);
+            !tx.state.system_state.registry.contains_key(&SOLE_ISSUER)
+                && of_callers.chain(schema.presence).any(has_row)
+        }
+    }
 }
 
 fn outcome(fingerprint: Option<Fingerprint>) -> Outcome {

@@ -66,3 +66,16 @@ fn a_reserved_key_can_be_released_until_its_owner_has_claimed_it() {
         assert_eq!(owner(&mut world, key, action), expected, "after {action:?}");
     }
 }
+
+/// The bugs sockets-8 and leads-8.
+#[test]
+fn a_key_with_rows_goes_to_no_new_account_until_the_operator_has_declared_a_sole_issuer() {
+    use zonedb_format::registry::{ClaimKind, SOLE_ISSUER};
+    let mut world = World::default();
+    let key = world.join(SHARDS[0], SHARDS[1]);
+    let entry = ClaimKind::Account.entry(Key(key)).0;
+    assert_eq!(owner(&mut world, entry, ClaimUnused(FIRST)), None);
+    owner(&mut world, SOLE_ISSUER.0, RegistryAction::Set(SECOND));
+    assert_eq!(owner(&mut world, key, ClaimUnused(FIRST)), None, "a guest still gets no such key");
+    assert_eq!(owner(&mut world, entry, ClaimUnused(FIRST)), Some(FIRST));
+}

@@ -21,8 +21,9 @@ const RESTART_AFTER: Duration = Duration::from_secs(2);
 /// Servers log their troubles and the game's lines, unless `ZONEDB_LOG_LEVEL` says otherwise. They need not warn of a
 /// gateway that they cannot reach: it is one of the last run, or one whose stop has been reported. Nor need a node
 /// warn of other machines' clocks or silence, and advise what to do about them: all share this clock, which is accepted
-/// whenever it moves, and a node that is away is being started.
-const LOG_LEVEL: &str = "warn,game=info,zonedb_server::edge::network=error,zonedb_node::time=error";
+/// whenever it moves, and a node that is away is being started. Guests are meant to be on beside the JWT secret.
+const LOG_LEVEL: &str =
+    "warn,game=info,zonedb_server::edge::network=error,zonedb_node::time=error,guests=error";
 
 pub struct Servers(Vec<Server>);
 

@@ -32,7 +32,8 @@ const CLAIMS_AT_ONCE: usize = 256;
 pub enum Accounts {
     /// They sign in to this world too. Their keys are reserved for them, and other issuers' users are kept out of those.
     Keep,
-    /// This world has other issuers. Its own user with the same `sub` gets each key, and any rows under it.
+    /// This world has other issuers. Its own user with the same `sub` gets each key. One that has a player's row needs your word first:
+    /// see `zonedb sole-issuer --help`.
     Drop,
     /// With claims.ndjson or --subjects: turn every earlier `keep` into `drop`, for the accounts that have not signed in since.
     Release,

@@ -1,4 +1,4 @@
-//! `zonedb sole-issuer`: lets issuers' users into a world that began before release 0.4.
+//! `zonedb sole-issuer`: lets issuers' users have the keys for which no issuer is on record.
 
 use anyhow::{Context, Result};
 use zonedb_format::command::Command;
@@ -9,6 +9,7 @@ use zonedb_server::access::Access;
 #[command(after_help = "\
 Releases before 0.4 did not record whose user has which key, so such a world refuses an issuer's user whose key is unclaimed.
 So does a world that has loaded its export, and one of release 0.4 whose record of commands no longer shows how it began.
+Any world refuses a provider's user whose key is unclaimed and has a player's row, as after a load of your own files.
 After this command, that key goes to the first user who signs in under it. If a second issuer has had users here, or ever will,
 list each issuer's subjects with `zonedb load --subjects FILE --issuer ISS` instead, or a stranger can get a player's character.")]
 pub struct Args {
@@ -17,7 +18,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    open_keys(&super::reach(&args.access).await?, "there has been one issuer").await?;
+    let operator = super::reach(&args.access).await?;
+    let declared = operator.declare_sole_issuer(&*operator.latest_map().await?).await;
+    declared.context("not every zone has the word on issuers: run this again")?;
+    open_keys(&operator, "there has been one issuer").await?;
     println!("Each unclaimed key now goes to the first user who signs in under it.");
     Ok(())
 }

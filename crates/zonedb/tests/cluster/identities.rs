@@ -249,6 +249,65 @@ async fn a_load_keeps_this_worlds_users_out_only_if_it_is_told_to_and_can_undo_t
     assert_eq!(sign_in(&mistaken.gateways[0], &jwt_of("b", "9")).await, Err(ErrorCode::Forbidden));
 }
 
+/// The bug sockets-8. The players 7 and 8 have signed in by the gateway's own key, and 8 has no row.
+#[tokio::test]
+async fn the_players_of_a_gateways_own_key_stay_its_own_when_issuers_are_added() {
+    let mut world = Cluster::start(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    world.client(Key(7)).await.call("join", json!({})).await.unwrap();
+    let gateway = &mut world.gateways[0];
+    let provider = "{ key-set = 'http://127.0.0.1:1/', issuer = 'down' }";
+    gateway.set("--jwt-provider", provider);
+    gateway.set("--guests", "on");
+    restart(gateway).await;
+    for id in [7, 8] {
+        assert_eq!(sign_in(gateway, &jwt_of("any", &id.to_string())).await, Ok(Key(id)));
+    }
+    gateway
+        .args
+        .extend(["--jwt-issuer", "a", "--jwt-issuer", "b", "--jwt-own-issuer", "a"].map(String::from));
+    restart(gateway).await;
+    for id in [7, 8] {
+        assert_eq!(sign_in(gateway, &jwt_of("b", &id.to_string())).await, Err(ErrorCode::Forbidden));
+        assert_eq!(sign_in(gateway, &jwt_of("a", &id.to_string())).await, Ok(Key(id)));
+    }
+}
+
+/// The bug leads-8.
+#[tokio::test]
+async fn a_loaded_player_goes_to_no_issuers_user_until_the_operator_has_said_whose_it_is() {
+    let _turn = crate::harness::take_turn().await;
+    let world = with_two_issuers().await;
+    load_player(&world, 7).await;
+    assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
+    assert!(world.cli(&["sole-issuer"]).await.status.success());
+    assert_eq!(sign_in(&world.gateways[0], &jwt_of("a", "7")).await, Ok(Key(7)));
+}
+
+async fn load_player(world: &Cluster, id: u64) {
+    let line = json!({ "table": "player", "row": { "id": id, "at": { "x": 10, "y": 20 }, "gold": 100 } });
+    std::fs::write(world.folder().join("player"), line.to_string()).unwrap();
+    let loaded = world.cli(&["load", "player"]).await;
+    assert!(loaded.status.success(), "{loaded:?}");
+}
+
+/// The bug gates-6 is open. The live world's player 7 has a row and no issuer on record, and staging's 7 is a stranger.
+#[tokio::test]
+#[should_panic(expected = "the stranger has the live player's key")]
+async fn a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names() {
+    let _turn = crate::harness::take_turn().await;
+    let (staging, live) = tokio::join!(with_two_issuers(), with_two_issuers());
+    sign_in(&staging.gateways[0], &jwt_of("b", "7")).await.unwrap();
+    load_plaques(&staging, &[json!({ "id": 1, "by": [7] })]).await;
+    load_player(&live, 7).await;
+    assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
+    let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
+    live.cli(&["load", &file, "--accounts", "keep"]).await;
+    assert!(
+        sign_in(&live.gateways[0], &jwt_of("b", "7")).await.is_err(),
+        "the stranger has the live player's key"
+    );
+}
+
 /// The bug ops-1. The account's own row is in a table that is not exported.
 #[tokio::test]
 async fn an_export_has_the_claim_to_a_key_whose_rows_it_leaves_out() {

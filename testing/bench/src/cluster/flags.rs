@@ -85,6 +85,7 @@ impl<'a> Flags<'a> {
                 flags.extend([
                     ("url", instance.address()),
                     ("jwt-secret", secrets.jwt.clone()),
+                    ("guests", "on".into()),
                     // A workload's bots may watch as much of the world as they like.
                     ("query-zones", (16 * self.plan.grid.zone_count()).max(256).to_string()),
                 ]);

@@ -1,12 +1,12 @@
 //! Checks JWTs. A token's header picks among our keys, but never how a key is used: a public key is
 //! not tried as a shared secret, and nothing unsigned is taken.
 
+use super::issuers::{Signers, Voucher};
 use super::keys::{KeyId, Keys};
 use super::providers::Provider;
 use super::rules::Rules;
-use super::subjects::{account_fingerprint, plain_issuer};
 use super::{Args, unauthorized};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::errors::ErrorKind;
@@ -24,13 +24,7 @@ const LEEWAY_SECONDS: f64 = 30.0;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
 
-pub struct Verifier {
-    /// The rules for tokens that the gateway's own keys verify.
-    own: Rules,
-    providers: Vec<Provider>,
-    /// Each issuer that has the same users as another, with that other.
-    aliases: Vec<(String, String)>,
-}
+pub struct Verifier(Signers);
 
 /// The claims that a gateway relies on. A malformed one makes the whole token invalid.
 #[derive(Deserialize)]
@@ -101,27 +95,18 @@ impl Claims {
 
 impl Verifier {
     pub fn new(args: &Args) -> Result<Self> {
-        let aliases = args.jwt_issuer_alias.clone();
-        for (alias, issuer) in &aliases {
-            let named =
-                |name: &str| aliases.iter().filter(|(it, _)| plain_issuer(it) == plain_issuer(name)).count();
-            ensure!(
-                (named(alias), named(issuer)) == (1, 0),
-                "--jwt-issuer-alias {alias}={issuer} is ambiguous: give each alias once, for an issuer that is no alias"
-            );
-        }
-        Ok(Self { own: Rules::of_flags(args), providers: Provider::all(args)?, aliases })
+        Signers::new(args).map(Self)
     }
 
     /// How often the providers' key sets have been fetched, and the keys that they listed the last time.
     pub fn provided_keys(&self) -> (u64, Vec<KeyId>) {
-        let (fetches, keys): (Vec<_>, Vec<_>) = self.providers.iter().map(Provider::listed).unzip();
+        let (fetches, keys): (Vec<_>, Vec<_>) = self.0.providers.iter().map(Provider::listed).unzip();
         (fetches.iter().sum(), keys.concat())
     }
 
     /// Whether there are providers, and none of their keys is known yet.
     pub fn awaits_providers(&self) -> bool {
-        !self.providers.is_empty() && self.providers.iter().all(Provider::is_awaited)
+        !self.0.providers.is_empty() && self.0.providers.iter().all(Provider::is_awaited)
     }
 
     pub fn verify(&self, token: &str, keys: &Keys) -> Result<Verified, Error> {
@@ -135,13 +120,11 @@ impl Verifier {
         let own = if shared { &keys.jwt_secrets } else { &keys.jwt_public_keys };
         for (id, key) in own {
             if let Some(claims) = decode(token, header.alg, key)? {
-                // An operator who acts as a player is no issuer's user, and so claims no key for one.
-                let is_operators = shared && claims.others.get(OPERATOR_CLAIM) == Some(&Value::Bool(true));
-                let issuer = self.own.check(&claims.others, None)?.filter(|_| !is_operators);
-                return self.accept(claims, *id, issuer, &self.own);
+                let voucher = self.0.vouch_by_own_key(&claims.others, &claims.sub, shared)?;
+                return accept(claims, *id, voucher, &self.0.own);
             }
         }
-        if shared || self.providers.is_empty() {
+        if shared || self.0.providers.is_empty() {
             return Err(unauthorized(match own.is_empty() {
                 true => format!("this gateway has no key for {:?} JWTs", header.alg),
                 false => "the JWT has a wrong signature".into(),
@@ -149,8 +132,11 @@ impl Verifier {
         }
         let stated = unverified_claims(token).unwrap_or_default();
         let mut refusal: Option<Error> = None;
-        for provider in self.providers.iter().filter(|provider| provider.may_have_issued(&stated)) {
-            match self.verify_by(provider, token, &header, &stated) {
+        let is_sole = self.0.providers.len() == 1;
+        for provider in
+            self.0.providers.iter().filter(|provider| is_sole || provider.may_have_issued(&stated))
+        {
+            match self.verify_by(provider, token, &header, &stated, keys) {
                 Ok(verified) => return Ok(verified),
                 // While any provider may yet turn out to have the key, the client should try again.
                 Err(error) => {
@@ -172,13 +158,15 @@ impl Verifier {
         token: &str,
         header: &Header,
         stated: &Map<String, Value>,
+        keys: &Keys,
     ) -> Result<Verified, Error> {
         let kid = header.kid.as_deref();
         let candidates = provider.candidates(kid);
         for provided in &candidates {
             if let Some(claims) = decode(token, header.alg, &provided.key)? {
-                let issuer = provider.rules.check(&claims.others, Some(provided))?;
-                return self.accept(claims, provided.id, issuer, &provider.rules);
+                let voucher =
+                    self.0.vouch_by_provider((provider, provided), &claims.others, &claims.sub, keys)?;
+                return accept(claims, provided.id, voucher, &provider.rules);
             }
         }
         let Some(key_set) = provider.key_set() else {
@@ -191,24 +179,23 @@ impl Verifier {
         // A provider may put a new key under an old name. Then only the token stands for that key.
         Err(key_set.refuse_unknown(if candidates.is_empty() { kid } else { Some(token) }))
     }
+}
 
-    fn accept(
-        &self,
-        claims: Claims,
-        key: KeyId,
-        issuer: Option<String>,
-        rules: &Rules,
-    ) -> Result<Verified, Error> {
-        let account = issuer
-            .map(|issuer| Account { fingerprint: account_fingerprint(self.unaliased(&issuer), &claims.sub) });
-        Ok(Verified { roles: rules.roles(&claims.others)?, claims, key, account })
+fn accept(mut claims: Claims, key: KeyId, voucher: Voucher, rules: &Rules) -> Result<Verified, Error> {
+    let mut roles = rules.roles(&claims.others);
+    if voucher.is_unnamed_tenant {
+        if roles.as_ref().is_ok_and(|roles| !roles.is_empty()) {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "a JWT's roles do not count, since --jwt-issuer does not list its tenant's issuer by name"
+                )
+            });
+        }
+        roles = Ok(Vec::new());
+        claims.others.remove(OPERATOR_CLAIM);
     }
-
-    /// The name under which the registry knows an issuer's accounts.
-    fn unaliased<'a>(&'a self, issuer: &'a str) -> &'a str {
-        let alias = self.aliases.iter().find(|(alias, _)| plain_issuer(alias) == plain_issuer(issuer));
-        plain_issuer(alias.map_or(issuer, |(_, issuer)| issuer))
-    }
+    Ok(Verified { roles: roles?, claims, key, account: voucher.account })
 }
 
 /// What a token claims, whoever has signed it.

@@ -13,14 +13,14 @@ use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 use zonedb_protocol::{Error, ErrorCode};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
-/// However many tokens name unknown keys, the provider is asked no more often.
+/// However many tokens name unknown keys, the provider is asked no more often. A fetch that fails is repeated after this.
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
 /// How long after it has signed with a key a provider may take to list it, as when a cache serves the list.
@@ -29,6 +29,7 @@ const LISTING_DELAY_MAX: Duration = Duration::from_secs(600);
 const MISSED_MAX: usize = 4096;
 
 pub struct KeySet {
+    url: String,
     fetched: Arc<Mutex<Option<Fetched>>>,
     /// How many attempts to fetch the keys have begun.
     begun: Arc<AtomicU64>,
@@ -52,27 +53,40 @@ impl KeySet {
     pub fn follow(url: String, trusted: Option<&Path>) -> Result<Self> {
         check_url(&url)?;
         let roots = trusted.map_or(Ok(RootCerts::WebPki), read_roots)?;
-        let (fetched, (refresh, asked)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
-        let begun = Arc::new(AtomicU64::new(0));
-        let (shared, attempts) = (fetched.clone(), begun.clone());
+        let (key_set, asked) = Self::unfollowed(url.clone());
+        let (shared, attempts) = (key_set.fetched.clone(), key_set.begun.clone());
         std::thread::spawn(move || {
             for number in 1.. {
                 attempts.store(number, SeqCst);
-                match fetch(&url, &roots, number) {
+                let wait = match fetch(&url, &roots, number) {
                     Ok(mut new) => {
                         let mut fetched = shared.lock().expect("no holder of this lock panics");
                         new.names.extend(fetched.take().into_iter().flat_map(|old: Fetched| old.names));
                         *fetched = Some(new);
+                        REFRESH_EVERY - REFRESH_AT_MOST_EVERY
                     }
-                    Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
-                }
+                    Err(error) => {
+                        tracing::warn!(url, "cannot fetch the key set: {error:#}");
+                        Duration::ZERO
+                    }
+                };
                 std::thread::sleep(REFRESH_AT_MOST_EVERY);
-                if asked.recv_timeout(REFRESH_EVERY) == Err(RecvTimeoutError::Disconnected) {
+                if asked.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected) {
                     return;
                 }
             }
         });
-        Ok(Self { fetched, begun, missed: Mutex::default(), refresh })
+        Ok(key_set)
+    }
+
+    /// A key set that nobody fetches yet, and where it asks for a fetch.
+    pub fn unfollowed(url: String) -> (Self, Receiver<()>) {
+        let ((refresh, asked), (fetched, begun, missed)) = (mpsc::sync_channel(1), Default::default());
+        (Self { url, fetched, begun, missed, refresh }, asked)
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
     }
 
     /// The number of the last fetch that succeeded, and the keys that it brought.
@@ -195,9 +209,7 @@ mod tests {
     /// The bug access-1961. The time of each fetch is set ahead, so that it stays fresh however slow the test is.
     #[test]
     fn a_key_is_refused_for_good_only_by_a_fetch_that_began_after_it_was_first_named() {
-        let (refresh, asked) = mpsc::sync_channel(1);
-        let set =
-            KeySet { fetched: Arc::default(), begun: Arc::default(), missed: Mutex::default(), refresh };
+        let (set, asked) = KeySet::unfollowed(String::new());
         let begin = || set.begun.fetch_add(1, SeqCst);
         let end = || {
             let (at, number) = (Instant::now() + REFRESH_EVERY, set.begun.load(SeqCst));

@@ -6,6 +6,9 @@
 
 mod expiries;
 mod guests;
+#[cfg(test)]
+mod issuer_tests;
+mod issuers;
 mod jwt;
 mod key_set;
 mod keys;
@@ -48,7 +51,8 @@ const GUEST_CONNECTIONS: usize = 4;
 #[command(next_help_heading = "Signing in")]
 pub struct Args {
     /// Whether a client without a credential gets a new identity [default: off if there is a provider of sign-in, that is a
-    /// key set, a public key, an audience or an issuer for JWTs, and otherwise on].
+    /// key set, a public key, an audience or an issuer for JWTs, and otherwise on]. A gateway that has only a --jwt-secret, and
+    /// that other machines can reach, needs this flag.
     #[arg(long, env = "ZONEDB_GUESTS", value_parser = ["on", "off"])]
     guests: Option<String>,
     /// A URL at which guests reach this world or have done so, such as wss://play.example.com. It may be repeated. Guests follow
@@ -82,12 +86,19 @@ pub struct Args {
     /// Says that the issuer NEW has the same users as OLD, so a `sub` is one player under both. It may be repeated.
     #[arg(long, env = "ZONEDB_JWT_ISSUER_ALIAS", value_name = "NEW=OLD", value_parser = alias)]
     jwt_issuer_alias: Vec<(String, String)>,
+    /// The issuer whose users --jwt-secret and --jwt-public-key sign in or have signed in, if --jwt-issuer does not say. Its
+    /// users get the keys for which no issuer is on record. Keep it for good.
+    #[arg(long, env = "ZONEDB_JWT_OWN_ISSUER", value_name = "ISS", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    jwt_own_issuer: Option<String>,
     /// The claim that has a player's roles. It may be a path, such as realm_access.roles. A JWT in which it is no role, list of
     /// roles or Zitadel's map of roles is refused [default: roles, if it is one of those].
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", value_name = "NAME", value_parser = roles::claim_name)]
     jwt_roles_claim: Option<String>,
+    /// The id of an organization in Zitadel whose grants of roles count. It may be repeated [default: none].
+    #[arg(long, env = "ZONEDB_JWT_ROLES_ORGANIZATION", value_name = "ID")]
+    jwt_roles_organization: Vec<String>,
     /// A provider with settings of its own, such as { key-set = "URL", audience = "APP", roles-claim = "roles" }. It may also have an
-    /// `issuer`, a `key-set-trust`, or a `public-key` in place of the key set. It may be repeated.
+    /// `issuer`, a `key-set-trust`, a `roles-organization`, or a `public-key` in place of the key set. It may be repeated.
     #[arg(long, env = "ZONEDB_JWT_PROVIDER", value_name = "TABLE", value_parser = providers::settings)]
     jwt_provider: Vec<providers::Settings>,
     /// One more connection of an identity closes its oldest. A guest has at most 4.
@@ -303,6 +314,19 @@ impl Authenticator {
             ("leaked-signing-secret", file.leaked_signing_secret.clone()),
             ("jwt-secret", or_flag(&file.jwt_secret, jwt_secret)),
         ]
+    }
+
+    /// Fails if a gateway that other machines reach would take guests beside the players of a `jwt-secret`, unasked. Nothing
+    /// shows whether that secret signs players in, who could evade a ban as guests, or serves only operators.
+    pub fn check_guests(&self, file: &Secrets) -> Result<()> {
+        let args = &self.0.args;
+        let has_secret = or_flag(&file.jwt_secret, &args.jwt_secret).iter().any(|secret| !secret.is_empty());
+        ensure!(
+            !(has_secret && self.0.takes_guests && args.guests.is_none()),
+            "beside a `jwt-secret` alone, say whether this gateway takes guests: give --guests off if your players sign in, \
+             or a banned player can return as a guest. Otherwise give --guests on"
+        );
+        Ok(())
     }
 
     /// Takes up a new secrets file, or changes nothing.
@@ -567,7 +591,7 @@ pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) ->
     claims.entry("exp").or_insert(u32::MAX.into());
     let claims: jwt::Claims = serde_json::from_value(claims.into())
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
-    named_by(&claims, roles::read(&claims.others, None).map_err(unauthorized)?)
+    named_by(&claims, roles::read(&claims.others, None, &[]).map_err(unauthorized)?)
 }
 
 fn named_by(claims: &jwt::Claims, roles: Vec<String>) -> Result<Admitted, Error> {

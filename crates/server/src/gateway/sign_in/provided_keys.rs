@@ -15,6 +15,8 @@ pub struct ProvidedKey {
     pub key: DecodingKey,
     /// The issuer that the discovery document names. A provider's tenants may share keys, and differ only in this.
     pub issuer: Option<String>,
+    /// The issuer with which the key set marks this key, as Entra's does.
+    pub only_for: Option<String>,
 }
 
 /// In Entra's documents for many tenants, this part of the issuer stands for a token's `tid`.
@@ -38,9 +40,8 @@ pub fn read(document: &Value, issuer: Option<&str>) -> Result<Vec<ProvidedKey>> 
     let usable = read.into_iter().filter_map(|(kid, own_issuer, key)| {
         let (id, key) =
             key.inspect_err(|why| tracing::warn!(kid, "a provider's key is of no use: {why:#}")).ok()?;
-        // Such a document also lists keys that may sign for only one tenant.
-        let issuer = issuer.map(|issuer| own_issuer.filter(|_| issuer.contains(TENANT)).unwrap_or(issuer));
-        Some(ProvidedKey { kid: kid.map(Into::into), id, key, issuer: issuer.map(Into::into) })
+        let [kid, issuer, only_for] = [kid, issuer, own_issuer].map(|name| name.map(String::from));
+        Some(ProvidedKey { kid, id, key, issuer, only_for })
     });
     Ok(usable.collect())
 }

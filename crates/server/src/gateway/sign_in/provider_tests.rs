@@ -8,6 +8,7 @@ use clap::{Args as _, FromArgMatches};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::KeyPair;
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use zonedb_protocol::{Error, ErrorCode};
@@ -15,6 +16,8 @@ use zonedb_protocol::{Error, ErrorCode};
 struct Mock {
     key: KeyPair,
     document: Arc<Mutex<Value>>,
+    /// How often the document has been served.
+    requests: Arc<AtomicUsize>,
     verifier: Verifier,
 }
 
@@ -37,16 +40,23 @@ impl Mock {
         );
         let discovery = json!({ "issuer": issuer, "jwks_uri": format!("{url}keys") });
         let document = Arc::new(Mutex::new(publish(&key)));
-        let served = document.clone();
+        let requests = Arc::new(AtomicUsize::new(0));
+        let (served, count) = (document.clone(), requests.clone());
+        let serve = async move || {
+            let text = served.lock().unwrap().to_string();
+            count.fetch_add(1, SeqCst);
+            text
+        };
         let routes = axum::Router::new()
             .route("/", axum::routing::get(async move || discovery.to_string()))
-            .route("/keys", axum::routing::get(async move || served.lock().unwrap().to_string()));
+            .route("/keys", axum::routing::get(serve));
         tokio::spawn(axum::serve(listener, routes).into_future());
         let words = ["", "--jwt-key-set", &url].into_iter().chain(flags.split(' '));
         let matches = super::Args::augment_args(clap::Command::new("gateway")).get_matches_from(words);
         Self {
             key,
             document,
+            requests,
             verifier: Verifier::new(&super::Args::from_arg_matches(&matches).unwrap()).unwrap(),
         }
     }
@@ -155,6 +165,22 @@ async fn a_new_key_under_an_old_name_is_fetched() {
     mock.key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     *mock.document.lock().unwrap() = plainly(&mock.key);
     assert_eq!(mock.sign_in(Some("k"), json!({ "iss": "i" })).await, "welcomed");
+}
+
+/// The bug sockets-2. No token asks for the keys, since no player is sent to a gateway that is not ready.
+#[tokio::test]
+async fn a_fetch_that_has_failed_is_repeated_unasked() {
+    let mock = Mock::start("a", "--jwt-issuer a", |_| json!({})).await;
+    for _ in 0..6000 {
+        if !mock.verifier.awaits_providers() {
+            return;
+        }
+        if mock.requests.load(SeqCst) > 0 {
+            *mock.document.lock().unwrap() = plainly(&mock.key);
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    panic!("the key set never came")
 }
 
 /// The bug access-1961. The provider withdraws the key `k`, and signs with `next` without listing it.

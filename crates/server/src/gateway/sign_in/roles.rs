@@ -3,6 +3,8 @@
 use serde_json::{Map, Value};
 
 const DEFAULT_CLAIM: &str = "roles";
+/// Zitadel puts the roles of whichever project has asked for the token here, and lets any project ask for any audience.
+const ANY_PROJECTS_CLAIM: &str = "urn:zitadel:iam:org:project:roles";
 /// These claims are one string with spaces between its items, by RFC 8693 and by Microsoft's usage.
 const SCOPE_CLAIMS: [&str; 2] = ["scope", "scp"];
 
@@ -20,15 +22,23 @@ pub fn claim_name(text: &str) -> Result<String, &'static str> {
 
 /// A token that lacks the claim has no roles, since providers leave it out for most users. A claim of an unknown shape is an
 /// error if the operator has named it. One that merely has the default's name may be meant for something else.
-pub fn read(claims: &Map<String, Value>, named: Option<&str>) -> Result<Vec<String>, String> {
+/// Of Zitadel's roles, only those count that one of `organizations` has granted.
+pub fn read(
+    claims: &Map<String, Value>,
+    named: Option<&str>,
+    organizations: &[String],
+) -> Result<Vec<String>, String> {
     let (name, mut roles) = (named.unwrap_or(DEFAULT_CLAIM), Vec::new());
+    let organizations = if name == ANY_PROJECTS_CLAIM { &[] } else { organizations };
     let is_understood = match find(claims, name) {
         Ok(None) => true,
         Ok(Some(Value::String(scope))) if SCOPE_CLAIMS.contains(&name) => {
             return Ok(scope.split(' ').filter(|role| !role.is_empty()).map(String::from).collect());
         }
-        Ok(Some(Value::Array(items))) => items.iter().filter(|item| !add(item, &mut roles)).count() == 0,
-        Ok(Some(value)) => add(value, &mut roles),
+        Ok(Some(Value::Array(items))) => {
+            items.iter().filter(|item| !add(item, organizations, &mut roles)).count() == 0
+        }
+        Ok(Some(value)) => add(value, organizations, &mut roles),
         Err(NoObject) => false,
     };
     if !is_understood {
@@ -66,11 +76,24 @@ fn find<'a>(object: &'a Map<String, Value>, path: &str) -> Result<Option<&'a Val
 
 /// Adds one role, or those of Zitadel's map, which has the ids and domains of the granting organizations under each role.
 /// Returns false for any other value.
-fn add(value: &Value, roles: &mut Vec<String>) -> bool {
+fn add(value: &Value, organizations: &[String], roles: &mut Vec<String>) -> bool {
     let is_grants = |grants: &Value| grants.as_object().is_some_and(|it| it.values().all(Value::is_string));
     match value {
         Value::String(role) => roles.push(role.clone()),
-        Value::Object(map) if map.values().all(is_grants) => roles.extend(map.keys().cloned()),
+        Value::Object(map) if map.values().all(is_grants) => {
+            let is_granted = |role: &&String| organizations.iter().any(|id| map[*role].get(id).is_some());
+            roles.extend(map.keys().filter(is_granted).cloned());
+            if organizations.is_empty() && !map.is_empty() {
+                static WARNING: std::sync::Once = std::sync::Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!(
+                        "Zitadel's roles do not count until you name who may grant them: give --jwt-roles-claim \
+                         urn:zitadel:iam:org:project:PROJECT:roles with your project's id, and --jwt-roles-organization \
+                         with your organization's"
+                    )
+                });
+            }
+        }
         _ => return false,
     }
     true
@@ -81,7 +104,7 @@ mod tests {
     use super::*;
     use serde_json::json;
 
-    const ZITADEL: &str = "urn:zitadel:iam:org:project:roles";
+    const ZITADEL: &str = "urn:zitadel:iam:org:project:101:roles";
 
     fn roles(named: Option<&str>) -> Result<Vec<String>, String> {
         let claims = json!({
@@ -91,10 +114,24 @@ mod tests {
                 "com": { "roles": ["other"] }, "com.example.game": { "roles": ["gm"] }, "account": { "roles": ["view"] },
             },
             "https://example.com/roles": ["gm"], "https://example.com/app_metadata": { "roles": ["gm"] },
+            ANY_PROJECTS_CLAIM: { "gm": { "201": "a" } }, "foreign": { "gm": { "777": "201" } },
             ZITADEL: { "gm": { "201": "example.zitadel.cloud" } }, "listed": [{ "gm": { "201": "a", "202": "b" } }],
             "roles": ["gm", { "id": 4, "name": "ops" }], "flags": { "gm": false }, "level": 3, "nothing": null,
         });
-        read(claims.as_object().unwrap(), named.map(|name| claim_name(name).unwrap()).as_deref())
+        read(
+            claims.as_object().unwrap(),
+            named.map(|name| claim_name(name).unwrap()).as_deref(),
+            &["201".into()],
+        )
+    }
+
+    /// The bugs reports-7 and reports-10.
+    #[test]
+    fn zitadels_roles_count_only_from_a_named_project_and_organization() {
+        assert_eq!(roles(Some(ANY_PROJECTS_CLAIM)), Ok(Vec::new()));
+        assert_eq!(roles(Some("foreign")), Ok(Vec::new()));
+        let claims = json!({ ZITADEL: { "gm": { "201": "a" } } });
+        assert_eq!(read(claims.as_object().unwrap(), Some(ZITADEL), &[]), Ok(Vec::new()));
     }
 
     #[test]

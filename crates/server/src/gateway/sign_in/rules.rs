@@ -1,6 +1,7 @@
 //! What a JWT must claim once a key has verified it, and which roles it then gives.
 
-use super::provided_keys::{ProvidedKey, TENANT};
+use super::provided_keys::TENANT;
+use super::subjects::plain_issuer;
 use super::{Args, roles, unauthorized};
 use serde_json::{Map, Value};
 use zonedb_protocol::Error;
@@ -9,11 +10,9 @@ use zonedb_protocol::Error;
 pub struct Rules {
     pub audiences: Vec<String>,
     pub issuers: Vec<String>,
-    /// Whether other providers have the same `issuers`. The list then only narrows what a provider's own document names.
-    pub shares_issuers: bool,
-    /// Whether this is one of several providers, of which none may speak for another's users.
-    pub has_rivals: bool,
     pub roles: Roles,
+    /// The ids of Zitadel's organizations whose grants of roles count.
+    pub organizations: Vec<String>,
 }
 
 /// Where a token's roles are.
@@ -30,27 +29,33 @@ impl Rules {
         Self {
             audiences: args.jwt_audience.clone(),
             issuers: args.jwt_issuer.clone(),
-            shares_issuers: false,
-            has_rivals: false,
             roles: args.jwt_roles_claim.clone().map_or(Roles::Usual, Roles::Named),
+            organizations: args.jwt_roles_organization.clone(),
         }
     }
 
-    /// Returns the issuer, unless none is asked for and the key is the operator's own, which may speak for any player.
-    pub fn check(
-        &self,
-        claims: &Map<String, Value>,
-        key: Option<&ProvidedKey>,
-    ) -> Result<Option<String>, Error> {
+    /// Returns the issuer, if the operator has listed any.
+    pub fn check(&self, claims: &Map<String, Value>) -> Result<Option<String>, Error> {
         self.check_audience(claims)?;
-        self.check_issuer(claims, key)
+        (!self.issuers.is_empty()).then(|| issuer_among(&self.issuers, claims)).transpose()
+    }
+
+    pub fn lists(&self, issuer: &str, claims: &Map<String, Value>) -> bool {
+        self.issuers.iter().any(|listed| plain_issuer(&with_tenant(listed, claims)) == plain_issuer(issuer))
+    }
+
+    /// Whether an issuer gets in only as one of any tenants. `named` is the issuer that its provider has named.
+    pub fn is_unnamed_tenant(&self, issuer: &str, named: Option<&str>) -> bool {
+        let (patterns, tenants): (Vec<_>, Vec<_>) = self.issuers.iter().partition(|it| it.contains(TENANT));
+        (!patterns.is_empty() || named.is_some_and(|it| it.contains(TENANT)))
+            && !tenants.iter().any(|it| *it == issuer)
     }
 
     pub fn roles(&self, claims: &Map<String, Value>) -> Result<Vec<String>, Error> {
         match &self.roles {
             Roles::Nowhere => Ok(Vec::new()),
-            Roles::Usual => roles::read(claims, None).map_err(unauthorized),
-            Roles::Named(name) => roles::read(claims, Some(name)).map_err(unauthorized),
+            Roles::Usual => roles::read(claims, None, &self.organizations).map_err(unauthorized),
+            Roles::Named(name) => roles::read(claims, Some(name), &self.organizations).map_err(unauthorized),
         }
     }
 
@@ -67,31 +72,17 @@ impl Rules {
             }
         }
     }
+}
 
-    /// The operator's choice of issuers for one provider overrides the one that the provider has named.
-    fn check_issuer(
-        &self,
-        claims: &Map<String, Value>,
-        key: Option<&ProvidedKey>,
-    ) -> Result<Option<String>, Error> {
-        let chosen = (!self.issuers.is_empty()).then(|| issuer_among(&self.issuers, claims)).transpose()?;
-        let Some(key) = key.filter(|_| chosen.is_none() || self.shares_issuers) else { return Ok(chosen) };
-        match &key.issuer {
-            Some(issuer) => issuer_among(std::slice::from_ref(issuer), claims).map(Some),
-            None if self.has_rivals => Err(unauthorized(
-                "one of this gateway's key sets names no issuer, and so could speak for another provider's users: give \
-                 the URL of its discovery document, or make it a `jwt-provider` with an `issuer`",
-            )),
-            None => Ok(claims.get("iss").and_then(Value::as_str).map(Into::into)),
-        }
-    }
+/// An issuer's name, with the token's tenant in place of [`TENANT`].
+pub fn with_tenant(issuer: &str, claims: &Map<String, Value>) -> String {
+    issuer.replace(TENANT, claims.get("tid").and_then(Value::as_str).unwrap_or(TENANT))
 }
 
 /// The one of `allowed` that the token names.
 pub fn issuer_among(allowed: &[String], claims: &Map<String, Value>) -> Result<String, Error> {
     let named = claims.get("iss").unwrap_or(&Value::Null);
-    let tenant = claims.get("tid").and_then(Value::as_str).unwrap_or(TENANT);
-    let issuers = Vec::from_iter(allowed.iter().map(|issuer| issuer.replace(TENANT, tenant)));
+    let issuers = Vec::from_iter(allowed.iter().map(|issuer| with_tenant(issuer, claims)));
     issuers.iter().find(|issuer| names_any(named, std::slice::from_ref(issuer))).cloned().ok_or_else(|| {
         unauthorized(format!(
             "the JWT is from another issuer: its `iss` is {named}, and --jwt-issuer is {issuers:?}"

@@ -36,6 +36,11 @@ pub fn account_fingerprint(issuer: &str, subject: &str) -> Fingerprint {
     fingerprint(digest(&SHA256, &codec::encode(&(plain_issuer(issuer), subject))).as_ref())
 }
 
+/// That of a subject whom the gateway's own keys sign in without an issuer. No issuer's account is encoded alike.
+pub fn nameless_fingerprint(subject: &str) -> Fingerprint {
+    fingerprint(digest(&SHA256, &codec::encode(&("", "", subject))).as_ref())
+}
+
 fn fingerprint(hash: &[u8]) -> Fingerprint {
     Fingerprint(*hash.last_chunk().expect("a hash is 32 bytes"))
 }

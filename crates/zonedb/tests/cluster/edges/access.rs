@@ -77,6 +77,7 @@ async fn a_page_from_an_edge_connects_to_the_address_that_it_came_from() {
 async fn a_gateway_that_would_send_remote_edges_to_loopback_does_not_start() {
     let mut cluster = Cluster::start(small()).await;
     let gateway = cluster.add_gateway();
+    gateway.set("--guests", "on");
     gateway.set("--edge-listen", format!("0.0.0.0:{}", gateway.private.port()));
     gateway.start();
     gateway.wait_for_log("add --edge-advertise").await;

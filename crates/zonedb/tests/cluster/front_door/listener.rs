@@ -70,7 +70,8 @@ async fn start_another(cluster: &mut Cluster, flags: &[&str]) -> Process {
 #[tokio::test]
 async fn behind_a_balancer_each_clients_address_has_its_own_limit() {
     let mut cluster = Cluster::start(Shape::default()).await;
-    let gateway = start_another(&mut cluster, &["--proxy-protocol", "--address-connections", "2"]).await;
+    let gateway =
+        start_another(&mut cluster, &["--proxy-protocol", "--guests=on", "--address-connections", "2"]).await;
     let local = [V2_SIGNATURE, &[0x20, 0, 0, 0]].concat();
     let ready =
         async || ask(&mut dial(&gateway, &local).await, "/ready", "").await.filter(|&status| status == 200);
@@ -99,7 +100,8 @@ async fn behind_a_balancer_each_clients_address_has_its_own_limit() {
 async fn a_replayed_client_hello_gets_only_its_addresss_share_of_handshakes() {
     const REPLAYS: usize = 3000;
     let (mut cluster, identity) = (Cluster::start(Shape::default()).await, Identity::new());
-    let gateway = identity.serve(&mut cluster, &["--proxy-protocol", "--address-rate", "2"]).await;
+    let gateway =
+        identity.serve(&mut cluster, &["--proxy-protocol", "--guests=on", "--address-rate", "2"]).await;
     let (config, mut replay) = (identity.client(&TLS13), v1("203.0.113.7"));
     let mut client = ClientConnection::new(config.clone().into(), "127.0.0.1".try_into().unwrap()).unwrap();
     client.write_tls(&mut replay).unwrap();
@@ -115,7 +117,8 @@ async fn a_replayed_client_hello_gets_only_its_addresss_share_of_handshakes() {
 #[tokio::test]
 async fn stalled_handshakes_push_out_only_their_own_addresss() {
     let mut cluster = Cluster::start(Shape::default()).await;
-    let gateway = start_another(&mut cluster, &["--proxy-protocol", "--connections", "100"]).await;
+    let gateway =
+        start_another(&mut cluster, &["--proxy-protocol", "--guests=on", "--connections", "100"]).await;
     // The flood has to fit within the time that a handshake may take, which a busy machine may not allow at once.
     let attempt = async || {
         let (mut honest, mut stalled) = (dial(&gateway, &v1("203.0.113.8")).await, Vec::new());

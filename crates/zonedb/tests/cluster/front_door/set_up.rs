@@ -52,6 +52,14 @@ async fn a_gateway_on_loopback_needs_its_secrets_if_a_proxy_brings_it_clients() 
     }
 }
 
+/// The bug reports-11.
+#[tokio::test]
+async fn a_public_gateway_with_only_a_jwt_secret_must_say_whether_it_takes_guests() {
+    let secrets = format!("secret = {SECRET:?}\nadmin-token = {ADMIN_TOKEN:?}\njwt-secret = {JWT_SECRET:?}");
+    let refusal = refusal("gateway", &format!("{secrets}\nurl = 'wss://play.example.com'")).await;
+    assert!(refusal.contains("give --guests off"), "{refusal}");
+}
+
 #[tokio::test]
 async fn an_edge_that_others_can_reach_uses_no_gateway_whose_credentials_could_be_forged() {
     let strong = [("--secret", SECRET), ("--admin-token", ADMIN_TOKEN)];
