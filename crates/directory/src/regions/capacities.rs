@@ -111,6 +111,14 @@ impl Capacities {
         self.threads.get(&thread).is_some_and(|it| it.joined_at.is_some())
     }
 
+    /// Gives a new thread a whole capacity without a half first.
+    pub fn trust(&mut self, thread: GatewayId) {
+        if let Some(thread) = self.threads.get_mut(&thread) {
+            thread.capacity = Capacity::new(thread.capacity.changed_at(), 1.0);
+            thread.samples.clear();
+        }
+    }
+
     /// Whether a thread carries what it has: it does not lag, and has not been strained or weary.
     pub fn copes(&self, thread: GatewayId) -> bool {
         self.threads.get(&thread).is_none_or(|it| it.copes)

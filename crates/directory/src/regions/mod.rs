@@ -5,8 +5,8 @@
 //! shift, and the world is cut afresh only while the gateways are nearly idle.
 //!
 //! Nothing else moves load between gateways. The plans are made on a *goal*, which the map follows in small `steps`. They
-//! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`. The loss of
-//! many gateways at once is a matter of `succession`.
+//! weigh gateways by their `capacities` and zones by their `loads`, and every zone has `standbys`. A restart, of
+//! one gateway or of all, is a matter of `succession`.
 
 mod capacities;
 mod excuses;
@@ -23,8 +23,8 @@ use crate::news::{News, SILENT_AFTER};
 use capacities::{Capacities, Verdict};
 use excuses::Excuses;
 use filling::Filling;
-use loads::ZoneCosts;
-use std::collections::BTreeMap;
+use loads::{Loads, ZoneCosts};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 use succession::{Outlook, Succession};
@@ -81,6 +81,17 @@ pub struct Surveyor {
     least_total: Option<f64>,
 }
 
+/// What one round of planning has found.
+struct Round<'a> {
+    /// In order.
+    serving: &'a [GatewayId],
+    /// Of those that are to have zones.
+    capacities: &'a BTreeMap<GatewayId, f64>,
+    loads: &'a Loads,
+    verdict: Verdict,
+    has_late_report: bool,
+}
+
 impl Surveyor {
     pub fn recall(&mut self, now: Moment, capacities: &GatewayCapacities) {
         self.capacities = Capacities::recall(now, capacities);
@@ -120,6 +131,12 @@ impl Surveyor {
         }
         self.excuses.update(now, news);
         let verdict = self.capacities.update(now, &serving, |id| self.excuses.covers(now, id));
+        if self.goal.is_empty() {
+            self.goal.clone_from(&owners);
+        }
+        let awaits_heirs = verdict.is_at_play
+            && !(map.is_small() || owners.is_empty())
+            && succession::follow_restarts(&mut self.goal, &mut self.capacities, &serving_ids, &gone);
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
         let joining =
@@ -131,35 +148,21 @@ impl Surveyor {
             return edits(map, map.world.grid.shards().map(|zone| (zone, shares.clone())));
         }
         let loads = self.costs.loads(now, map, &serving, &gone, |id| self.capacities.copes(id));
-        if self.goal.is_empty() {
-            self.goal.clone_from(&owners);
-        }
-        // Under load, a second move would make a failed gateway's clients and their new gateways late again.
-        if verdict.is_at_play
-            && let Some(goal) = left_with_standbys(map, &self.goal, &serving_ids)
-            && Territory::new(map.world.grid, &goal, &capacities, &loads).is_compact(owner_count(&self.goal))
-        {
-            rare!("a gone gateway's zones stay with their standbys");
-            tracing::info!("left the zones of a lost gateway with their standbys");
-            self.goal = goal;
-        }
-        let mut territory = Territory::new(map.world.grid, &self.goal, &capacities, &loads);
-        if verdict.usual_need >= BUSY && !territory.has_orphans() {
-            // Loads are only estimates. The busier the gateways, the more those swing, and the more harm a move does.
-            territory.spare(
-                |id| self.capacities.copes(id),
-                1.0 + verdict.usual_need.clamp(SPARED.start, SPARED.end),
-            );
-        }
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
-        let too_idle = territory.too_idle_processes(limits(&territory, TOO_BUSY));
-        if let Some((kind, redrawn)) = self.redraw(now, &territory, verdict, has_late_report) {
-            log_plan(kind, &territory, &redrawn);
-            (self.goal, self.uneven_since) = (redrawn.regions(), None);
+        let mut too_idle = Vec::new();
+        if !awaits_heirs {
+            let round = Round {
+                serving: &serving_ids,
+                capacities: &capacities,
+                loads: &loads,
+                verdict,
+                has_late_report,
+            };
+            too_idle = self.mend_goal(now, map, round);
         }
         if owners.is_empty() {
             owners.clone_from(&self.goal);
-        } else if now >= self.next_step {
+        } else if now >= self.next_step && !awaits_heirs {
             let step = steps::next(map, &self.goal, &loads.clients, &serving_ids, |id| {
                 self.capacities.spare_time(id)
             });
@@ -172,6 +175,35 @@ impl Surveyor {
             owners.entry(zone).or_default().extend(standbys.into_iter().map(Share::standby));
         }
         edits(map, owners.into_iter())
+    }
+
+    /// Returns the processes to which the goal gave too little before.
+    fn mend_goal(&mut self, now: Moment, map: &Map, round: Round) -> Vec<GatewayId> {
+        let Round { serving, capacities, loads, verdict, has_late_report } = round;
+        // Under load, a second move would make a failed gateway's clients and their new gateways late again.
+        if verdict.is_at_play
+            && let Some(goal) = left_with_standbys(map, &self.goal, serving)
+            && Territory::new(map.world.grid, &goal, capacities, loads)
+                .is_compact(owners_in(&self.goal).len())
+        {
+            rare!("a gone gateway's zones stay with their standbys");
+            tracing::info!("left the zones of a lost gateway with their standbys");
+            self.goal = goal;
+        }
+        let mut territory = Territory::new(map.world.grid, &self.goal, capacities, loads);
+        if verdict.usual_need >= BUSY && !territory.has_orphans() {
+            // Loads are only estimates. The busier the gateways, the more those swing, and the more harm a move does.
+            territory.spare(
+                |id| self.capacities.copes(id),
+                1.0 + verdict.usual_need.clamp(SPARED.start, SPARED.end),
+            );
+        }
+        let too_idle = territory.too_idle_processes(limits(&territory, TOO_BUSY));
+        if let Some((kind, redrawn)) = self.redraw(now, &territory, verdict, has_late_report) {
+            log_plan(kind, &territory, &redrawn);
+            (self.goal, self.uneven_since) = (redrawn.regions(), None);
+        }
+        too_idle
     }
 
     /// Returns a new goal, if one is due.
@@ -235,8 +267,8 @@ fn left_with_standbys(map: &Map, goal: &Regions, serving: &[GatewayId]) -> Optio
     goal.values().any(|shares| has_gone(shares)).then(|| goal.iter().map(owners).collect())
 }
 
-fn owner_count(regions: &Regions) -> usize {
-    std::collections::BTreeSet::from_iter(regions.values().flatten().map(|share| share.gateway)).len()
+fn owners_in(regions: &Regions) -> BTreeSet<GatewayId> {
+    regions.values().flatten().map(|share| share.gateway).collect()
 }
 
 /// The edits that give these zones these shares.

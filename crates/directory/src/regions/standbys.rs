@@ -54,7 +54,8 @@ pub fn choose(
     capacities: &BTreeMap<GatewayId, f64>,
 ) -> BTreeMap<ShardId, Vec<GatewayId>> {
     let piece = PIECE * loads.iter().sum::<f64>() / capacities.values().sum::<f64>() + SLACK_CLIENTS;
-    let lots = lots(map, owners, loads, piece);
+    let processes = BTreeSet::from_iter(capacities.keys().map(|id| id.process()));
+    let lots = lots(map, owners, loads, piece, &processes);
     let mut equal_parts = BTreeMap::<_, f64>::new();
     lots.iter()
         .flat_map(|lot| &lot.risks)
@@ -63,7 +64,6 @@ pub fn choose(
         *part /= capacities.iter().filter(|(id, _)| id.process() != *process).map(|(_, it)| it).sum::<f64>();
     }
     let mut dealer = Dealer { capacities, piece, equal_parts, burdens: BTreeMap::new() };
-    let processes = BTreeSet::from_iter(capacities.keys().map(|id| id.process()));
     let (mut chosen, mut open) = (BTreeMap::new(), Vec::new());
     for lot in &lots {
         let mut present =
@@ -98,15 +98,17 @@ pub fn choose(
     chosen
 }
 
-/// The lots, along the curve.
-fn lots(map: &Map, owners: &Regions, loads: &[f64], piece: f64) -> Vec<Lot> {
+/// The lots, along the curve. `processes` are those that are to serve.
+fn lots(map: &Map, owners: &Regions, loads: &[f64], piece: f64, processes: &BTreeSet<GatewayId>) -> Vec<Lot> {
     let (grid, load) = (map.world.grid, |zone: ShardId| loads[usize::from(zone.0)]);
     let mut tile_loads = vec![0.0; loads.len()];
     grid.shards().for_each(|zone| tile_loads[usize::from(tile_of(grid, zone).0)] += load(zone));
     let (mut lots, mut places) = (Vec::<Lot>::new(), BTreeMap::new());
     for (zone, owners) in curve::zones(&grid).into_iter().filter_map(|it| Some((it, owners.get(&it)?))) {
         let tile = tile_of(grid, zone);
-        let is_alone = owners.len() > 1 || tile_loads[usize::from(tile.0)] > piece;
+        // A loss makes the pieces larger. Zones whose standbys have their clients must not be put together for that.
+        let is_taken_over = owners.iter().any(|it| !processes.contains(&it.gateway.process()));
+        let is_alone = is_taken_over || owners.len() > 1 || tile_loads[usize::from(tile.0)] > piece;
         let name =
             if is_alone { (zone, None) } else { (tile, owners.first().map(|it| it.gateway.process())) };
         let place = *places.entry(name).or_insert_with(|| {

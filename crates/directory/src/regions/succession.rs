@@ -1,14 +1,14 @@
-//! What the directory does when it has lost touch with many gateways at once.
+//! Gateways that come in the place of lost ones inherit their regions, which were made for these very players.
 //!
-//! Giving the world to the few that it hears would swamp them, and would move every player twice. So it first waits for the
-//! others, while standbys serve. Gateways that come in the place of the lost ones then inherit their regions, which were
-//! made for these very players. See `journal/recovery.md`.
+//! If the directory loses touch with many at once, giving the world to the few that it hears would swamp them, and would move
+//! every player twice. So it first waits for the others, while standbys serve. See `journal/recovery.md`.
 
-use super::{LATE_AFTER, Regions};
+use super::capacities::Capacities;
+use super::{LATE_AFTER, Regions, owners_in};
 use crate::news::News;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_format::map::{Map, PLAN_AWAITED_FOR, Share};
+use zonedb_format::map::{GatewayReport, Map, PLAN_AWAITED_FOR};
 use zonedb_model::{GatewayId, Moment, rare};
 
 /// Once most owners are gone, the directory waits while more gateways keep coming at intervals below this,
@@ -56,8 +56,8 @@ impl Succession {
         if silent.filter(|node| !map.is_emptied(**node)).count() * 2 > map.nodes.len() {
             self.isolated_at = Some(now);
         }
-        let named = BTreeSet::from_iter(owners.values().flatten().map(|share| share.gateway));
-        let mut gone = Vec::from_iter(named.iter().copied().filter(|id| serving.binary_search(id).is_err()));
+        let named = owners_in(owners);
+        let gone = gone_among(&named, serving);
         let is_short = serving.len() < named.len();
         if is_short && self.isolated_at.is_some_and(|at| now - at < REJOINED_WITHIN) {
             rare!("a directory that hears few nodes leaves the regions alone");
@@ -77,24 +77,67 @@ impl Succession {
             rare!("the directory waits for more gateways");
             return Outlook::Wait;
         }
-        let mut newcomers = Vec::from_iter(serving.iter().copied().filter(|id| !named.contains(id)));
-        // The threads of one process inherit from those of one process, whose regions lie together.
-        gone.sort_by_key(|id| id.process());
-        newcomers.sort_by_key(|id| id.process());
-        let heirs = BTreeMap::from_iter(gone.into_iter().zip(newcomers));
-        if heirs.is_empty() {
+        let newcomers = Vec::from_iter(serving.iter().copied().filter(|id| !named.contains(id)));
+        if newcomers.is_empty() {
             return Outlook::Usual;
         }
         rare!("new gateways inherit the regions");
         self.gathering = None;
-        let inherit = |it: &Share| Share { gateway: *heirs.get(&it.gateway).unwrap_or(&it.gateway), ..*it };
-        Outlook::Inherited(
-            owners.iter().map(|(zone, old)| (*zone, old.iter().map(inherit).collect())).collect(),
-        )
+        let mut regions = owners.clone();
+        bequeath(&mut regions, gone, newcomers);
+        Outlook::Inherited(regions)
     }
 
     /// No plan can be made yet. The wait for more gateways begins when one can.
     pub fn postpone(&mut self) {
         self.gathering = None;
     }
+}
+
+/// Gives the regions of gateways that have gone to new ones that have none. Returns whether the goal is to stay as it is,
+/// because such heirs are on probation, or because a gateway has just been stopped in order and is likely to be back.
+///
+/// The standbys serve meanwhile. So a restart moves only that gateway's players, there and back, and shifts no border.
+pub fn follow_restarts(
+    goal: &mut Regions,
+    capacities: &mut Capacities,
+    serving: &[GatewayId],
+    silent_or_stopping: &[&GatewayReport],
+) -> bool {
+    let named = owners_in(goal);
+    let gone = gone_among(&named, serving);
+    if gone.is_empty() {
+        return false;
+    }
+    let is_new =
+        |id: &GatewayId| !named.contains(id) && (capacities.is_joining(*id) || capacities.of(*id) == 1.0);
+    let (ready, on_probation): (Vec<_>, Vec<_>) =
+        serving.iter().copied().filter(is_new).partition(|id| capacities.of(*id) > 0.0);
+    for heir in bequeath(goal, gone, ready) {
+        rare!("a restarted gateway inherits a region");
+        capacities.trust(heir);
+    }
+    let left = gone_among(&owners_in(goal), serving);
+    let was_stopped = |id: &GatewayId| silent_or_stopping.iter().any(|it| it.id == *id && it.url.is_empty());
+    !left.is_empty() && (left.len() <= on_probation.len() || left.iter().all(was_stopped))
+}
+
+/// Puts newcomers in the place of those that are `gone`, as far as there are enough. Returns the heirs.
+fn bequeath(
+    regions: &mut Regions,
+    mut gone: Vec<GatewayId>,
+    mut newcomers: Vec<GatewayId>,
+) -> Vec<GatewayId> {
+    // The threads of one process inherit from those of one process, whose regions lie together.
+    gone.sort_by_key(|id| id.process());
+    newcomers.sort_by_key(|id| id.process());
+    let heirs = BTreeMap::from_iter(gone.into_iter().zip(newcomers));
+    for share in regions.values_mut().flatten() {
+        share.gateway = *heirs.get(&share.gateway).unwrap_or(&share.gateway);
+    }
+    heirs.into_values().collect()
+}
+
+fn gone_among(named: &BTreeSet<GatewayId>, serving: &[GatewayId]) -> Vec<GatewayId> {
+    named.iter().copied().filter(|id| serving.binary_search(id).is_err()).collect()
 }

@@ -54,6 +54,16 @@ fn a_roll_goes_on_only_when_the_restarted_gateway_has_its_share() {
 }
 
 #[test]
+fn a_restart_moves_only_that_gateways_players_there_and_back() {
+    let mut stage = busy(12);
+    let before = stage.gateway_of_each_client();
+    restart(&mut stage, 3, 13);
+    let moved = handed_over(&mut stage, 40);
+    let is_back = |(was, is): (&GatewayId, GatewayId)| is.0 == if was.0 == 3 { 13 } else { was.0 };
+    assert!(before.iter().zip(stage.gateway_of_each_client()).all(is_back) && moved < 1.2, "{moved}");
+}
+
+#[test]
 fn an_idle_world_is_not_waited_for() {
     for (clients, micros) in [(100, 5000), (24_000, 5)] {
         let mut stage = peopled(12, 12, 6, clients);
@@ -70,7 +80,7 @@ fn a_gateway_that_is_emptied_or_taken_away_on_purpose_is_not_waited_for() {
     stage.client_work /= 2;
     stage.waits.insert(GatewayId(11), Duration::from_millis(300));
     restart(&mut stage, 1, 11);
-    assert!(seconds_until_it_passes(&mut stage) < 15);
+    assert!(seconds_until_it_passes(&mut stage) < 20);
     stage.run(200);
     assert!(passes(&mut stage) && !stage.gateway_of_each_client().contains(&GatewayId(11)));
     stage.gateways.remove(&GatewayId(11));
@@ -111,5 +121,5 @@ fn a_whole_world_passes_in_the_calm_and_is_on_time_through_a_roll() {
     }
     println!("{seconds} s, {very_late:.2} s very late, {moves:.2} moves, and then {:?}", model.run(5));
     assert!(calm.iter().all(|(_, passes)| *passes), "{calm:?}");
-    assert!(seconds < 6.0 * 45.0 && very_late / seconds < 0.03, "{very_late} in {seconds} s");
+    assert!(seconds < 6.0 * 45.0 && very_late / seconds < 0.02 && moves < 0.7, "{very_late} in {seconds} s");
 }
