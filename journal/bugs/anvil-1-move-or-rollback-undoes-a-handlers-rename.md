@@ -14,4 +14,4 @@
 
 **Cost:** The record takes cluster version 4. Before `finalize`, leaving a name out still needs `--break-handlers`, and breaks what has it.
 
-**Test:** `a_name_that_a_renamed_handler_has_given_up_leads_to_the_present_one` in `crates/script/tests/logic/functions.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged, also with `--rollback`.
+**Test:** `a_name_that_a_renamed_handler_has_given_up_leads_to_the_present_one` in `crates/script/tests/logic/functions.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged, also with `--rollback`.

@@ -14,4 +14,4 @@
 
 **Cost:** Those two flags. An export by release 0.5 of a game that has only `onConnect` needs the second. The audit's editions, in which the hooks come and go, now name the hook.
 
-**Test:** `a_table_loses_its_disconnect_hook_only_if_the_publish_names_that` in `crates/script/tests/logic/functions.rs`, and the corrected move of `crates/zonedb/tests/cluster/backup/phases.rs`. They were not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_table_loses_its_disconnect_hook_only_if_the_publish_names_that` in `crates/script/tests/logic/functions.rs`, and the corrected move of `crates/zonedb/tests/cluster/backup/phases.rs`. The first was seen to fail without the fix. The finder's script failed before, and holds unchanged.

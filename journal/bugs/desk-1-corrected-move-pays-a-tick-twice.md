@@ -14,4 +14,4 @@
 
 **Cost:** `--pause` in a move refuses a new start hook, which it would use up.
 
-**Test:** `a_move_that_is_corrected_on_the_way_repeats_no_tick_and_sees_nobody_off_early` in `crates/zonedb/tests/cluster/backup/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_move_that_is_corrected_on_the_way_repeats_no_tick_and_sees_nobody_off_early` in `crates/zonedb/tests/cluster/backup/phases.rs`. It was not seen to fail for this bug. The finder's script failed before, and holds unchanged.

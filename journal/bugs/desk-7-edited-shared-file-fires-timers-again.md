@@ -14,4 +14,4 @@
 
 **Cost:** The same.
 
-**Test:** `a_shared_row_gets_its_exported_timers_just_when_it_is_created` in `crates/zonedb/tests/cluster/backup/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_shared_row_gets_its_exported_timers_just_when_it_is_created` in `crates/zonedb/tests/cluster/backup/phases.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

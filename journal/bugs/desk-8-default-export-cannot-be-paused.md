@@ -14,4 +14,4 @@
 
 **Cost:** Nothing.
 
-**Test:** `any_phase_can_follow_any_other_whatever_the_game_exports_by_default` in `crates/script/tests/logic/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `any_phase_can_follow_any_other_whatever_the_game_exports_by_default` in `crates/script/tests/logic/phases.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

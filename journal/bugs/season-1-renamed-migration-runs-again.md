@@ -14,4 +14,4 @@
 
 **Cost:** Deleting a finished migration and adding another in one publish takes a flag. A rename over two publishes is noticed only from cluster version 4 on, and only if the text is unchanged.
 
-**Test:** `a_function_that_may_be_a_renamed_one_must_be_named` in `crates/script/tests/logic/functions.rs`. The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`, and the model of `clients/typescript/test/publishes`, which now predicts this refusal. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_function_that_may_be_a_renamed_one_must_be_named` in `crates/script/tests/logic/functions.rs`. The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`, and the model of `clients/typescript/test/publishes`, which now predicts this refusal. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** A game with such a view and no hook must add one at its next publish. A table of pets that has never had a hook is still deleted with its room, as the guide says.
 
-**Test:** `a_table_loses_its_way_out_of_a_room_only_if_the_publish_names_the_hook` and `the_characters_of_accounts_need_a_way_out_of_rooms` in `crates/script/tests/logic/rooms.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_table_loses_its_way_out_of_a_room_only_if_the_publish_names_the_hook` and `the_characters_of_accounts_need_a_way_out_of_rooms` in `crates/script/tests/logic/rooms.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** The first load of such a move publishes one more version. An export of release 0.5 has no such file, so its deleted start hooks are not carried.
 
-**Test:** The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`, which move each world twice. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`, which move each world twice. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** A publish loads the game once more. A file that is imported with `import type`, or not at all, is still not seen.
 
-**Test:** `a_declaration_that_the_entry_file_does_not_pass_on_is_refused_with_its_line` in `crates/script/tests/logic/unexported.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_declaration_that_the_entry_file_does_not_pass_on_is_refused_with_its_line` in `crates/script/tests/logic/unexported.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** A game can no longer switch a call, handler or table off by deleting the word `export`. Seven tests did that, and now leave the declaration out. One had asserted that an unexported call is accepted.
 
-**Test:** `a_declaration_that_the_entry_file_does_not_pass_on_is_refused_with_its_line` in `crates/script/tests/logic/unexported.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_declaration_that_the_entry_file_does_not_pass_on_is_refused_with_its_line` in `crates/script/tests/logic/unexported.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** Replacing one start hook by another takes a flag.
 
-**Test:** `a_function_that_may_be_a_renamed_one_must_be_named` in `crates/script/tests/logic/functions.rs`. The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_function_that_may_be_a_renamed_one_must_be_named` in `crates/script/tests/logic/functions.rs`. The seeded edits of `crates/zonedb/tests/cluster/backup/edits.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** The new request and task take cluster version 4, so before `finalize` a file that would set timers is refused.
 
-**Test:** `a_shared_row_gets_its_exported_timers_just_when_it_is_created` in `crates/zonedb/tests/cluster/backup/phases.rs`, and `an_uploads_timers_take_effect_with_its_version_whoever_finishes_it` in `crates/shard/tests/shard/uploads.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_shared_row_gets_its_exported_timers_just_when_it_is_created` in `crates/zonedb/tests/cluster/backup/phases.rs`, and `an_uploads_timers_take_effect_with_its_version_whoever_finishes_it` in `crates/shard/tests/shard/uploads.rs`. The first was seen to fail only for the opposite mistake, which is desk-7, and the second tests a new record. The finder's script failed before, and holds unchanged.

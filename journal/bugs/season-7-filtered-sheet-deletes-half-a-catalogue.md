@@ -14,4 +14,4 @@
 
 **Cost:** Larger edits take a flag. The test of `backup/destroying.rs` had accepted 15 of 30 rows, and now accepts 10 and refuses 11.
 
-**Test:** `a_file_takes_from_more_than_ten_rows_of_a_table_only_what_the_operator_names` in `crates/zonedb/tests/cluster/backup/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_file_takes_from_more_than_ten_rows_of_a_table_only_what_the_operator_names` in `crates/zonedb/tests/cluster/backup/phases.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** Such an export stops a paused live world's calls until the next plain publish, also if it is then refused. It says so. The export of a world that is not paused, and the old world after a restore, stop nothing.
 
-**Test:** `every_command_that_writes_does_what_its_phase_allows` in `crates/zonedb/tests/cluster/backup/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `every_command_that_writes_does_what_its_phase_allows` in `crates/zonedb/tests/cluster/backup/phases.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

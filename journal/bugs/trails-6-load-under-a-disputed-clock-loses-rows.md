@@ -14,4 +14,4 @@
 
 **Cost:** The `load` of release 0.5 is refused such rows in a pause by this release's zones.
 
-**Test:** `a_zone_says_which_rooms_are_missing_whatever_its_clock` in `crates/shard/tests/shard/rooms.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_zone_says_which_rooms_are_missing_whatever_its_clock` in `crates/shard/tests/shard/rooms.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** The number takes cluster version 4. Before `finalize`, a zone or row that misses the whole game in between still keeps its turns.
 
-**Test:** `a_tick_that_comes_back_is_owed_nothing_where_the_game_in_between_was_missed` in `crates/shard/tests/shard/elapsed.rs`, and the simulator's focus `pauses`, whose seeds 1, 4 and 7 failed without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_tick_that_comes_back_is_owed_nothing_where_the_game_in_between_was_missed` in `crates/shard/tests/shard/elapsed.rs`, and the simulator's focus `pauses`, of which both were seen to fail without the fix. The finder's script failed before, and holds unchanged.

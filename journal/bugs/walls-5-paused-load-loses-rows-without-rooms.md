@@ -14,4 +14,4 @@
 
 **Cost:** That publish reads the tables. Ending any pause in a game with rooms needs the first zone. Rows that were stranded in the exported world need the flag too. A load that is still running while the pause ends is not guarded, and nor is one that release 0.5 made.
 
-**Test:** `a_pause_does_not_end_while_loaded_rows_lack_their_rooms` in `crates/zonedb/tests/cluster/backup/phases.rs`. That was not run on the code without the fix. The finder's script failed before, and holds unchanged.
+**Test:** `a_pause_does_not_end_while_loaded_rows_lack_their_rooms` in `crates/zonedb/tests/cluster/backup/phases.rs`. With the fix taken out, the tests in Rust were seen to fail. The finder's script failed before, and holds unchanged.
