@@ -22,4 +22,4 @@ A moment within about a second after the word may restore with the wait, and nee
 
 ## Test
 
-`no_restore_ends_the_wait_for_issuers` in `crates/backup`. The finder's script holds.
+`no_restore_ends_the_wait_for_issuers` in `crates/backup`. The finder's script holds. The test was seen to fail without the fix.

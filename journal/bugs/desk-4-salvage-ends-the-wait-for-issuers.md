@@ -22,4 +22,4 @@ A world of 0.4 whose `found` was never recorded now waits for `sole-issuer`.
 
 ## Test
 
-`no_restore_ends_the_wait_for_issuers` in `crates/backup`, and a new row of the planner's test of issuers. The finder's script holds.
+`no_restore_ends_the_wait_for_issuers` in `crates/backup`, and a new row of the planner's test of issuers. The finder's script holds. These tests were not run without this fix.

@@ -22,4 +22,4 @@ Servers with `--proxy-protocol` need their balancers' addresses before they are 
 
 ## Test
 
-`a_proxy_header_is_taken_only_from_a_trusted_proxy` in `sockets/opening.rs`. There is no script.
+`a_proxy_header_is_taken_only_from_a_trusted_proxy` in `sockets/opening.rs`. There is no script. The test was seen to fail without the fix.

@@ -22,4 +22,4 @@ Game masters have no roles after the upgrade until their tenant or organization 
 
 ## Test
 
-`a_tenant_gives_roles_only_if_it_is_named_and_a_marked_key_signs_only_for_its_own` and `zitadels_roles_count_only_from_a_named_project_and_organization` in `crates/server`. The finder's script holds.
+`a_tenant_gives_roles_only_if_it_is_named_and_a_marked_key_signs_only_for_its_own` and `zitadels_roles_count_only_from_a_named_project_and_organization` in `crates/server`. The finder's script holds. The second test was seen to fail without the fix. The first was not run without the rule for tenants.

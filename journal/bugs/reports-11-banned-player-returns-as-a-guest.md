@@ -22,4 +22,4 @@ Such gateways need the flag before they are upgraded.
 
 ## Test
 
-`a_public_gateway_with_only_a_jwt_secret_must_say_whether_it_takes_guests` in `front_door/set_up.rs`. The finder's script holds by the warning, since its gateway is on loopback.
+`a_public_gateway_with_only_a_jwt_secret_must_say_whether_it_takes_guests` in `front_door/set_up.rs`. The finder's script holds by the warning, since its gateway is on loopback. The test was not run without the fix.

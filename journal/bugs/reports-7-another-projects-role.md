@@ -22,4 +22,4 @@ Game masters have no roles after the upgrade until the claim is changed.
 
 ## Test
 
-`zitadels_roles_count_only_from_a_named_project_and_organization` in `sign_in/roles.rs`. The finder's script cannot run, since its own game master now needs `--jwt-roles-organization`. A copy that adds that flag, for both organizations, holds.
+`zitadels_roles_count_only_from_a_named_project_and_organization` in `sign_in/roles.rs`. The finder's script cannot run, since its own game master now needs `--jwt-roles-organization`. A copy that adds that flag, for both organizations, holds. The test was seen to fail without the check of organizations, on which this one rests.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_tenant_gives_roles_only_if_it_is_named_and_a_marked_key_signs_only_for_its_own` in `sign_in/issuer_tests.rs`. The finder's script holds.
+`a_tenant_gives_roles_only_if_it_is_named_and_a_marked_key_signs_only_for_its_own` in `sign_in/issuer_tests.rs`. The finder's script holds. The test was seen to fail without the fix.

@@ -22,4 +22,4 @@ A provider that is down is asked, and warned of, every 5 s.
 
 ## Test
 
-`a_fetch_that_has_failed_is_repeated_unasked` in `sign_in/provider_tests.rs`. The finder's script holds.
+`a_fetch_that_has_failed_is_repeated_unasked` in `sign_in/provider_tests.rs`. The finder's script holds. The test was seen to fail without the fix.

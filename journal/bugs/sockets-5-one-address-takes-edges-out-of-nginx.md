@@ -22,4 +22,4 @@ Each such refusal costs one small write.
 
 ## Test
 
-`a_trusted_proxy_is_answered_when_its_client_meets_a_limit` in `sockets/opening.rs`. The finder's script holds.
+`a_trusted_proxy_is_answered_when_its_client_meets_a_limit` in `sockets/opening.rs`. The finder's script holds. The test was seen to fail without the fix.

@@ -22,4 +22,4 @@ A provider whose document is on another host than its issuer needs a table with 
 
 ## Test
 
-`each_key_speaks_only_for_its_own_issuers` and `only_its_address_bears_a_provider_out` in `crates/server`. The finder's script holds.
+`each_key_speaks_only_for_its_own_issuers` and `only_its_address_bears_a_provider_out` in `crates/server`. The finder's script holds. The first test was seen to fail without the check of the address.

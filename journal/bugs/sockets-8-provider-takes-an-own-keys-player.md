@@ -24,4 +24,4 @@ A world whose provider's players have rows and have never signed in needs `sole-
 
 ## Test
 
-`each_key_speaks_only_for_its_own_issuers` in `sign_in/issuer_tests.rs`, `the_players_of_a_gateways_own_key_stay_its_own_when_issuers_are_added` in `identities.rs`, and one test each of the shard's registry and of the gateway's claims. The finder's script holds: the stranger is refused, and so is the owner, who is told the setting. A copy that adds `--jwt-own-issuer` gives the owner its gold.
+`each_key_speaks_only_for_its_own_issuers` in `sign_in/issuer_tests.rs`, `the_players_of_a_gateways_own_key_stay_its_own_when_issuers_are_added` in `identities.rs`, and one test each of the shard's registry and of the gateway's claims. The finder's script holds: the stranger is refused, and so is the owner, who is told the setting. A copy that adds `--jwt-own-issuer` gives the owner its gold. These tests were not run without the fix.
