@@ -1,6 +1,6 @@
 # sockets-8: A provider's user takes the character of a player of the studio's own key
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** lost data
 
