@@ -7,9 +7,6 @@ namespace ZoneDb
     /// <summary>A query's <c>.orderBy()</c>. It compares rows as a gateway does: by one column with nulls last, and then by ascending key.</summary>
     internal sealed class Order : IComparer<Row>
     {
-        /// <summary>A string is ordered by this many bytes of its UTF-8.</summary>
-        const int OrderedTextBytes = 64;
-
         /// <summary>The order of a query that declares none.</summary>
         public static readonly Order ByKey = new Order("", false);
 
@@ -44,10 +41,9 @@ namespace ZoneDb
         static int CompareText(string one, string other)
         {
             byte[] a = Encoding.UTF8.GetBytes(one), b = Encoding.UTF8.GetBytes(other);
-            int lengthA = Math.Min(a.Length, OrderedTextBytes), lengthB = Math.Min(b.Length, OrderedTextBytes);
-            for (int i = 0; i < lengthA && i < lengthB; i++)
+            for (int i = 0; i < a.Length && i < b.Length; i++)
                 if (a[i] != b[i]) return a[i] - b[i];
-            return lengthA - lengthB;
+            return a.Length - b.Length;
         }
     }
 }

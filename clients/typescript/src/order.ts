@@ -4,9 +4,6 @@ import type { Row } from "./events.js";
 import { encodeText } from "./platform.js";
 import type { Table } from "./schema.js";
 
-/** A string is ordered by this many bytes of its UTF-8. */
-const ORDERED_TEXT_BYTES = 64;
-
 /** What it takes to sort the rows that a query shows of one table. */
 export type Sorting = Pick<Table, "name" | "keyName" | "order">;
 
@@ -21,7 +18,7 @@ export function sortRows(rows: Iterable<Row>, { keyName, order }: Sorting): Row[
 }
 
 function sortValue(value: unknown): SortValue {
-  if (typeof value === "string") return encodeText(value).subarray(0, ORDERED_TEXT_BYTES);
+  if (typeof value === "string") return encodeText(value);
   return typeof value === "number" ? value : null;
 }
 

@@ -6,8 +6,8 @@ use crate::{Cells, RowId, Value};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// Strings are ordered by this many bytes of UTF-8, because a resume token carries one of them.
-pub const ORDERED_TEXT_BYTES: usize = 64;
+/// Release 0.5 orders strings by only this many bytes of UTF-8.
+const FORMERLY_ORDERED_BYTES: usize = 64;
 
 /// A select's `.orderBy(...)` and `.limit(...)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +42,14 @@ pub struct Rank {
     pub id: RowId,
 }
 
+impl Rank {
+    /// Whether release 0.5 may put other rows before it. A shorter string is on the same side of every other for both.
+    pub fn is_of_long_text(&self) -> bool {
+        // A value also has a byte for its kind, and one that ends it.
+        self.value.len() >= FORMERLY_ORDERED_BYTES + 2
+    }
+}
+
 impl SortKey {
     /// The rank of a row that has these cells.
     pub fn rank(&self, id: RowId, cells: &Cells) -> Rank {
@@ -61,7 +69,7 @@ impl SortKey {
         } else if let Value::Text(string) = value {
             // UTF-8 has no byte 255, so adding one frees the byte 0 to end the string.
             bytes.push(text);
-            bytes.extend(string.bytes().take(ORDERED_TEXT_BYTES).map(|byte| byte + 1).chain([0]));
+            bytes.extend(string.bytes().map(|byte| byte + 1).chain([0]));
         } else {
             bytes.push(null);
         }
@@ -81,7 +89,8 @@ mod tests {
         let numbers = [-1e300, -2.5, -1.0, 0.0, 1e-300, 1.0, 9007199254740991.0].map(Value::Float);
         let texts =
             ["", "\0", "a", "a\0", "ab", "b", "\u{ffff}", "\u{10ffff}"].map(|it| Value::Text(it.into()));
-        for values in [&numbers[..], &texts] {
+        let long = ["", "a", "b"].map(|end| Value::Text("é".repeat(500) + end));
+        for values in [&numbers[..], &texts, &long] {
             for descending in [false, true] {
                 let key = SortKey { column: None, descending };
                 let rank = |value| key.rank_of_value(value, RowId::default());

@@ -30,9 +30,9 @@ function mirror(db, subscription, table) {
   return subscription;
 }
 
-/** The order of docs/game-api.md: by the first 64 bytes, and then by key (E6). */
+/** The order of docs/game-api.md: by the bytes, and then by key (E6). */
 function byName(a, b) {
-  const bytes = (row) => Buffer.from(row.name).subarray(0, 64);
+  const bytes = (row) => Buffer.from(row.name);
   return Buffer.compare(bytes(a), bytes(b)) || a.id - b.id;
 }
 

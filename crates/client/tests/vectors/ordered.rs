@@ -42,7 +42,7 @@ pub fn scene() -> Scene {
         .subscribe("weights", json!({}))
         .subscribe("newest", json!({ "most": 6 }));
     scene.frame(frame(&[(0, 5)], [1, 2, 3].map(|id| section(id, true, &ops))));
-    scene.sorted(1, &[4, 3, 1, 2, 5, 0]).sorted(2, &[4, 1, 5, 3, 0, 2]).sorted(3, &[5, 4, 3, 2, 1, 0]);
+    scene.sorted(1, &[4, 3, 2, 1, 5, 0]).sorted(2, &[4, 1, 5, 3, 0, 2]).sorted(3, &[5, 4, 3, 2, 1, 0]);
 
     // Until its reset, a result keeps the order of the game that it came under.
     let reversed = QUERIES.replace(r#"orderBy("weight")"#, r#"orderBy("weight", "desc")"#);

@@ -15,6 +15,7 @@ use crate::plan::{Plan, Requirement, Resolved};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zonedb_model::order::Rank;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Grid, Point, RowId, ShardId, Stamp, codec, rare};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
@@ -224,13 +225,39 @@ impl<'a> Sealer<'a> {
     }
 }
 
+/// Where a limit ends. Release 0.5 knows only the first two variants, and orders long strings by their beginnings.
+/// So a result that ends at a long string gets a snapshot if it passes between that release and this one.
+#[derive(Serialize, Deserialize)]
+enum SealedCutoff<R> {
+    NotFull,
+    At(R),
+    AtLongText(R),
+}
+
+impl<'r> From<Option<&'r Rank>> for SealedCutoff<&'r Rank> {
+    fn from(cutoff: Option<&'r Rank>) -> Self {
+        cutoff.map_or(Self::NotFull, |it| if it.is_of_long_text() { Self::AtLongText(it) } else { Self::At(it) })
+    }
+}
+
+impl SealedCutoff<Rank> {
+    /// The outer `None` says that the result was ordered in the other way.
+    fn open(self) -> Option<Option<Rank>> {
+        match self {
+            Self::NotFull => Some(None),
+            Self::At(rank) if rank.is_of_long_text() => None,
+            Self::At(rank) | Self::AtLongText(rank) => Some(Some(rank)),
+        }
+    }
+}
+
 /// Appends where a query's limits end, and what its columns name.
 ///
 /// Neither has a fixed width. A cutoff is of a row and a column that the client sees, and the length of the rest
 /// reveals little more than how many keys a column holds.
 fn append_bindings(query: &Query, out: &mut Vec<u8>) {
     for (selection, binding) in query.plan.selections.iter().zip(&query.bindings) {
-        selection.limit.iter().for_each(|_| codec::append(&binding.cutoff, out));
+        selection.limit.iter().for_each(|_| codec::append(&SealedCutoff::from(binding.cutoff.as_ref()), out));
         binding.named.iter().for_each(|named| codec::append(&**named, out));
     }
 }
@@ -243,7 +270,7 @@ fn take_bindings(plan: &Plan, bytes: &mut &[u8], anchors: &[Anchor], grid: &Grid
     let bindings = plan.selections.iter().map(|selection| {
         let (mut cutoff, mut named) = (None, None::<Resolved>);
         if selection.limit.is_some() {
-            cutoff = codec::take(bytes).ok()?;
+            cutoff = codec::take::<SealedCutoff<Rank>>(bytes).ok()?.open()?;
         }
         if selection.reads_columns() {
             let sealed: Resolved = codec::take(bytes).ok()?;
@@ -413,4 +440,25 @@ pub enum Resumed {
     ForOtherQueries,
     /// It is corrupt, forged, or of another caller or history. The stream is reset.
     Forged,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::Value;
+    use zonedb_model::order::SortKey;
+
+    /// Release 0.5 seals an `Option<Rank>`.
+    #[test]
+    fn only_a_cutoff_that_both_releases_read_alike_passes_between_them() {
+        let key = SortKey { column: None, descending: true };
+        for (length, passes) in [(63, true), (64, false), (60_000, false)] {
+            let cutoff = Some(key.rank_of_value(&Value::Text("x".repeat(length)), RowId::default()));
+            let open = |bytes: &[u8]| codec::decode::<SealedCutoff<Rank>>(bytes).unwrap().open();
+            let sealed = codec::encode(&SealedCutoff::from(cutoff.as_ref()));
+            assert_eq!(open(&sealed), Some(cutoff.clone()));
+            assert_eq!(codec::decode::<Option<Rank>>(&sealed).ok(), passes.then(|| cutoff.clone()));
+            assert_eq!(open(&codec::encode(&cutoff)), passes.then_some(cutoff));
+        }
+    }
 }

@@ -343,7 +343,7 @@ impl Lens {
     fn compare(&self, (one, one_id): &(Value, RowId), (other, other_id): &(Value, RowId)) -> Ordering {
         let class = |value: &Value| (*value == Value::Null, matches!(value, Value::Text(_)));
         let order = match (one, other) {
-            (Value::Text(one), Value::Text(other)) => one.bytes().take(64).cmp(other.bytes().take(64)),
+            (Value::Text(one), Value::Text(other)) => one.cmp(other),
             _ => one.as_number().partial_cmp(&other.as_number()).expect("floats are finite"),
         };
         let order = if self.descending { order.reverse() } else { order };
