@@ -324,8 +324,8 @@ fn a_node_that_was_given_up_and_can_send_but_not_hear_does_not_hold_up_the_clock
 fn the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_ticked_once() {
     let mut scene = Scene::new();
     assert_eq!(scene.map.ticks_from, Some(Timestamp(0)));
-    let old =
-        Map { version: 1, ticks_from: None, issuers: zonedb_format::map::Issuers::Awaited, ..scene.map };
+    let (issuers, cluster_version) = (zonedb_format::map::Issuers::Awaited, Default::default());
+    let old = Map { version: 1, ticks_from: None, issuers, cluster_version, ..scene.map };
     let rig = &mut scene.rig;
     // Such a map is stored with only these fields.
     let Map { version, world, nodes, gateways, directory, placements, regions, game_version, game, .. } =

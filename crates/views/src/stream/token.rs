@@ -236,7 +236,10 @@ enum SealedCutoff<R> {
 
 impl<'r> From<Option<&'r Rank>> for SealedCutoff<&'r Rank> {
     fn from(cutoff: Option<&'r Rank>) -> Self {
-        cutoff.map_or(Self::NotFull, |it| if it.is_of_long_text() { Self::AtLongText(it) } else { Self::At(it) })
+        cutoff.map_or(
+            Self::NotFull,
+            |it| if it.is_of_long_text() { Self::AtLongText(it) } else { Self::At(it) },
+        )
     }
 }
 
