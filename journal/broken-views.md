@@ -14,6 +14,9 @@ A stream's own state can be thrown away: its client resumes from a token that ha
 | Note the fault in the counter of work, and go on with a harmless value | Chosen. Every reader of a cut already has that counter |
 
 `Stream::advance` and `Group::advance` look at the note before any frame leaves. A group hands it to the member's stream. The gateway then ends that one connection as `Unavailable`, so an edge resumes the client elsewhere and a direct client reconnects.
+It logs the fault, and counts it in `zonedb_gateway_broken_streams_total`. Under debug assertions it panics instead, so tests and the simulator still fail.
+
+`a_broken_stream_costs_only_its_connection`, in the gateway's `parked` tests, plants such a fault in a group and in a single stream.
 
 ## What it does not cover
 

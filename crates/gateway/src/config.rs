@@ -36,6 +36,8 @@ pub struct Config {
     pub long_history_bytes: usize,
     /// Whether neighbours' frames are made together. Only tests turn it off, to compare those with the frames of single streams.
     pub parks: bool,
+    /// Whether a stream that breaks an invariant stops the process, as in tests. Otherwise only its connection ends.
+    pub panics_for_broken_streams: bool,
     /// Whether a feed's batches wait until their mirror is read. Where a frame ends then depends on who was served before
     /// it, so the tests that compare frames turn it off.
     pub holds_batches: bool,
@@ -97,6 +99,7 @@ impl Config {
             presences_owed: 200_000,
             long_history_bytes: zonedb_format::feed::LONG_HISTORY_BYTES,
             parks: true,
+            panics_for_broken_streams: cfg!(debug_assertions),
             holds_batches: true,
             lane_connections: 32,
             least_calls_a_second: 1000,

@@ -47,6 +47,9 @@ pub struct Metrics {
     pub resets: u64,
     /// Streams that were reset or shed because the gateway could not keep up with them.
     pub late_streams: u64,
+    /// Streams that were ended because they broke an invariant, and how the latest did.
+    pub broken_streams: u64,
+    pub last_broken: Option<zonedb_views::Broken>,
     pub redirects: u64,
     /// Connections that the game's `onAdmit` hook refused.
     pub refused_connections: u64,
@@ -88,10 +91,11 @@ impl AddAssign<&Self> for Metrics {
         // The pattern has no `..`, so that a new field cannot be forgotten.
         macro_rules! add {
             ($($field:ident),*) => {
-                let Self { tick, mirrors_at, refusals_by_reason, $($field),* } = other;
+                let Self { tick, last_broken, mirrors_at, refusals_by_reason, $($field),* } = other;
                 self.mirrors_at.iter_mut().zip(mirrors_at).for_each(|(sum, more)| *sum += more);
                 self.refusals_by_reason.iter_mut().zip(refusals_by_reason).for_each(|(sum, more)| *sum += more);
                 self.tick = self.tick.max(*tick);
+                self.last_broken = last_broken.or(self.last_broken);
                 $(self.$field += $field;)*
             };
         }
@@ -100,7 +104,7 @@ impl AddAssign<&Self> for Metrics {
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos, late_streams,
             queued_snapshots, feed_snapshots_begun, history_bytes, history_cuts,
-            frames_in_groups, groups
+            frames_in_groups, groups, broken_streams
         }
     }
 }

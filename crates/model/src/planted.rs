@@ -36,6 +36,8 @@ pub enum Bug {
     GroupStartsAllTogether,
     /// A group takes a nearest K's rim along, although its window lacks some of the changes around that.
     GroupKeepsUnwatchedRim,
+    /// A row that enters a view cannot be found where a search has listed it.
+    SearchListsAbsentRow,
     /// A view in a room matches the rows at the same points of other rooms.
     RoomsOverlap,
     /// A move from one room to another counts as a step within a view.
@@ -212,6 +214,7 @@ impl Bug {
         Self::GroupWatchesOnlyItsFirst,
         Self::GroupStartsAllTogether,
         Self::GroupKeepsUnwatchedRim,
+        Self::SearchListsAbsentRow,
         Self::RoomsOverlap,
         Self::StepsPassWalls,
         Self::GroupSeesThroughWalls,

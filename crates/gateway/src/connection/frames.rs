@@ -367,7 +367,7 @@ impl Connection {
                 (std::mem::take(&mut progress.waits), Some(progress))
             }
             Outcome::Wait(waits) => (waits, None),
-            Outcome::Broken(broken) => return Err(give_up(broken)),
+            Outcome::Broken(broken) => return Err(give_up(cx, broken)),
             Outcome::Unfinished => {
                 self.state.want_turn();
                 // Until the frame has all that it needs, an earlier wait may not be over.
@@ -760,8 +760,9 @@ pub fn count_frame(cx: &mut Context, work: &Work, op_bytes: usize, head_bytes: u
 
 /// Ends the connection of a stream that has broken an invariant. Its client resumes from its token, which has no cache.
 #[cold]
-fn give_up(broken: Broken) -> Farewell {
-    debug_assert!(false, "{broken}");
+fn give_up(cx: &mut Context, broken: Broken) -> Farewell {
+    assert!(!cx.config.panics_for_broken_streams, "{broken}");
+    (cx.metrics.broken_streams, cx.metrics.last_broken) = (cx.metrics.broken_streams + 1, Some(broken));
     let why = format!("the gateway has found a fault of its own in this stream: {broken}");
     Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into()))
 }

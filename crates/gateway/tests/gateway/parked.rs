@@ -4,7 +4,8 @@ use crate::logs::{World, at, text};
 use crate::resuming::{GAME, WEST, middle, shout, step};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_gateway::HistoryBudget;
+use zonedb_gateway::{Config, HistoryBudget};
+use zonedb_model::planted::{self, Bug};
 use zonedb_model::{Frontier, Key, Point, RowId, ShardId, Value};
 use zonedb_protocol::{Op, PREPARED_BYTES, ServerMessage, SubscriptionId};
 
@@ -224,4 +225,36 @@ fn a_long_step_that_writes_a_text_of_any_length_comes_as_it_was_made() {
     });
     assert_eq!(Vec::from_iter(updates), patches);
     assert!(world.rig.gateway.metrics().frames_in_groups as usize > PREPARED_BYTES);
+}
+
+#[test]
+fn a_broken_stream_costs_only_its_connection() {
+    const CLOSEST: &str =
+        "export const closest = query({}, (q) => q.from(sign).within(30).of(player, q.caller).nearest(1));";
+    let in_groups: fn(&mut Config) = |config| config.panics_for_broken_streams = false;
+    let alone: fn(&mut Config) = |config| (config.parks, config.panics_for_broken_streams) = (false, false);
+    for configure in [in_groups, alone] {
+        let mut world = World::new(&[GAME, CLOSEST].concat(), configure);
+        let sign = world.row("sign", 1, &[("at", at(107)), ("text", text("sign"))]);
+        world.insert(WEST, world.row("player", 1, &[("at", at(100))]));
+        world.insert(WEST, sign.clone());
+        world.insert(WEST, world.row("sign", 2, &[("at", at(98)), ("text", text("sign"))]));
+        world.subscribe("closest", []);
+        world.pass(1);
+        let has_sign = |world: &World| {
+            let mut ops = world.frames().flat_map(|frame| &frame.sections).flat_map(|it| it.ops.iter());
+            ops.any(|op| op.unwrap().id() == sign.id)
+        };
+
+        planted::plant(Some(Bug::SearchListsAbsentRow));
+        step(&mut world, 104);
+        world.pass(1);
+        planted::plant(None);
+        assert_eq!(crate::rig::goodbye(&world.told), Some(zonedb_protocol::ErrorCode::Unavailable));
+        assert!(!has_sign(&world) && world.rig.gateway.metrics().broken_streams == 1);
+
+        world.resume(world.token(), Frontier::default());
+        world.pass(1);
+        assert!(has_sign(&world) && world.frames().all(|frame| frame.reset.is_none()));
+    }
 }

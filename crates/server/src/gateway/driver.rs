@@ -338,7 +338,12 @@ impl Driver {
         (self.figures.edge, self.figures.sockets) = self.own_edge.figures();
         self.figures.edge_stages = self.own_edge.stages();
         self.figures.sockets.held_bytes += self.edges.buffered_bytes();
-        self.figures.core = self.core.metrics();
+        let before = std::mem::replace(&mut self.figures.core, self.core.metrics()).broken_streams;
+        if let (count @ 1.., Some(why)) =
+            (self.figures.core.broken_streams - before, self.figures.core.last_broken)
+        {
+            tracing::error!(count, "a bug in zonedb has ended streams, whose clients will resume: {why}");
+        }
         self.core.set_memory(crate::memory::latest());
         self.hub.send(Up::Figures(Box::new(self.figures.clone())));
         Ok(())

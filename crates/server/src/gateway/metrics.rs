@@ -154,6 +154,7 @@ impl Metrics {
             ("gateway_resumes_total", "Streams that went on from a token", core.resumes),
             ("gateway_resets_total", "Streams that were cut", core.resets),
             ("gateway_late_streams_total", "Streams that were reset or sent elsewhere because of overload", core.late_streams),
+            ("gateway_broken_streams_total", "Streams that a bug in the gateway ended, whose clients then resumed", core.broken_streams),
             ("gateway_hand_overs_total", "Clients handed to another gateway's thread", core.redirects),
             ("gateway_redirects_total", "Clients told to connect to another gateway", all.edge.redirects),
             ("gateway_mirrored_transactions_total", "Transactions taken from feeds", core.mirrored_txns),

@@ -25,6 +25,7 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 use std::time::Duration;
 use zonedb_model::order::Rank;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
@@ -333,7 +334,8 @@ pub fn cells_at<'a>(cut: &Cut<'a>, grid: &Grid, id: RowId, point: Point) -> &'a 
     let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, cut.work));
     let moving = || cut.frontier.shards().find_map(|from| Some(&cut.transit_of(from, id)?.row.cells));
     static NO_CELLS: LazyLock<Cells> = LazyLock::new(Cells::default);
-    cut.work.expect(held.or_else(moving), Broken::NoSuchRow).unwrap_or_else(|| &NO_CELLS)
+    let found = held.or_else(moving).filter(|_| !Bug::SearchListsAbsentRow.is_planted());
+    cut.work.expect(found, Broken::NoSuchRow).unwrap_or_else(|| &NO_CELLS)
 }
 
 /// Whether the rows that enter and leave as a circle moves can be read in one turn, with this budget.
