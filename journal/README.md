@@ -96,5 +96,5 @@ Later runs supersede earlier ones. [reports](reports) has raw reports and charts
 
 ## Bugs
 
-[bugs.md](bugs.md) is the index of all bugs since release 0.2, and [earlier-bugs.md](earlier-bugs.md) lists the older ones. [The known issues](../docs/known-issues.md) are the open ones.
+[bugs.md](bugs.md) is the index of all bugs since release 0.2, and [earlier-bugs.md](earlier-bugs.md) lists the older ones. [The known issues](../README.md#known-issues) are the open ones.
 [Some failures of the simulator](untraced.md) have not been traced, and [other things are unproven](unproven.md).

@@ -1,7 +1,7 @@
 # Bugs
 
 Each bug that was found in commit `501c02f` or later has a file in [bugs/](bugs), which says how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier-bugs.md) lists those that were fixed before that commit, and [the known issues](../docs/known-issues.md) lists the open ones for users.
+Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier-bugs.md) lists those that were fixed before that commit, and [the known issues](../README.md#known-issues) lists the open ones for users.
 
 ## Lost data
 

@@ -19,7 +19,7 @@ These are from 32-core virtual machines, with the checker on. Times are in milli
 | `b9551da5`, plain, in that pair | 1 to 4 | 72, 86, 67 | 192, 335, 189 | 26, 31, 23 | 24 |
 
 None of these runs broke a promise. `capacity.toml`, over TLS and through edges, has a p99 of 174 to 209 at only 2,400 players a core, optimized. [The journal](capacity-runs.md) has those runs.
-`three_armies.toml` and `storm_tls.toml` [overload their gateways](../docs/known-issues.md), and broke L1 and S5 when they were last run.
+`three_armies.toml` and `storm_tls.toml` [overload their gateways](../README.md#known-issues), and broke L1 and S5 when they were last run.
 
 The other figures on this page are of older code. Of the following, each row is one run.
 

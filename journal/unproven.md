@@ -1,6 +1,6 @@
 # What is unproven or left out
 
-These gaps are not among [the known issues](../docs/known-issues.md), nor among [the bounds that are missed](../docs/performance.md#what-is-missed). Most entries also end with a list of their own.
+These gaps are not among [the known issues](../README.md#known-issues), nor among [the bounds that are missed](../docs/performance.md#what-is-missed). Most entries also end with a list of their own.
 
 ## Checks
 

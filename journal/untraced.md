@@ -1,7 +1,7 @@
 # Failures that have not been traced
 
 Only the simulator or the membership model has shown these. A change to the code or to the simulator changes what a seed does, so a seed that passes again proves no fix.
-Once a failure is traced to the product, it is fixed or goes into [the known issues](../docs/known-issues.md).
+Once a failure is traced to the product, it is fixed or goes into [the known issues](../README.md#known-issues).
 
 - [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md): Very rarely, a client is still far behind half a minute after faults end. Only the simulator shows this, when its links to edges carry only about 44 kB a second.
 - [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md): Two seeds of the simulator once stalled.

@@ -13,7 +13,7 @@ import shutil
 import subprocess
 import sys
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from pathlib import Path
 from threading import Lock, Semaphore
@@ -149,11 +149,12 @@ def install(group: str) -> Step:
 def test_everything() -> int:
     runner = Runner()
     start = runner.start
-    tools = {group: start(install(group)) for group in ("lint", "cluster", "typescript", "csharp", "packaging")}
+    tools = {group: start(install(group)) for group in ("lint", "cluster", "typescript", "csharp", "packaging", "bugs")}
     start(Step("format", ["cargo", "fmt", "--all", "--check"]), tools["lint"])
     start(Step("lint", ["testing/lint/run"]), tools["lint"])
     start(Step("monitoring", ["monitoring/test.sh"]))
-    release = start(Step("release build", [*BEHIND_SERVERS, "cargo", "build", "--release", "--locked", "-p", "zonedb"]))
+    programs = ["--workspace", "--bin", "zonedb", "--bin", "zonedb-bench"]
+    release = start(Step("release build", [*BEHIND_SERVERS, "cargo", "build", "--release", "--locked", *programs]))
 
     suites = [artifact for artifact in build() if artifact.is_test]
     if not suites:
@@ -176,11 +177,13 @@ def test_everything() -> int:
     start(packaging, tools["packaging"], tools["lint"], typescript)
     start(Step("tests of the audit", ["testing/audit/.venv/bin/python", "-B", "testing/audit/tests.py"]), audit)
     start(Step("short audit", ["testing/audit/short", RELEASE], True, variables={"PROBE_PORT": SHORT_AUDIT_PORT}), release)
-    known_bugs: list[str | Path] = ["testing/known-bugs/run", "--binary", RELEASE]
-    start(Step("known bugs", known_bugs, True, variables={"PROBE_PORT": KNOWN_BUGS_PORT}), release)
     start(Step("examples in comments", [*BEHIND_SERVERS, *CARGO_TEST, "--doc", "--quiet"]))
     clippy = ["cargo", "clippy", "--workspace", "--all-targets", "--locked", "--", "-D", "warnings"]
     start(Step("Clippy", [*BEHIND_SERVERS, *clippy]), tools["lint"])
+    # Some of these scripts overload their servers on purpose, so no other step runs beside them.
+    wait(runner.results.values())
+    known_bugs: list[str | Path] = ["testing/known-bugs/run", "--binary", RELEASE]
+    start(Step("known bugs", known_bugs, True, variables={"PROBE_PORT": KNOWN_BUGS_PORT}), release, tools["bugs"])
     return runner.finish()
 
 
