@@ -230,7 +230,7 @@ fn a_long_step_that_writes_a_text_of_any_length_comes_as_it_was_made() {
 #[test]
 fn a_broken_stream_costs_only_its_connection() {
     const QUERY: &str =
-        "export const first = query({}, (q) => q.from(sign).within(30).of(player, q.caller).nearest(1));";
+        "export const nextSign = query({}, (q) => q.from(sign).within(30).of(player, q.caller).nearest(1));";
     let in_groups: fn(&mut Config) = |config| config.panics_for_broken_streams = false;
     let alone: fn(&mut Config) = |config| (config.parks, config.panics_for_broken_streams) = (false, false);
     for configure in [in_groups, alone] {
@@ -239,7 +239,7 @@ fn a_broken_stream_costs_only_its_connection() {
         world.insert(WEST, world.row("player", 1, &[("at", at(100))]));
         world.insert(WEST, sign.clone());
         world.insert(WEST, world.row("sign", 2, &[("at", at(98)), ("text", text("sign"))]));
-        world.subscribe("first", []);
+        world.subscribe("nextSign", []);
         world.pass(1);
         let has_sign = |world: &World| {
             let mut ops = world.frames().flat_map(|frame| &frame.sections).flat_map(|it| it.ops.iter());
