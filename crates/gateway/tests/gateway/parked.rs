@@ -247,7 +247,7 @@ fn a_broken_stream_costs_only_its_connection() {
         };
 
         planted::plant(Some(Bug::SearchListsAbsentRow));
-        step(&mut world, 104);
+        world.update(world.row("sign", 2, &[("at", at(80))]));
         world.pass(1);
         planted::plant(None);
         assert_eq!(crate::rig::goodbye(&world.told), Some(zonedb_protocol::ErrorCode::Unavailable));

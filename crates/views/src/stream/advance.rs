@@ -413,9 +413,11 @@ impl Stream {
                 }
                 std::mem::swap(binding, &mut walk.binding);
             }
-            let bands = &mut self.live[place].bands;
+            let Query { bands, bindings, .. } = &mut self.live[place];
             for (index, walk) in part.walks.iter_mut().enumerate() {
-                if let Some(band) = walk.band.take_if(|band| band.rim().is_some() && !is_reshaped) {
+                // The rim of a selection that has no centre describes no place.
+                let is_kept = !is_reshaped && bindings[index].target.region().circle.is_some();
+                if let Some(band) = walk.band.take_if(|band| is_kept && band.rim().is_some()) {
                     bands.resize_with(bands.len().max(index + 1), Default::default);
                     bands[index].set(Kept::new(band, FrontierHash::of(draft.end.iter())));
                 }
