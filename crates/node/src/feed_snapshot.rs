@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::iter::successors;
 use std::ops::Range;
 use std::time::Duration;
-use zonedb_consensus::Log;
+use zonedb_consensus::{Log, Slot};
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
 use zonedb_format::log::Lull;
 use zonedb_format::record::Payload;
@@ -136,5 +136,11 @@ pub fn start_of_past(node: &NodeContext, log: &Log, since: Since, retained: u64)
     });
     let age = log.slot(asked).map_or(Duration::ZERO, |slot| node.now - slot.at);
     let reach = (age + age.max(EXTRA_PAST)).min(node.map().world.retention + RETENTION_SLACK);
-    log.first_not(|slot| node.now - slot.at > reach).min(asked.max(retained))
+    // A restart makes all the entries of a log equally old, so the extra is also bounded by their positions and stamps.
+    let [had, last] = [asked - 1, log.end().index].map(|index| log.base_at(index).expect("it is in the log"));
+    let is_needless = |slot: &Slot| {
+        had.position.0.saturating_sub(slot.position.0) > last.position.0 - had.position.0
+            && Duration::from_micros(had.stamp.0.saturating_sub(slot.stamp.0)) > EXTRA_PAST
+    };
+    log.first_not(|slot| node.now - slot.at > reach || is_needless(slot)).min(asked.max(retained))
 }

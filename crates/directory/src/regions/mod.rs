@@ -107,6 +107,7 @@ impl Surveyor {
     }
 
     pub fn plan(&mut self, now: Moment, map: &Map, news: &News) -> Vec<Edit> {
+        self.succession.note_entries(map, news);
         let awaited = |id| !news.has_heard(id) && news.gateway_silence(now, id) <= SILENT_AFTER;
         let is_open = |report: &&GatewayReport| {
             !report.url.is_empty() && news.gateway_silence(now, report.id) <= SILENT_AFTER
@@ -136,7 +137,7 @@ impl Surveyor {
         }
         let awaits_heirs = verdict.is_at_play
             && !(map.is_small() || owners.is_empty())
-            && succession::follow_restarts(&mut self.goal, &mut self.capacities, &serving_ids, &gone);
+            && self.succession.follow_restarts(&mut self.goal, &mut self.capacities, &serving_ids, &gone);
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
         let joining =

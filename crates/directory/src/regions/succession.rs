@@ -8,7 +8,7 @@ use super::{LATE_AFTER, Regions, owners_in};
 use crate::news::News;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_format::map::{GatewayReport, Map, PLAN_AWAITED_FOR};
+use zonedb_format::map::{GatewayEntry, GatewayReport, Map, PLAN_AWAITED_FOR};
 use zonedb_model::{GatewayId, Moment, rare};
 
 /// Once most owners are gone, the directory waits while more gateways keep coming at intervals below this,
@@ -23,6 +23,8 @@ pub struct Succession {
     /// When most nodes were last silent, so that the directory itself may have been cut off.
     isolated_at: Option<Moment>,
     gathering: Option<Gathering>,
+    /// Where the owners are or were. The map forgets a lost gateway before its successor may have come.
+    entries: BTreeMap<GatewayId, GatewayEntry>,
 }
 
 /// The wait for more gateways, once most owners are gone.
@@ -43,6 +45,16 @@ pub enum Outlook {
 }
 
 impl Succession {
+    /// Call it in every round.
+    pub fn note_entries(&mut self, map: &Map, news: &News) {
+        let named = owners_in(&map.regions);
+        self.entries.retain(|id, _| named.contains(id));
+        self.entries.extend(map.gateways.iter().map(|(id, entry)| (*id, entry.clone())));
+        for GatewayReport { id, url, edge_address, .. } in news.gateways().filter(|it| !it.url.is_empty()) {
+            self.entries.insert(*id, GatewayEntry { url: url.clone(), edge_address: edge_address.clone() });
+        }
+    }
+
     /// `owners` are those of the map. `serving` is in order.
     pub fn judge(
         &mut self,
@@ -84,7 +96,7 @@ impl Succession {
         rare!("new gateways inherit the regions");
         self.gathering = None;
         let mut regions = owners.clone();
-        bequeath(&mut regions, gone, newcomers);
+        self.bequeath(&mut regions, gone, newcomers);
         Outlook::Inherited(regions)
     }
 
@@ -92,50 +104,61 @@ impl Succession {
     pub fn postpone(&mut self) {
         self.gathering = None;
     }
-}
 
-/// Gives the regions of gateways that have gone to new ones that have none. Returns whether the goal is to stay as it is,
-/// because such heirs are on probation, or because a gateway has just been stopped in order and is likely to be back.
-///
-/// The standbys serve meanwhile. So a restart moves only that gateway's players, there and back, and shifts no border.
-pub fn follow_restarts(
-    goal: &mut Regions,
-    capacities: &mut Capacities,
-    serving: &[GatewayId],
-    silent_or_stopping: &[&GatewayReport],
-) -> bool {
-    let named = owners_in(goal);
-    let gone = gone_among(&named, serving);
-    if gone.is_empty() {
-        return false;
+    /// Gives the regions of gateways that have gone to new ones that have none. Returns whether the goal is to stay as it is,
+    /// because such heirs are on probation, or because a gateway has just been stopped in order and is likely to be back.
+    ///
+    /// The standbys serve meanwhile. So a restart moves only that gateway's players, there and back, and shifts no border.
+    pub fn follow_restarts(
+        &self,
+        goal: &mut Regions,
+        capacities: &mut Capacities,
+        serving: &[GatewayId],
+        silent_or_stopping: &[&GatewayReport],
+    ) -> bool {
+        let named = owners_in(goal);
+        let gone = gone_among(&named, serving);
+        if gone.is_empty() {
+            return false;
+        }
+        let is_new =
+            |id: &GatewayId| !named.contains(id) && (capacities.is_joining(*id) || capacities.of(*id) == 1.0);
+        let (ready, on_probation): (Vec<_>, Vec<_>) =
+            serving.iter().copied().filter(is_new).partition(|id| capacities.of(*id) > 0.0);
+        for heir in self.bequeath(goal, gone, ready) {
+            rare!("a restarted gateway inherits a region");
+            capacities.trust(heir);
+        }
+        let left = gone_among(&owners_in(goal), serving);
+        let was_stopped =
+            |id: &GatewayId| silent_or_stopping.iter().any(|it| it.id == *id && it.url.is_empty());
+        !left.is_empty() && (left.len() <= on_probation.len() || left.iter().all(was_stopped))
     }
-    let is_new =
-        |id: &GatewayId| !named.contains(id) && (capacities.is_joining(*id) || capacities.of(*id) == 1.0);
-    let (ready, on_probation): (Vec<_>, Vec<_>) =
-        serving.iter().copied().filter(is_new).partition(|id| capacities.of(*id) > 0.0);
-    for heir in bequeath(goal, gone, ready) {
-        rare!("a restarted gateway inherits a region");
-        capacities.trust(heir);
-    }
-    let left = gone_among(&owners_in(goal), serving);
-    let was_stopped = |id: &GatewayId| silent_or_stopping.iter().any(|it| it.id == *id && it.url.is_empty());
-    !left.is_empty() && (left.len() <= on_probation.len() || left.iter().all(was_stopped))
-}
 
-/// Puts newcomers in the place of those that are `gone`, as far as there are enough. Returns the heirs.
-fn bequeath(
-    regions: &mut Regions,
-    mut gone: Vec<GatewayId>,
-    mut newcomers: Vec<GatewayId>,
-) -> Vec<GatewayId> {
-    // The threads of one process inherit from those of one process, whose regions lie together.
-    gone.sort_by_key(|id| id.process());
-    newcomers.sort_by_key(|id| id.process());
-    let heirs = BTreeMap::from_iter(gone.into_iter().zip(newcomers));
-    for share in regions.values_mut().flatten() {
-        share.gateway = *heirs.get(&share.gateway).unwrap_or(&share.gateway);
+    /// Puts newcomers in the place of those that are `gone`, as far as there are enough. Returns the heirs.
+    fn bequeath(
+        &self,
+        regions: &mut Regions,
+        mut gone: Vec<GatewayId>,
+        mut newcomers: Vec<GatewayId>,
+    ) -> Vec<GatewayId> {
+        // A region suits the speed of its machine, so it goes to the thread of the same number at the same address.
+        let place = |id: &GatewayId| Some((self.entries.get(id)?, id.thread_index()));
+        let mut heirs = BTreeMap::new();
+        gone.retain(|old| {
+            let same = newcomers.iter().position(|new| place(old).is_some() && place(new) == place(old));
+            heirs.extend(same.map(|index| (*old, newcomers.remove(index))));
+            same.is_none()
+        });
+        // Otherwise the threads of one process inherit from those of one process, whose regions lie together.
+        gone.sort_by_key(|id| id.process());
+        newcomers.sort_by_key(|id| id.process());
+        heirs.extend(gone.into_iter().zip(newcomers));
+        for share in regions.values_mut().flatten() {
+            share.gateway = *heirs.get(&share.gateway).unwrap_or(&share.gateway);
+        }
+        heirs.into_values().collect()
     }
-    heirs.into_values().collect()
 }
 
 fn gone_among(named: &BTreeSet<GatewayId>, serving: &[GatewayId]) -> Vec<GatewayId> {

@@ -35,6 +35,8 @@ pub struct Stage {
     pub slowness: BTreeMap<GatewayId, f64>,
     /// Those that say that they are fetching many mirrors.
     pub loading: BTreeSet<GatewayId>,
+    /// The URLs of some of them. Each of the others has one of its own.
+    pub urls: BTreeMap<GatewayId, String>,
     /// How long edges wait for some of them.
     pub waits: BTreeMap<GatewayId, Duration>,
     /// How long some of them wait for their nodes.
@@ -83,6 +85,7 @@ impl Stage {
             weights: BTreeMap::new(),
             gateways: BTreeSet::new(),
             loading: BTreeSet::new(),
+            urls: BTreeMap::new(),
             waits: BTreeMap::new(),
             node_round_trips: BTreeMap::new(),
             client_work: Duration::from_micros(20),
@@ -292,7 +295,9 @@ impl Stage {
             if self.loading.contains(&id) {
                 self.planner.on_gateway_loading(self.now, id);
             }
-            self.planner.on_gateway_report(self.now, Self::gateway_report(id, pace, crowds));
+            let mut report = Self::gateway_report(id, pace, crowds);
+            self.urls.get(&id).into_iter().for_each(|url| report.url.clone_from(url));
+            self.planner.on_gateway_report(self.now, report);
         }
     }
 

@@ -93,3 +93,23 @@ fn a_gateway_that_is_slow_while_it_fetches_its_mirrors_keeps_its_zones_but_not_f
     assert_eq!(handed_over(&mut stage, 39), 0.0);
     assert!(handed_over(&mut stage, 15) > 2.0);
 }
+
+/// Slow machines had got the large regions of quick ones, and their players were the last to be served again.
+#[test]
+fn each_machine_gets_its_own_regions_back_however_long_it_was_away() {
+    let mut stage = at_play();
+    let urls = |stage: &Stage| {
+        let url = |id| stage.map().gateways[&id].url.clone();
+        Vec::from_iter(stage.gateway_of_each_client().into_iter().map(url))
+    };
+    let (before, old) = (urls(&stage), std::mem::take(&mut stage.gateways));
+    let new = (11..=19).flat_map(|process| threads_of(process).take(4));
+    let old = (1..=9).flat_map(|process| threads_of(process).filter(|id| old.contains(id)));
+    stage.urls = new.zip(old).map(|(new, old)| (new, stage.map().gateways[&old].url.clone())).collect();
+    let clients = std::mem::take(&mut stage.clients);
+    stage.run(30);
+    stage.clients = clients;
+    start(&mut stage, 11..=19);
+    stage.run(2);
+    assert!(urls(&stage) == before);
+}

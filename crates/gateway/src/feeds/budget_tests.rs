@@ -138,6 +138,32 @@ fn snapshots_that_nobody_wants_any_more_are_not_begun() {
 }
 
 #[test]
+fn a_threads_own_zones_are_fetched_before_far_ones_that_have_waited_longer() {
+    let mut rig = Rig::new();
+    rig.want((300..320).chain(0..10), FeedFilter::ALL);
+    let mut order = Vec::new();
+    while let Some((node, feed)) = (!rig.asked.is_empty()).then(|| rig.asked.remove(0)) {
+        order.push(feed.shard.0);
+        let part = Part::End(Outline::default());
+        rig.feeds.on_event(&mut rig.cx, node, FeedEvent::Part { feed, index: 0, part, game_version: 0 });
+        rig.take_requests();
+    }
+    assert!(order.len() == 30 && order[4..14].iter().all(|zone| *zone < 10), "{order:?}");
+}
+
+#[test]
+fn a_snapshot_that_waits_for_its_turn_brings_the_longest_past_that_is_wanted_by_then() {
+    let mut rig = Rig::new();
+    rig.want(0..5, FeedFilter::ALL);
+    let since = |position| Some(Since::Position(Position(position)));
+    for since in [since(20), since(10), None, since(30)] {
+        rig.feeds.want(&mut rig.cx, Want { shard: ShardId(4), since, feed_filter: FeedFilter::ALL });
+    }
+    let reading = rig.feeds.supply(ShardId(4)).unwrap().readings().next().unwrap();
+    assert_eq!(reading.since, since(10));
+}
+
+#[test]
 fn mirrors_of_single_rows_count_for_less() {
     let mut rig = Rig::new();
     rig.upkeep(SLOW);

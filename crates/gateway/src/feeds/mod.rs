@@ -280,8 +280,13 @@ impl Feeds {
         }
     }
 
-    /// Begins the waiting fetches for which there is room, oldest first.
+    /// Begins the waiting fetches for which there is room, oldest first. Far zones go last, since each is for a few clients.
     fn begin_fetches(&mut self, cx: &mut Context) {
+        self.begin_fetches_among(cx, |distance| distance != Distance::Far);
+        self.begin_fetches_among(cx, |distance| distance == Distance::Far);
+    }
+
+    fn begin_fetches_among(&mut self, cx: &mut Context, is_due: fn(Distance) -> bool) {
         let budgets = Budgets::of(&cx.config);
         let mut next = 0;
         while let Some(&shard) = self.fetches.waiting.get(next)
@@ -291,7 +296,7 @@ impl Feeds {
             let Fetch { node, weight, .. } = supply.noted_fetch.expect("it is waiting");
             let added =
                 if supply.distance == Distance::Far { weight.saturating_sub(supply.weight) } else { 0 };
-            if self.fetches.admit(cx.now, budgets, node, added) {
+            if is_due(supply.distance) && self.fetches.admit(cx.now, budgets, node, added) {
                 supply.begin_fetch(cx);
                 note_fetch(cx, &mut self.fetches, shard, supply);
             } else {

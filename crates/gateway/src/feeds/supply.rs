@@ -184,6 +184,20 @@ impl Supply {
             let asked = self.coming.as_ref().and_then(|coming| coming.since);
             self.make_anew(cx, self.feed_filter() | feed_filter, asked.or(since).or(self.since_head()));
         }
+        since.into_iter().for_each(|since| self.lengthen_queued_past(since));
+    }
+
+    /// Has a feed snapshot that waits for its turn bring this past too, which would otherwise take a second one.
+    fn lengthen_queued_past(&mut self, since: Since) {
+        let is_queued = |it: &&mut Reading| it.fetch().is_some_and(|fetch| !fetch.is_under_way);
+        let Some(coming) = self.coming.as_deref_mut().filter(is_queued) else { return };
+        coming.since = match (coming.since, since) {
+            (None, _) => Some(since),
+            (Some(RECENT), _) => return,
+            (Some(Since::Position(old)), Since::Position(new)) => Some(Since::Position(old.min(new))),
+            (Some(Since::Stamp(old)), Since::Stamp(new)) => Some(Since::Stamp(old.min(new))),
+            (Some(_), _) => return,
+        };
     }
 
     /// Asks for more history than the mirror has. Returns false if there is none to be had.
@@ -195,6 +209,7 @@ impl Supply {
             rare!("gateway: a warm mirror fetches more of the past");
             self.ask(cx, self.feed_filter().opened(), Some(since));
         }
+        self.lengthen_queued_past(since);
         self.past_wanted = self.coming.as_ref().map(|_| cx.now).or(self.past_wanted);
         self.coming.is_some()
     }

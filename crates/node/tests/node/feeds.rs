@@ -57,6 +57,25 @@ fn a_feed_snapshot_has_its_rows_and_past_and_runs_on_into_batches() {
     assert!(batches.iter().all(|batch| batch.system_state.is_empty()));
 }
 
+/// Bug peak-1. A restart makes all entries equally old, so every snapshot after a power cut had the whole log as its past.
+#[test]
+fn a_restarted_replica_sends_little_more_of_the_past_than_is_asked_for() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    rig.run(ms(6000));
+    let too_early = rig.auditor.end(ZONE);
+    rig.run(ms(3000));
+    let (since, [_, follower, _]) = (rig.auditor.end(ZONE), rig.cast());
+    rig.hosts[follower].crash();
+    rig.restart(follower);
+    rig.until("it has caught up", ms(2000), Rig::is_ready);
+    let events = read(&mut rig, follower, Start::FeedSnapshot(Some(Since::Position(since))));
+    let first = events.into_iter().find_map(|event| match event {
+        FeedEvent::Part { part: Part::Past(batches), .. } => Some(batches[0].first),
+        _ => None,
+    });
+    assert!((too_early..since).contains(&first.unwrap()), "{first:?}, {too_early}, {since}");
+}
+
 #[test]
 fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
     let mut rig = Rig::new(Shape { retention: ms(3000), ..Shape::default() });
