@@ -47,12 +47,33 @@ The prototype also held clients one by one, and told them nothing. Now `Feeds::w
 
 At first every new thread waited, however few clients it had. The simulator's seed 91000006 of `shared-outage` then broke L2 and ST1 with seven clients, whose wait saved nothing.
 
+The wait at first lasted its 20 s for a stopped directory too, and L3 was given an exception. That was taken back. But a thread cannot simply fetch whenever the directory is silent, since after a power cut it is silent for seconds.
+No zone commits then either. So a thread waits while none of the zones that it probes has committed, or while new maps keep coming, and a directory that owes a plan makes an empty change twice a second.
+
 The first try at the excuse had no new message: a loading gateway was to report no work and no delays. But an idle gateway near its nodes reports just that.
+
+## With 200,000 players
+
+One run of `workloads/whole_world_recovery.toml` at half scale had the rules above, on nine gateways of six threads, and a power cut of 10 s. The world came back, and no promise was broken.
+
+| Seconds after the start | 10 | 20 | 30 | 45 | 55 |
+|---|--:|--:|--:|--:|--:|
+| Stalled streams | 118,595 | 47,787 | 12,088 | 1,467 | 9 |
+
+1,055 streams were reset, since the outage and their wait passed the retention. A roll took 23 s a gateway, refused up to 1% of the calls at its first two stops, and reset 14 streams.
+The threads were 100% busy until their queues were gone, so the window was not the limit. Four things made needless work. The first is from reading and a test, and the others show in the run's figures. They were changed together, so their single gains are not known.
+
+| Waste | Change |
+|---|---|
+| A node adds to a snapshot's past as much again as was asked for, by the age of its entries. After a restart all are equally old, so it sent its whole log | The extra is also bounded by positions and stamps |
+| About four snapshots were taken for each mirror. A queued one kept the past of its first client, so those who needed more took another | It takes the longest past that is wanted by its turn |
+| 5,400 of 9,500 mirrors were of far zones, each for a few clients, and they shared one queue with the threads' own | Far zones go last |
+| Regions were inherited in the order of ids. Three slow hosts that had carried 12,000 to 14,000 players got 26,000 to 28,000, and held the tail | Each goes to the same thread at the same address |
 
 ## What it costs
 
 - If every gateway restarts at once in a world with regions, the streams of a thread with over 32 clients wait for the directory. With a running directory that is about 3 s from a crash, since it must first find the old ones silent, and up to 10 s more if fewer come back than there were.
-  With a stopped one it is 20 s. L3 had no such exception before, and [the manual](../docs/operating/waits.md#restarts) now states it.
+  A stopped one costs a round trip to a zone, or up to a second if it stops during the wait.
 - A thread that takes over many zones gets four a round trip. At 80 ms from its nodes, that is 50 a second.
 - If most gateways die together, the survivors keep scattered regions for 5 s longer.
 - A gateway that is truly slow while it loads keeps its zones for up to 40 s.

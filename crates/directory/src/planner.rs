@@ -229,7 +229,7 @@ impl Planner {
         if map.version < version && now < lost_at {
             return lost_at.min(now + ROUND_EVERY);
         }
-        let mut edits = self.obey(now, map);
+        let (mut edits, mut owes_plan) = (self.obey(now, map), false);
         if now >= self.next_round {
             self.next_round = now + ROUND_EVERY;
             if edits.is_empty() {
@@ -244,13 +244,14 @@ impl Planner {
             );
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));
+            owes_plan = Surveyor::owes_plan(now, map, &self.news);
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
             let weights =
                 map.nodes.keys().filter_map(|it| Some((*it, Weight::of_part(self.placer.weight(*it)?))));
             self.change_log.note(self.surveyor.capacities(), weights);
         }
         // A second proposal of one version settles the first, even if it is empty: just one of them is applied.
-        if !edits.is_empty() || self.has_unsettled_proposal(map) && !self.orders.is_empty() {
+        if !edits.is_empty() || owes_plan || self.has_unsettled_proposal(map) && !self.orders.is_empty() {
             edits.extend(Novelty::allowed_at(map.cluster_version).map(Edit::Rehearsal));
             let delta = Delta { history: map.world.history, version: map.version + 1, edits };
             if delta.edits.iter().any(|edit| matches!(edit, Edit::Gateway(_, Some(_)))) {

@@ -13,7 +13,7 @@ use crate::connection::{Connection, Farewell, rejoining};
 use crate::context::{Context, Services};
 use crate::door::Door;
 use crate::effects::{Admitted, ConnectionId, Effect};
-use crate::feeds::Feeds;
+use crate::feeds::{ASKER, Feeds};
 use crate::first_plan::FirstPlan;
 use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
@@ -33,7 +33,7 @@ use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::schema::Schema;
-use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, SessionId, rare};
+use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, RowId, SessionId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 use zonedb_views::stream::{TokenKeys, Workbench};
 
@@ -623,7 +623,10 @@ impl Gateway {
         let (Some(map), Some(services)) = (cx.cluster.map(), &mut self.services) else { return };
         let held_fetches = cx.first_plan.holds_fetches();
         if cx.config.steers && !map.is_small() {
-            cx.first_plan.upkeep(cx.now, cx.config.id, map, &cx.edges, self.clients.len());
+            if let Some(zone) = cx.first_plan.upkeep(cx.now, cx.config.id, map, &cx.edges, self.clients.len())
+            {
+                services.router.start(cx, ASKER, RowId::default(), Ask::Head(zone));
+            }
         } else {
             cx.first_plan = FirstPlan::Over;
         }
@@ -754,6 +757,9 @@ impl Gateway {
                 continue;
             }
             if Feeds::owns(&finished) {
+                if matches!(finished.ask, Ask::Head(_)) && finished.is_done() {
+                    self.cx.first_plan.note_commit();
+                }
                 let Services { feeds, router, .. } = self.services.as_mut().expect("it has a map");
                 feeds.on_finished(self.cx.now, router, &finished);
                 continue;

@@ -106,6 +106,19 @@ impl Surveyor {
         self.filling.finding(now, map, news)
     }
 
+    /// Whether gateways run, and none of them has a region. They wait for one only while new maps keep coming.
+    pub fn owes_plan(now: Moment, map: &Map, news: &News) -> bool {
+        let mut serving = news
+            .gateways()
+            .filter(|it| !it.url.is_empty() && news.gateway_silence(now, it.id) <= LATE_AFTER)
+            .peekable();
+        let named = owners_in(&map.regions);
+        !map.is_small()
+            && named.len() > 1
+            && serving.peek().is_some()
+            && serving.all(|it| !named.contains(&it.id))
+    }
+
     pub fn plan(&mut self, now: Moment, map: &Map, news: &News) -> Vec<Edit> {
         self.succession.note_entries(map, news);
         let awaited = |id| !news.has_heard(id) && news.gateway_silence(now, id) <= SILENT_AFTER;

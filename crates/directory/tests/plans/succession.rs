@@ -48,7 +48,9 @@ fn the_first_gateways_to_start_do_not_get_the_whole_world() {
     stage.fail_over();
     for process in 11..=18 {
         start(&mut stage, process..=process);
+        let version = stage.map().version;
         assert!(!changes_regions(&stage.run(1)));
+        assert!(stage.map().version >= version + 2, "the gateways would take the directory for stopped");
     }
     // The ninth never comes.
     stage.run(5);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_edge::Input;
 use zonedb_format::feed::FeedRequest;
-use zonedb_format::request::{Answer, Ask, Outcome};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Cells, GatewayId, Position, ShardId, Value};
 use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
@@ -35,11 +35,26 @@ fn connect(rig: &mut Rig, players: impl IntoIterator<Item = u16>) {
     }
 }
 
+/// The zones run, and the directory makes a new map twice a second.
 fn pass(rig: &mut Rig, millis: u64) -> Vec<ServerMessage> {
+    let mut told = Vec::new();
+    for _ in 0..millis / 100 {
+        if rig.now.0.is_multiple_of(500_000) {
+            rig.publish(schema());
+        }
+        told.extend(pass_without_directory(rig, 100, true));
+    }
+    told
+}
+
+fn pass_without_directory(rig: &mut Rig, millis: u64, do_zones_commit: bool) -> Vec<ServerMessage> {
     rig.pass(Duration::from_millis(millis), |ask| {
-        let Ask::Locate(row) = ask else { panic!("{ask:?}") };
-        let (shard, outcome) = (ShardId(row.key().0 as u16), Outcome::Committed(Value::Bool(true)));
-        Ok(Answer::Done { shard, position: Position(1), outcome })
+        let shard = match ask {
+            Ask::Locate(row) => ShardId(row.key().0 as u16),
+            Ask::Head(zone) if do_zones_commit => *zone,
+            _ => return Err(Decline::NotWriter(None)),
+        };
+        Ok(Answer::Done { shard, position: Position(1), outcome: Outcome::Committed(Value::Bool(true)) })
     })
 }
 
@@ -88,6 +103,28 @@ fn one_that_has_run_beside_an_owner_never_waits() {
     connect(&mut rig, 0..ZONES);
     pass(&mut rig, 100);
     assert!(!fetched(&rig).is_empty());
+}
+
+/// L3.
+#[test]
+fn a_stopped_directory_holds_up_no_stream_whose_zone_commits() {
+    for (worked_for, millis) in [(0, 200), (2000, 1000)] {
+        let mut rig = started(2..=4);
+        connect(&mut rig, 0..ZONES);
+        pass(&mut rig, worked_for);
+        pass_without_directory(&mut rig, millis, true);
+        assert!(!fetched(&rig).is_empty());
+        assert!(!sent_to(&pass_without_directory(&mut rig, 4000, true)).is_empty());
+    }
+}
+
+/// So it is after a power cut, until the directory has started the clock.
+#[test]
+fn it_fetches_nothing_while_no_zone_commits() {
+    let mut rig = started(2..=4);
+    connect(&mut rig, 0..ZONES);
+    pass_without_directory(&mut rig, 10_000, false);
+    assert_eq!(fetched(&rig), [].into());
 }
 
 /// L3.
