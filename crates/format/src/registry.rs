@@ -17,9 +17,10 @@ pub const GUEST_KEYS: Range<u64> = 3 << 50..4 << 50;
 /// No row's key has this bit.
 const ACCOUNT_BIT: u64 = 1 << 62;
 const RESERVATION_BIT: u64 = 1 << 61;
-/// A zone has this entry once the operator has said that the world has had only one issuer. No claim is to this key, and
-/// the first such entry is the record of the signing secret.
+/// A zone has this entry once the operator has said that the world has had only one issuer. No claim is to this key.
 pub const SOLE_ISSUER: Key = Key(1);
+/// Shard 0 has the id of the secret that signs guests' credentials in this entry. No claim is to this key.
+pub const SIGNING_SECRET: Key = Key(0);
 
 /// The entry that is there for as long as the claim in this entry is only reserved.
 pub fn reservation_of(entry: Key) -> Key {
@@ -55,6 +56,16 @@ impl ClaimKind {
 pub struct Fingerprint(pub [u8; 16]);
 
 impl Fingerprint {
+    /// What the entry [`SIGNING_SECRET`] holds for the secret with this id.
+    pub fn of_secret(id: u32) -> Self {
+        Self(u128::from(id).to_le_bytes())
+    }
+
+    /// The inverse of `of_secret`. A copy from another history holds no id.
+    pub fn secret(self) -> Option<u32> {
+        u128::from_le_bytes(self.0).try_into().ok()
+    }
+
     /// What a copy of a claim holds. A restored world may have a copy without its claim, and must not believe it.
     pub fn in_history(self, history: HistoryId) -> Self {
         Self((u128::from_le_bytes(self.0) ^ u128::from(history.0)).to_le_bytes())

@@ -341,6 +341,9 @@ pub enum AroundLoad {
     /// [`Ask::Upload`] of a change's last part, with timers that take effect together with the change. It takes cluster
     /// version 4.
     EndUpload { part: Upload, timers: Vec<(RowId, Vec<Timer>)> },
+    /// [`AroundLoad::Make`], but no precision rounds the positions of the rows in `exact`, which an exported world had as
+    /// they are. It takes cluster version 4.
+    MakeExact { load: Load, after: Option<Position>, carried: Carried, exact: Vec<RowId> },
 }
 
 /// What the rows of one part of a load had in the world that they were exported from. It commits with them.

@@ -22,6 +22,7 @@ mod edges;
 mod effects;
 mod feeds;
 mod first_plan;
+mod fitting;
 mod gateway;
 mod history_budget;
 pub mod hub;

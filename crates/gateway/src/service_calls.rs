@@ -4,8 +4,9 @@
 //! So the record of calls that makes a client's resent call run once does the same for a repeated request.
 
 use crate::client_id::ClientId;
-use crate::connection::{answer_to, check_call, fit_call, inquire};
+use crate::connection::{answer_to, check_call, inquire};
 use crate::context::{Context, Services};
+use crate::fitting::fit_call;
 use crate::map_age::on_unfit;
 use crate::router::Finished;
 use zonedb_format::registry::{Account, Claimant};
@@ -81,7 +82,7 @@ impl ServiceCalls {
         services: &mut Services,
         (came, ticket, call): (Moment, u32, ServiceCall),
     ) -> Result<(), Error> {
-        if fit_call(cx, &call.claims, &call.name, &call.args).is_err() {
+        if fit_call(&cx.schema, &call.claims, &call.name, &call.args).is_err() {
             let Some(may_judge) = on_unfit(cx.now, came, cx.cluster.has_games_until) else {
                 self.unfit.push((came, ticket, call));
                 return Ok(());

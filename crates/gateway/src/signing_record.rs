@@ -17,15 +17,13 @@ use crate::key_claims::{READ_COPIES_AFTER, copiers, recorded};
 use crate::router::{Finished, Router};
 use std::collections::{BTreeMap, VecDeque};
 use zonedb_format::map::WELCOME_WAIT_MAX;
-use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest, SIGNING_SECRET};
 use zonedb_format::request::Ask;
-use zonedb_model::{Key, Moment, RowId, ShardId};
+use zonedb_model::{Moment, RowId, ShardId};
 use zonedb_protocol::{Error, ErrorCode};
 
 /// No connection has this slot. The router knows each request by it, with the request's number as the serial number.
 const SLOT: u32 = u32::MAX - 2;
-/// Where the registry has the record. Nobody claims this key, since it is no hash.
-const KEY: Key = Key(0);
 const HOME: ShardId = ShardId(0);
 
 /// A client that needs the record before it can be answered.
@@ -103,7 +101,7 @@ impl SigningRecord {
     /// Asks on behalf of new guests. Of two gateways' claims only one makes the record, and later ones take no commit.
     pub fn poll(&mut self, cx: &mut Context, router: &mut Router) {
         if !self.is_asking && self.waiting.values().any(|waiting| waiting.guest == Guest::New) {
-            let claim = RegistryAction::Claim(entry(self.secrets[0]));
+            let claim = RegistryAction::Claim(Fingerprint::of_secret(self.secrets[0]));
             let action = self.next.take().unwrap_or(claim);
             self.ask(cx, router, HOME, action);
         }
@@ -146,14 +144,14 @@ impl SigningRecord {
         self.is_asking &= shard != HOME;
         match (shard, action, recorded(finished)) {
             (HOME, _, Some(found)) => {
-                self.on_record(number, found.and_then(id_in));
+                self.on_record(number, found.and_then(Fingerprint::secret));
                 let may_be_news = self.recorded != earlier || !matches!(action, RegistryAction::Claim(_));
                 if let Some(found) = found.filter(|_| may_be_news && self.may_sign()) {
                     self.ask_copies(cx, router, RegistryAction::Set(found.in_history(cx.history())));
                 }
             }
             (_, RegistryAction::Read, Some(Some(copy))) => {
-                id_in(copy.in_history(cx.history())).into_iter().for_each(|id| self.on_copy(number, id))
+                copy.in_history(cx.history()).secret().into_iter().for_each(|id| self.on_copy(number, id))
             }
             // What could not be written may be out of date by now, so the record is read first.
             (_, _, None) => _ = self.next.get_or_insert(RegistryAction::Read),
@@ -171,10 +169,10 @@ impl SigningRecord {
         }
         match (recorded, self.secrets.first()) {
             (None, Some(&signer)) if self.has_guests => {
-                self.next = Some(RegistryAction::Claim(entry(signer)))
+                self.next = Some(RegistryAction::Claim(Fingerprint::of_secret(signer)))
             }
             (Some(_), Some(&signer)) if !may_sign && !lacks_secret => {
-                self.next = Some(RegistryAction::Set(entry(signer)))
+                self.next = Some(RegistryAction::Set(Fingerprint::of_secret(signer)))
             }
             _ => {}
         }
@@ -228,7 +226,7 @@ impl SigningRecord {
             cx,
             client,
             RowId::default(),
-            Ask::Registry(RegistryRequest { shard, key: KEY, action }),
+            Ask::Registry(RegistryRequest { shard, key: SIGNING_SECRET, action }),
         );
     }
 }
@@ -237,15 +235,6 @@ impl Waiting {
     fn came_before(&self, request: u32) -> bool {
         request.wrapping_sub(self.after).cast_signed() > 0
     }
-}
-
-fn entry(id: u32) -> Fingerprint {
-    Fingerprint(u128::from(id).to_le_bytes())
-}
-
-/// A copy from another history holds no id.
-fn id_in(entry: Fingerprint) -> Option<u32> {
-    u128::from_le_bytes(entry.0).try_into().ok()
 }
 
 fn of_another_world() -> Error {

@@ -36,6 +36,7 @@ pub use error::{Error, Result};
 pub use functions::{FunctionSums, Functions};
 pub use job_file::JobFile;
 pub use load_job::{CheckedLoad, FileRow, ParsedRow};
+pub use moving::past_jobs;
 pub use orders::as_stored;
 pub use shared::{FileTimers, Shared};
 pub use shared_changes::{Discards, Loss};

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Carried, Load, Outcome};
 use zonedb_format::shard::timers::Timer;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{NewRow, NodeId, Place, Position, RowId, ShardId, Value, codec};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
@@ -42,6 +43,14 @@ pub(crate) enum Purpose {
     ReserveAndMake,
 }
 
+/// What the rows of one part have from an exported world.
+#[derive(Default)]
+pub(crate) struct Brought {
+    pub carried: Carried,
+    /// See [`AroundLoad::MakeExact`].
+    pub exact: Vec<RowId>,
+}
+
 impl Operator {
     /// Returns how many rows were loaded.
     ///
@@ -53,11 +62,11 @@ impl Operator {
         let (mut cutter, mut sender) = (Cutter::new(&map, zonedb_net::random()), Sender::new(self, &map));
         for row in rows {
             if let Some(part) = cutter.push(row, &[])? {
-                sender.send(part, Purpose::ReserveAndMake, Carried::default()).await?;
+                sender.send(part, Purpose::ReserveAndMake, Default::default()).await?;
             }
         }
         for part in cutter.finish()? {
-            sender.send(part, Purpose::ReserveAndMake, Carried::default()).await?;
+            sender.send(part, Purpose::ReserveAndMake, Default::default()).await?;
         }
         sender.finish().await
     }
@@ -68,7 +77,7 @@ impl Operator {
         map: &Arc<Map>,
         parts: impl Iterator<Item = Result<(ShardId, Load)>>,
         purpose: Purpose,
-        carried_by: impl Fn(&Load) -> Carried,
+        carried_by: impl Fn(&Load) -> Brought,
     ) -> Result<u64> {
         let mut sender = Sender::new(self, map);
         for part in parts {
@@ -227,7 +236,7 @@ impl<'a> Sender<'a> {
         &mut self,
         (shard, load): (ShardId, Load),
         purpose: Purpose,
-        carried: Carried,
+        Brought { carried, exact }: Brought,
     ) -> Result<()> {
         let (answered, next) = oneshot::channel();
         let previous = std::mem::replace(&mut self.writers[usize::from(shard.0)], next);
@@ -241,9 +250,14 @@ impl<'a> Sender<'a> {
                 operator.reserve_keys(&map, &keys).await?;
             }
             let delivery = async {
-                let ask = match purpose {
-                    Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
-                    Purpose::MakeHeld => Ask::AroundLoad(AroundLoad::Make { load, after: None, carried }),
+                let make =
+                    |load, after| match exact.is_empty() || map.cluster_version < ClusterVersion::FOURTH {
+                        true => AroundLoad::Make { load, after, carried },
+                        false => AroundLoad::MakeExact { load, after, carried, exact },
+                    };
+                let step = match purpose {
+                    Purpose::Try => AroundLoad::Try(load),
+                    Purpose::MakeHeld => make(load, None),
                     Purpose::Make | Purpose::ReserveAndMake => {
                         let after = match reached {
                             Some(position) => position,
@@ -254,10 +268,10 @@ impl<'a> Sender<'a> {
                                     .1
                             }
                         };
-                        Ask::AroundLoad(AroundLoad::Make { load, after: Some(after), carried })
+                        make(load, Some(after))
                     }
                 };
-                operator.ask_writer_for_position(shard, ask, &mut writer).await
+                operator.ask_writer_for_position(shard, Ask::AroundLoad(step), &mut writer).await
             };
             let (outcome, position) = in_flight.run(delivery).await?;
             let count = match outcome {

@@ -4,7 +4,7 @@
 
 use crate::job_cuts::Cuts;
 use crate::keys::IncomingKeys;
-use crate::load::{Cutter, Purpose, too_many_rows};
+use crate::load::{Brought, Cutter, Purpose, too_many_rows};
 use crate::load_rooms::NamedRooms;
 use crate::{Error, JobFile, Operator, Result};
 use ring::digest::{self, SHA256};
@@ -56,6 +56,8 @@ pub struct CheckedLoad {
     pub timers: Timers,
     /// The last turns that commit with the rows.
     pub turns: FastMap<RowId, Vec<(String, Timestamp)>>,
+    /// The exported rows of tables that have a precision. They keep the positions that their world had.
+    exact: FastSet<RowId>,
     map: Arc<Map>,
     /// The job's name and what the shards hold for it, if it has a name.
     job: Option<(String, HeldJob)>,
@@ -106,7 +108,13 @@ impl Operator {
         let map = self.latest_map().await?;
         let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
         let (mut online, mut turns) = (FastSet::default(), FastMap::default());
+        let mut exact = FastSet::default();
         let rows = rows.inspect(|(_, row)| {
+            if let Ok(FileRow { row, source: Some(_), .. }) = row
+                && map.game.schema.precision_mm(row.table).is_some()
+            {
+                exact.extend(row.key.map(|key| RowId::new(row.table, key)));
+            }
             if let Ok(FileRow { row: NewRow { table, key: Some(key), .. }, turns: own, .. }) = row
                 && !own.is_empty()
             {
@@ -128,6 +136,7 @@ impl Operator {
             online,
             timers,
             turns,
+            exact,
             map,
             job,
             file: records,
@@ -150,7 +159,7 @@ impl Operator {
             (checked, _) => checked?,
         }
         self.check_keys(&load.map, &load.keys).await?;
-        load.missing = self.send_load(&load, Purpose::Try, |_| Carried::default()).await?;
+        load.missing = self.send_load(&load, Purpose::Try, |_| Brought::default()).await?;
         if load.missing > 0 {
             load.awaited_rooms = self.check_rooms(&load.map, phase, &load.rooms).await?;
         }
@@ -202,12 +211,13 @@ impl Operator {
             let ids = part.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key?)));
             let turns_of =
                 |id| load.turns.get(&id).into_iter().flatten().map(move |it| (id, it.0.clone(), it.1));
-            Carried {
+            let carried = Carried {
                 turns: ids.clone().flat_map(turns_of).collect(),
                 timers: ids.clone().filter_map(|id| Some((id, load.timers.get(&id)?.clone()))).collect(),
-                online: ids.filter(|id| load.online.contains(id)).collect(),
+                online: ids.clone().filter(|id| load.online.contains(id)).collect(),
                 game_version: load.map.game_version,
-            }
+            };
+            Brought { carried, exact: ids.filter(|id| load.exact.contains(id)).collect() }
         };
         self.send_load(load, purpose, carried_by).await.map(drop)
     }
@@ -217,7 +227,7 @@ impl Operator {
         &self,
         load: &CheckedLoad,
         purpose: Purpose,
-        carried_by: impl Fn(&Load) -> Carried,
+        carried_by: impl Fn(&Load) -> Brought,
     ) -> Result<u64> {
         let mut count = 0;
         for &round in load.rooms.rounds() {
@@ -254,7 +264,7 @@ impl Operator {
     }
 }
 
-fn job_id(name: &str) -> u64 {
+pub(crate) fn job_id(name: &str) -> u64 {
     Load::job_of(first_word(&digest::digest(&SHA256, name.as_bytes())))
 }
 
@@ -263,7 +273,7 @@ pub(crate) fn record_id(name: &str, kind: impl AsRef<[u8]>) -> u64 {
     Load::job_of(first_word(&digest::digest(&SHA256, &[name.as_bytes(), b"\0", kind.as_ref()].concat())))
 }
 
-fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
+pub(crate) fn picked_zone(map: &Map, job: &HeldJob) -> ShardId {
     ShardId((job.id % map.world.grid.zone_count() as u64) as u16)
 }
 

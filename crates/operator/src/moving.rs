@@ -1,7 +1,7 @@
 //! What a world takes over from an exported one, beside the rows that are loaded.
 
 use crate::keys::IncomingKeys;
-use crate::load_job::record_id;
+use crate::load_job::{job_id, picked_zone, record_id};
 use crate::{Operator, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::request::{AroundLoad, HeldJob, Outcome};
@@ -18,7 +18,37 @@ fn record_of_source(cluster: &HistoryId) -> HeldJob {
     HeldJob { id: record_id("", format!("moved from {}", cluster.0)), digest: 0 }
 }
 
+/// A zone holds this if a world that this one has taken over had the job `id`. That job's own records depend on the grid,
+/// and its name must stay free for the files of the move.
+fn record_of_former_job(id: u64) -> HeldJob {
+    HeldJob { id: record_id("", format!("job {id} before a move")), digest: id }
+}
+
+/// The ids of the jobs that have made rows in a world or in one that it has taken over. `held` is what its zones hold,
+/// each with whether a load under that id has come to make rows.
+pub fn past_jobs(held: impl Iterator<Item = (HeldJob, bool)>) -> BTreeSet<u64> {
+    let id_of = |(job, has_rows): (HeldJob, bool)| match has_rows {
+        true => Some(job.id),
+        false => (job == record_of_former_job(job.digest)).then_some(job.digest),
+    };
+    held.filter_map(id_of).collect()
+}
+
 impl Operator {
+    /// Records an exported world's [`past_jobs`] for good.
+    pub async fn take_over_jobs(&self, ids: impl Iterator<Item = u64>) -> Result<()> {
+        let map = self.map().await?;
+        let steps =
+            ids.map(record_of_former_job).map(|job| (picked_zone(&map, &job), AroundLoad::HoldJob(job)));
+        self.ask_all(steps).await.map(drop)
+    }
+
+    /// Whether a world that this one has taken over had a job with this name.
+    pub async fn is_former_job(&self, name: &str) -> Result<bool> {
+        let job = record_of_former_job(job_id(name));
+        self.zone_holds(picked_zone(&*self.map().await?, &job), job).await
+    }
+
     /// Records for good that this world takes over from another.
     pub async fn record_move(&self) -> Result<()> {
         self.hold_in_first_zone(record_of_move()).await
@@ -44,7 +74,11 @@ impl Operator {
     }
 
     pub(crate) async fn first_zone_holds(&self, job: HeldJob) -> Result<bool> {
-        let answers = self.ask_all([(ShardId(0), AroundLoad::ReadJob(job.id))].into_iter()).await?;
+        self.zone_holds(ShardId(0), job).await
+    }
+
+    async fn zone_holds(&self, zone: ShardId, job: HeldJob) -> Result<bool> {
+        let answers = self.ask_all([(zone, AroundLoad::ReadJob(job.id))].into_iter()).await?;
         Ok(matches!(answers[..], [(_, Outcome::Committed(Value::Int(_)))]))
     }
 

@@ -2,7 +2,9 @@
 
 use crate::{Error, Operator, Result};
 use zonedb_format::map::Map;
-use zonedb_format::registry::{ClaimKind, Fingerprint, RegistryAction, RegistryRequest, SOLE_ISSUER};
+use zonedb_format::registry::{
+    ClaimKind, Fingerprint, RegistryAction, RegistryRequest, SIGNING_SECRET, SOLE_ISSUER,
+};
 use zonedb_format::request::{Ask, Outcome};
 use zonedb_model::Key;
 
@@ -29,6 +31,14 @@ impl Operator {
             self.ask_registry_of(map, RegistryRequest { shard, key: SOLE_ISSUER, action }).await?;
         }
         Ok(())
+    }
+
+    /// Records which secret has signed an exported world's guests. Returns false if this world's guests have another.
+    pub async fn take_over_signing_secret(&self, map: &Map, id: u32) -> Result<bool> {
+        let secret = Fingerprint::of_secret(id);
+        let action = RegistryAction::Claim(secret);
+        let request = RegistryRequest { shard: zonedb_model::ShardId(0), key: SIGNING_SECRET, action };
+        Ok(self.ask_registry_of(map, request).await?.is_none_or(|found| found == secret))
     }
 
     async fn ask_registry_of(&self, map: &Map, request: RegistryRequest) -> Result<Option<Fingerprint>> {

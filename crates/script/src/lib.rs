@@ -152,7 +152,8 @@ fn lineage_of(game: &Game) -> Lineage {
 /// What a game has for the work that is stored beside its rows. Its schema does not say that.
 #[derive(Default)]
 pub struct Handlers {
-    /// The parameters of each handler that a timer can run, by each of its names.
+    /// The parameters of each handler that a timer can run, by each of its names. Requests count, since a handler keeps its
+    /// timers when it becomes one.
     pub params: BTreeMap<String, Vec<Field>>,
     /// The names that renamed handlers have given up, each with a present one.
     pub aliases: BTreeMap<String, String>,
@@ -163,8 +164,7 @@ impl Handlers {
     /// A game that cannot be run has no handlers, and may have the hook.
     pub fn of(game: &Game) -> Self {
         let Ok(declared) = examine(game) else { return Self { has_disconnect: true, ..Self::default() } };
-        let handlers = declared.handlers.into_iter().filter(|it| !it.is_request);
-        let params = handlers.map(|it| (it.name, it.params)).collect();
+        let params = declared.handlers.into_iter().map(|it| (it.name, it.params)).collect();
         let aliases = game.schema.function_history().handler_aliases.iter().cloned().collect();
         Self { params, aliases, has_disconnect: declared.disconnect.is_some() }
     }

@@ -5,13 +5,13 @@ use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::Limits;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
+use crate::fitting::fit_call;
 use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal, RouteHint, Router};
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
-use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, preload, schema};
-use zonedb_protocol::CallName;
+use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, preload};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -307,7 +307,7 @@ pub fn check_call(
     if !cx.scheduler.has_room_for(cx.now, caller, room) {
         return Err(overloaded());
     }
-    let declared = fit_call(cx, claims, &call.name, &call.args)?;
+    let declared = fit_call(&cx.schema, claims, &call.name, &call.args)?;
     let ahead = call.born - wall;
     if ahead > BORN_AHEAD_LIMIT {
         let why = format!("the call was born {} s ahead of this gateway's clock", ahead.as_secs());
@@ -315,23 +315,6 @@ pub fn check_call(
     }
     let row = declared.row(caller, &call.args);
     row.ok_or_else(|| Error::new(ErrorCode::BadArguments, "a key is a whole number below 2^53"))
-}
-
-/// Checks that the game has a call, and takes these arguments from a caller with these claims.
-#[inline]
-pub fn fit_call<'a>(
-    cx: &'a Context,
-    claims: &Claims,
-    name: &CallName,
-    args: &Cells,
-) -> Result<&'a schema::CallDef, Error> {
-    let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", name));
-    let CallName::Runnable(name) = name else { return Err(unknown()) };
-    let declared = cx.map().game.schema.call_named(name).ok_or_else(unknown)?;
-    let allowed = cx.schema.access().check_call(name, claims);
-    allowed.map_err(|why| Error::new(ErrorCode::Unauthorized, why))?;
-    schema::check(&declared.params, args).map_err(|why| Error::new(ErrorCode::BadArguments, why))?;
-    Ok(declared)
 }
 
 /// Turns a call that is not taken into an inquiry, if it may have run under an earlier game, with another credential

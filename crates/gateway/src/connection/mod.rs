@@ -15,7 +15,7 @@ mod subscriptions;
 mod unfit;
 
 pub use admission::is_attested;
-pub use calls::{answer_to, check_call, fit_call, inquire};
+pub use calls::{answer_to, check_call, inquire};
 pub use frames::{LONG_FRAME_BYTES, count_frame, passed_before, rest_after};
 pub use greeting::EarlyBytes;
 pub use parking::{Parked, Seat};

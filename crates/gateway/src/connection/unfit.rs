@@ -2,8 +2,9 @@
 //!
 //! Such a message waits for the nodes' word, and those behind it keep their order.
 
-use super::{Connection, EarlyBytes, fit_call};
+use super::{Connection, EarlyBytes};
 use crate::context::{Context, Services};
+use crate::fitting::fit_call;
 use crate::map_age::{ROLE_AWAITED_FOR, WORD_AWAITED_FOR, on_unfit_within};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -74,7 +75,9 @@ impl Connection {
     fn patience_for(&self, cx: &Context, came: Moment, message: &ClientMessage) -> Option<Duration> {
         let error = match message {
             _ if came <= cx.cluster.has_games_until => None,
-            ClientMessage::Call(call) => fit_call(cx, self.access.claims(), &call.name, &call.args).err(),
+            ClientMessage::Call(call) => {
+                fit_call(&cx.schema, self.access.claims(), &call.name, &call.args).err()
+            }
             ClientMessage::Subscribe(it) => self.plan(cx, it, std::iter::empty()).err(),
             _ => None,
         };

@@ -488,3 +488,47 @@ fn a_name_is_unknown_only_to_a_gateway_that_is_sure_of_its_game() {
         assert_eq!(Vec::from_iter(answers), [(1, refusal), (2, None)]);
     }
 }
+
+/// Bug reed-8.
+#[test]
+fn a_call_under_way_that_the_new_game_does_not_take_is_refused_unless_it_has_run() {
+    use zonedb_format::request::{Answer, Function, Outcome};
+    use zonedb_model::{ColumnId, Position};
+    use zonedb_protocol::ErrorCode::{BadArguments, Unauthorized, UnknownName};
+    let first = "import { call, t, table } from 'zonedb'; export const hero = table({ id: t.key() });
+        export const grant = call(hero, { item: t.string() }, () => {});";
+    let compile =
+        |source: &str, old| zonedb_script::compile(&zonedb_script::Sources::single(source), old).unwrap();
+    let old = compile(first, None);
+    for (from, to, refusal) in [
+        ("t.string()", "t.enum('sword')", BadArguments),
+        ("{});", "{}).requires('gm');", Unauthorized),
+        ("grant", "give", UnknownName),
+    ] {
+        for has_run in [false, true] {
+            let mut rig = Rig::new(old.schema.clone(), |_| {});
+            let id = rig.connect(1, None);
+            let args = Cells::new([(ColumnId(0), text("sword"))]);
+            let call = Call { number: 1, name: "grant".into(), args, settled_below: 1, born: Timestamp(0) };
+            rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+            rig.pass(Duration::from_millis(100), |_| Err(Decline::Early));
+            rig.publish(compile(&first.replace(from, to), Some(&old)).schema);
+            let done = |outcome| Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome });
+            let told = rig.pass(Duration::from_millis(500), |ask| match ask {
+                Ask::Call(_) if has_run => done(Outcome::Committed(Value::Null)),
+                Ask::Call(call) if call.name == Function::Inquiry => Err(Decline::NotRun),
+                Ask::Call(_) => done(Outcome::Rejected("it does not fit".into())),
+                _ => Err(Decline::Early),
+            });
+            let answer = told.iter().find_map(|message| match message {
+                ServerMessage::Answer { answer, .. } => Some(answer),
+                _ => None,
+            });
+            match answer {
+                Some(zonedb_protocol::Answer::Refused(why)) if !has_run => assert_eq!(why.code, refusal),
+                Some(zonedb_protocol::Answer::Committed { .. }) if has_run => {}
+                other => panic!("{other:?} after {to}"),
+            }
+        }
+    }
+}

@@ -325,7 +325,9 @@ pub fn size(request: &Request) -> usize {
             }
             Ask::Call(call) => call.args.view().bytes().len(),
             Ask::Load(load) | Ask::AroundLoad(AroundLoad::Try(load)) => load_bytes(load),
-            Ask::AroundLoad(AroundLoad::Make { load, carried, .. }) => {
+            Ask::AroundLoad(
+                AroundLoad::Make { load, carried, .. } | AroundLoad::MakeExact { load, carried, .. },
+            ) => {
                 let timers = carried.timers.iter().flat_map(|(_, timers)| timers);
                 load_bytes(load)
                     + timers.map(|it| size_of_val(it) + it.args.view().bytes().len()).sum::<usize>()

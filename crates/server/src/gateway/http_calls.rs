@@ -150,8 +150,8 @@ fn respond(answer: &Answer, schema: &Schema) -> Response {
 /// The requests that one thread's core is working on.
 #[derive(Default)]
 pub struct Pending {
-    /// Each with why its call does not fit the game, if it has become an inquiry.
-    replies: FastMap<u32, (oneshot::Sender<Response>, Option<Error>)>,
+    /// Each with why its call does not fit the game, if it has become an inquiry, and with the version of that game.
+    replies: FastMap<u32, (oneshot::Sender<Response>, Option<Error>, u64)>,
     last_ticket: u32,
     /// Those that may fit a game which the gateway lacks, each with when it came.
     unfit: Vec<(Moment, Request)>,
@@ -184,7 +184,7 @@ impl Pending {
             },
         };
         self.last_ticket = self.last_ticket.wrapping_add(1);
-        self.replies.insert(self.last_ticket, (reply, objection));
+        self.replies.insert(self.last_ticket, (reply, objection, game_version(core)));
         core.on_service_call(now, self.last_ticket, call);
     }
 
@@ -192,11 +192,24 @@ impl Pending {
     pub fn finish(&mut self, now: Moment, core: &mut Gateway) {
         std::mem::take(&mut self.unfit).into_iter().for_each(|it| self.start_if_fit(now, core, it));
         for (ticket, answer) in core.take_service_answers() {
-            let (reply, objection) = self.replies.remove(&ticket).expect("a call is answered once");
-            let answer = json::answer_to_inquiry(answer, objection);
+            let (reply, objection, version) = self.replies.remove(&ticket).expect("a call is answered once");
+            let answer = match json::answer_to_inquiry(answer, objection) {
+                // The arguments were packed for the earlier game, and the same body may fit this one.
+                Answer::Refused(why)
+                    if why.code == ErrorCode::BadArguments && version != game_version(core) =>
+                {
+                    let why = "a publish has changed this call's parameters while it was under way";
+                    Answer::Refused(Error::new(ErrorCode::Unavailable, why))
+                }
+                answer => answer,
+            };
             let _ = reply.send(respond(&answer, schema_of(core).unwrap_or(&Schema::default())));
         }
     }
+}
+
+fn game_version(core: &Gateway) -> u64 {
+    core.map().map_or(0, |map| map.game_version)
 }
 
 fn schema_of(core: &Gateway) -> Option<&Schema> {

@@ -21,19 +21,20 @@ use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Host;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Schedule, TickDef};
-use zonedb_model::{Key, Position, RowId, Timestamp, Value, codec, rare};
+use zonedb_model::{FastSet, Key, Position, RowId, Timestamp, Value, codec, rare};
 
 pub fn serve_load(tx: Transaction, schema: &Schema, load: &Load) -> Held {
-    make(tx, schema, load, None, &Carried::default())
+    make(tx, schema, load, None, &Carried::default(), &[])
 }
 
-/// For `after`, see [`AroundLoad::Make`].
+/// For `after`, see [`AroundLoad::Make`], and for `exact`, [`AroundLoad::MakeExact`].
 fn make(
     mut tx: Transaction,
     schema: &Schema,
     load: &Load,
     after: Option<Position>,
     carried: &Carried,
+    exact: &[RowId],
 ) -> Held {
     let system_state = &tx.state.system_state;
     if jobs::last_part(system_state, load.id).is_none()
@@ -47,7 +48,7 @@ fn make(
         let shard = tx.state.id;
         return tx.reply(Ok(Answer::Done { shard, position, outcome: done }));
     }
-    let outcome = match plan_load(&mut tx, schema, load, &carried.timers) {
+    let outcome = match plan_load(&mut tx, schema, load, &carried.timers, exact) {
         Ok(plan) if tx.overloads(&plan) => return tx.reply(Err(Decline::Overloaded)),
         Ok(plan) => {
             revive_trails(&mut tx, load);
@@ -73,9 +74,14 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
     let outcome = match *step {
         AroundLoad::Try(ref load) if made_by(&tx, load).is_some() => Ok(Value::Int(0)),
         AroundLoad::Try(ref load) => {
-            plan_load(&mut tx, schema, load, &[]).map(|_| Value::Int(load.rows.len() as i64))
+            plan_load(&mut tx, schema, load, &[], &[]).map(|_| Value::Int(load.rows.len() as i64))
         }
-        AroundLoad::Make { ref load, after, ref carried } => return make(tx, schema, load, after, carried),
+        AroundLoad::Make { ref load, after, ref carried } => {
+            return make(tx, schema, load, after, carried, &[]);
+        }
+        AroundLoad::MakeExact { ref load, after, ref carried, ref exact } => {
+            return make(tx, schema, load, after, carried, exact);
+        }
         AroundLoad::EndUpload { ref part, ref timers } => {
             return uploads::serve_upload(tx, schema, part, timers);
         }
@@ -204,13 +210,16 @@ fn plan_load(
     schema: &Schema,
     load: &Load,
     timers: &[(RowId, Vec<Timer>)],
+    exact: &[RowId],
 ) -> Result<Plan, String> {
     // A row without a key must not be given that of a later row.
     let beyond = load.rows.iter().filter_map(|row| row.key).map(|key| count_after(tx, key)).max();
     let skipped = beyond.unwrap_or_default().saturating_sub(tx.state.system_state.minted);
     let mut draft = Draft::new(tx.state, tx.writer, schema, tx.wall, Scene::default());
     draft.effects.minted = skipped;
+    let exact = FastSet::from_iter(exact.iter().copied());
     for row in &load.rows {
+        draft.keeps_positions = row.key.is_some_and(|key| exact.contains(&RowId::new(row.table, key)));
         let table = draft.table(row.table)?;
         if table.is_event() {
             return Err(format!("`{}` is an event, so it has no rows to load", table.name));

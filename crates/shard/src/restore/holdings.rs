@@ -5,9 +5,10 @@ use crate::shard::Shard;
 use crate::timers::gaps;
 use crate::writer::idle_runs::fired_through;
 use crate::writer::last_turns::{NO_TURN, own_turn, period_of};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::log::{DeadLetter, RowMessage};
+use zonedb_format::request::{HeldJob, Load};
 use zonedb_format::shard::mail::{Content, DeferredTask};
 use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::row_metadata::RowMetadata;
@@ -97,6 +98,15 @@ pub fn turns_at_cut(shards: &[Shard], schema: &Schema, tick: &TickDef) -> FastMa
     });
     let moving = travelling(shards).filter_map(|it| Some((it.id, own_turn(Some(&it.extras.order), tick)?)));
     moving.chain(resting).filter(|(_, period)| *period != NO_TURN).collect()
+}
+
+/// The jobs and other records that each shard holds for good, each with whether a load under that id has come to make rows there.
+pub fn held_jobs(shards: &[Shard]) -> impl Iterator<Item = (HeldJob, bool)> {
+    shards.iter().flat_map(|shard| {
+        let system_state = &shard.state().system_state;
+        let loaded = BTreeSet::from_iter(system_state.loads.iter().map(|it| Load::job_of(it.id)));
+        system_state.jobs.iter().map(move |(&id, &digest)| (HeldJob { id, digest }, loaded.contains(&id)))
+    })
 }
 
 impl Shard {

@@ -32,7 +32,8 @@ use zonedb_model::{Key, Position, RowId, Stamp, Value, rare};
 
 pub fn serve(mut tx: Transaction, context: &mut Context, request: &Request) -> Held {
     let row = match &request.ask {
-        Ask::Load(_) | Ask::AroundLoad(AroundLoad::Try(_) | AroundLoad::Make { .. })
+        Ask::Load(_)
+        | Ask::AroundLoad(AroundLoad::Try(_) | AroundLoad::Make { .. } | AroundLoad::MakeExact { .. })
             if tx.state.deleted_owner().is_some() || tx.state.is_applying_upload() =>
         {
             return tx.reply(Err(Decline::Overloaded));
@@ -248,7 +249,7 @@ fn run_call(
     if context.schema.call_named(name).is_none_or(|declared| declared.table != call.row.table()) {
         return Err(rejected(format!("the game has no call named `{name}`")));
     }
-    // The gateway has checked this too, but perhaps against an older game.
+    // The gateway has checked this too, but one of release 0.5 does not check again after a publish.
     context
         .schema
         .access()

@@ -54,6 +54,8 @@ pub struct Draft<'a> {
     pub is_for_zone: bool,
     /// Whether it finds the row that it is addressed to, and what that owns, although they are withheld.
     pub sees_own_rows: bool,
+    /// Whether it writes positions as they are given, whatever their tables' precisions.
+    pub keeps_positions: bool,
     /// The greatest obstacle that the run has met, and the words for it.
     pub obstacle: Option<(Obstacle, String)>,
     /// Whether some of the run's time and memory has gone into migrating rows.
@@ -96,6 +98,7 @@ impl<'a> Draft<'a> {
             is_completing: false,
             is_for_zone: false,
             sees_own_rows: false,
+            keeps_positions: false,
             obstacle: None,
             has_migrated: false,
             spent_on: None,
@@ -214,7 +217,10 @@ impl<'a> Draft<'a> {
     fn round_position(&self, id: RowId, mut cells: Cells) -> Cells {
         let round =
             if self.writer.edition < Edition::Release04 { Grid::round_within_zone } else { Grid::round };
-        let Some(precision_mm) = self.schema.precision_mm(id.table()) else { return cells };
+        let Some(precision_mm) = self.schema.precision_mm(id.table()).filter(|_| !self.keeps_positions)
+        else {
+            return cells;
+        };
         let Some(point) = cells.view().point() else { return self.round_in_room(id, cells, precision_mm) };
         let rounded = round(&self.state.grid, point, precision_mm);
         if rounded != point && self.cells(id).is_none_or(|old| old.view().point() != Some(point)) {

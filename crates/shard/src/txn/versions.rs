@@ -7,6 +7,7 @@
 
 use crate::txn::context::Context;
 use zonedb_format::request::{Ask, Call, Function, Presence};
+use zonedb_model::access::Claims;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema;
 
@@ -21,9 +22,13 @@ impl Context<'_> {
     #[inline]
     pub(crate) fn is_out_of_step(&self, ask: &Ask) -> bool {
         match ask {
-            Ask::Call(call) => {
+            Ask::Call(call) if call.game_version != self.game_version => {
                 self.may_lack_claims(call.game_version)
-                    || self.is_behind(call.game_version) && !self.declares(call)
+                    || match &call.name {
+                        // The rejection would be recorded as the game's answer, although the gateway's game takes the call.
+                        Function::Named(name) => !self.takes(name, call),
+                        Function::Inquiry => self.is_behind(call.game_version),
+                    }
             }
             Ask::Presence(news) if news.online => {
                 self.may_lack_claims(news.game_version) || self.misses_admit_hook(news)
@@ -33,10 +38,10 @@ impl Context<'_> {
         }
     }
 
-    /// Whether this game has the call, with parameters that its arguments fit.
-    fn declares(&self, call: &Call) -> bool {
-        let Function::Named(name) = &call.name else { return false };
+    /// Whether this game has the call, with parameters that its arguments fit, and allows it to its caller.
+    fn takes(&self, name: &str, call: &Call) -> bool {
         self.schema.call_named(name).is_some_and(|it| schema::check(&it.params, &call.args).is_ok())
+            && self.schema.access().check_call(name, call.claims.as_deref().unwrap_or(Claims::NONE)).is_ok()
     }
 
     /// A gateway sends only the claims that its own game reads.

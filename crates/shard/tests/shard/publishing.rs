@@ -239,3 +239,28 @@ fn a_row_that_is_inserted_again_as_it_reads_is_not_changed() {
     world.call(key, "respawn", &[]).unwrap();
     assert_eq!(world.rows(), before);
 }
+
+/// Bug reed-8.
+#[test]
+fn a_call_that_only_its_gateways_game_takes_is_given_no_outcome() {
+    let with = |call: &str| format!("{FIRST} {call}");
+    let plain = with("export const grant = call(hero, { item: t.string() }, () => {});");
+    for other in [
+        with("export const grant = call(hero, { item: t.enum('sword') }, () => {});"),
+        plain.replace("() => {});", "() => {}).requires('gm');"),
+        with(""),
+    ] {
+        let games = games([&plain, &other, &plain]);
+        let mut world = World::running(&plain);
+        let key = world.join(A, A);
+        let grant = world.new_call(key, "grant", &[Value::Text("sword".into())]);
+        let from = |game_version| Ask::Call(Call { game_version, ..grant.clone() });
+        world.switch_to(2, &games[1]);
+        assert_eq!(
+            [1, 3].map(|version| world.ask(A, from(version))),
+            [Err(Decline::Early), Err(Decline::Early)]
+        );
+        world.switch_to(3, &games[2]);
+        assert!(matches!(world.ask(A, from(3)), Ok(Answer::Done { outcome: Outcome::Committed(_), .. })));
+    }
+}

@@ -59,8 +59,9 @@ Rows are written as migrated. If a migration fails for some, they go to FOLDER/u
 All the tables are of one moment. A line has its row's `timers`, `online` if its player is owed `onDisconnect`, and under `turns` the period
 in which each tick last ran for it. A file's first line has the same for the world, under `ticks`, and under `lags`
 for each zone that is behind the others in an everyZone.
-FOLDER/keys.ndjson lists the keys that the world has generated. FOLDER/spent.ndjson lists its start hooks, and the
-migrations and ticks that its game no longer exports. FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
+FOLDER/keys.ndjson lists the keys that the world has generated. FOLDER/spent.ndjson lists its start hooks, its named
+loads, the id of its guests' secret, and the migrations and ticks that its game no longer exports.
+FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
 An export of a running world that is paused begins a move, unless it has --rows-only or --tables. That world then rejects
 all calls until the next plain `zonedb publish`, also if the export fails.
 The export is refused if the world has work that no file carries: a message or an exchange under way, a timer that has

@@ -187,6 +187,18 @@ pub async fn run(mut args: Args) -> Result<()> {
     let Notes { mut claims, mut ticks, lags, is_incomplete, awaits_issuers, ignored } = notes;
     let is_export = !sources.is_empty();
     if load.missing > 0 {
+        // The files of a move may have the names of the exported world's own jobs.
+        if let Some(job) = job.as_deref().filter(|_| !is_export || phase != Phase::Moving)
+            && operator.is_former_job(job).await.context(UNCHANGED)?
+        {
+            ensure!(
+                operator.has_begun(Some(job)).await.context(UNCHANGED)?
+                    || operator.has_taken_over(&sources).await.context(UNCHANGED)?,
+                "{UNCHANGED}: the job `{job}` ran before this world was moved, and the rows that it made have come along. \
+                 If it was unfinished then, load just the rows that `zonedb export` lacks. To load these rows anyway, give \
+                 them another name with --job"
+            );
+        }
         ensure!(
             !is_incomplete || phase != Phase::Moving,
             "{UNCHANGED}: these lines are marked `incomplete`, because their world had work that no file carries. Export it \
@@ -245,6 +257,7 @@ pub async fn run(mut args: Args) -> Result<()> {
             UNCHANGED
         })?;
         if phase == Phase::Moving {
+            spent::record_in_zones(&operator, &spent).await.context("no row was loaded: run this again")?;
             let ticks = ticks.map(|latest| periods_by_zone(map.world.grid, &latest, &lags));
             operator
                 .take_over(&sources, ticks, &minted)

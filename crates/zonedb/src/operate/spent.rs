@@ -1,6 +1,7 @@
 //! What an exported world has had of ticks, start hooks and migrations that a later game may lack, and may bring back.
 //!
 //! An export lists these, and the world that takes over records them, so that none runs a second time there.
+//! The same file has the world's jobs of loading and the id of its guests' secret.
 
 use super::timers::Time;
 use anyhow::{Context, Result};
@@ -8,9 +9,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
 use zonedb_backup::Restored;
+use zonedb_format::registry::SIGNING_SECRET;
 use zonedb_model::schema::{Function, FunctionKind, Game};
 use zonedb_model::{Phase, Timestamp};
 use zonedb_operator::Operator;
+use zonedb_shard::Shard;
 
 /// In an export's folder.
 pub const SPENT_FILE: &str = "spent.ndjson";
@@ -25,6 +28,10 @@ pub enum Spent {
     StartHook { name: String, code: Option<u32> },
     /// A tick that the game no longer exports, with the last period in which it took effect.
     Tick { name: String, period: Time, code: Option<u32> },
+    /// A named load that has made rows. `id` is a hash of its name.
+    Job { id: u64 },
+    /// The id of the secret that signs guests' credentials.
+    SigningSecret { id: u32 },
 }
 
 impl Spent {
@@ -58,6 +65,11 @@ impl Spent {
                 code: code(name, FunctionKind::Tick),
             });
         }
+        let jobs = zonedb_operator::past_jobs(zonedb_shard::held_jobs(&restored.shards));
+        spent.extend(jobs.into_iter().map(|id| Self::Job { id }));
+        let registry = restored.shards.first().into_iter().flat_map(Shard::registry);
+        let secret = registry.filter(|(entry, _)| *entry == SIGNING_SECRET).find_map(|(_, it)| it.secret());
+        spent.extend(secret.map(|id| Self::SigningSecret { id }));
         spent
     }
 
@@ -98,6 +110,7 @@ pub fn with_spent(game: &Game, spent: &[Spent]) -> Game {
                 Function { name, kind: FunctionKind::StartHook, code }
             }
             Spent::Tick { name, code, .. } => Function { name, kind: FunctionKind::Tick, code },
+            Spent::Job { .. } | Spent::SigningSecret { .. } => continue,
         };
         if !function.is_among(&exported) && !function.is_among(&history.retired) {
             history.retired.push(function);
@@ -120,6 +133,23 @@ pub async fn record(operator: &Operator, spent: &[Spent]) -> Result<()> {
         super::publish::amend(operator, amend)
             .await
             .context("cannot record what the exported world has had")?;
+    }
+    Ok(())
+}
+
+/// Has the zones record the exported world's jobs, and which secret its guests need.
+pub async fn record_in_zones(operator: &Operator, spent: &[Spent]) -> Result<()> {
+    let jobs = spent.iter().filter_map(|it| if let Spent::Job { id } = it { Some(*id) } else { None });
+    operator.take_over_jobs(jobs).await?;
+    for line in spent {
+        if let Spent::SigningSecret { id } = line
+            && !operator.take_over_signing_secret(&*operator.map().await?, *id).await?
+        {
+            eprintln!(
+                "This world has had guests already, under another secret than the exported world's. That world's guests can \
+                 return only while the gateways' `signing-secret` lists its secret too."
+            );
+        }
     }
     Ok(())
 }

@@ -1,6 +1,8 @@
 //! A backend service's calls over HTTP, through a stock HTTP client.
 
 use crate::access::{client, jwt, shape};
+use crate::backup::files::{bare, publish};
+use crate::backup::stdout;
 use crate::harness::{Cluster, Shape, eventually, patiently};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
@@ -245,4 +247,35 @@ async fn nor_does_it_tell_a_json_socket_that_a_new_name_is_unknown_or_an_opened_
     for answer in tokio::join!(answers, resume).0 {
         assert!(answer["error"].is_null() || answer["error"]["code"] == "unavailable", "{answer}");
     }
+}
+
+/// Bug reed-8.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_fits_both_games_is_never_turned_down_during_a_publish() {
+    let game = |kind: &str| {
+        format!(
+            "export const player = table({{ id: t.key() }});
+            export const grant = call(player, {{ item: {kind} }}, () => {{}});"
+        )
+    };
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, &game("t.string()"), &[]).await);
+    let gateway = cluster.add_gateway();
+    gateway.start();
+    gateway.wait_ready().await;
+    let (address, is_busy) = (gateway.address, AtomicBool::new(true));
+    let service = async |service: usize| {
+        for order in (0..).take_while(|_| is_busy.load(Relaxed)) {
+            let headers = headers(json!(["service"]), &format!("{service}-{order}"));
+            let response = post(address, "grant", &headers, json!({ "item": "sword" })).await.unwrap();
+            assert!(matches!(response.0, 200 | 429 | 503), "{response:?}");
+        }
+    };
+    let publishes = async {
+        for kind in ["t.enum('sword')", "t.string()"].repeat(4) {
+            stdout(publish(&cluster, &game(kind), &[]).await);
+        }
+        is_busy.store(false, Relaxed);
+    };
+    tokio::join!(futures_util::future::join_all((0..16).map(service)), publishes);
 }

@@ -2,7 +2,7 @@
 
 mod destroying;
 mod edits;
-mod files;
+pub mod files;
 mod from_folders;
 mod games;
 mod history;

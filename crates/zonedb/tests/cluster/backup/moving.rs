@@ -3,6 +3,7 @@
 use super::files::{bare, call, exported, give, publish};
 use super::games::rows;
 use super::{now, parse_time, stderr_of_failure, stdout};
+use crate::front_door::{Wire, hello};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
 use crate::http_calls::{headers, post};
 use serde_json::{Value as Json, json};
@@ -357,4 +358,106 @@ async fn a_zone_that_is_behind_and_a_row_that_comes_late_lose_no_time_in_a_move(
     take(&new, "load", &old, "farm.jsonl").await;
     let paid = [towns, paid_after(&new, "farm").await].concat();
     assert!(paid.iter().all(|row| row["lost"] == 0.0), "{paid:?}");
+}
+
+/// Bug anvil-2.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_finished_load_creates_nothing_after_one_move_or_two() {
+    let game = "export const chest = table({ id: t.key(), gold: t.u32() });";
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(game).await;
+    let third = Cluster::start_out_of_turn(bare()).await;
+    stdout(publish(&third, game, &["--for-load"]).await);
+    stdout(publish(&old, game, &[]).await);
+    let file = old.folder().join("chest.csv");
+    std::fs::write(&file, "gold\n1\n2\n3\n").unwrap();
+    let file = file.to_str().unwrap();
+    stdout(old.cli(&["load", file]).await);
+    stdout(old.cli(&["load", file, "--job", "chest.jsonl"]).await);
+    for (from, to) in [(&old, &new), (&new, &third)] {
+        exported(from, "chest.jsonl").await;
+        take(to, "load", from, "chest.jsonl").await;
+        stdout(publish(to, game, &[]).await);
+        assert!(stderr_of_failure(to.cli(&["load", file]).await).contains("before this world was moved"));
+        assert_eq!(rows(to, "chest").await.len(), 6);
+    }
+    assert_eq!(stdout(third.cli(&["load", file, "--job", "again"]).await).trim(), "Loaded 3 rows.");
+}
+
+/// Bug anvil-6.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_precision_rounds_a_new_row_and_no_exported_one() {
+    let game = |precision: &str| {
+        format!("export const hut = table({{ id: t.key(), at: t.position(){precision} }});")
+    };
+    let add = async |world: &Cluster, id: u64| {
+        let name = format!("{id}.jsonl");
+        let line = json!({ "table": "hut", "row": { "id": id, "at": { "x": 9.5, "y": 99.75 } } });
+        std::fs::write(world.folder().join(&name), line.to_string()).unwrap();
+        stdout(world.cli(&["load", &name]).await);
+    };
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(&game(".precision(1)")).await;
+    stdout(publish(&old, &game(""), &[]).await);
+    add(&old, 1).await;
+    stdout(publish(&old, &game(".precision(1)"), &["--pause"]).await);
+    exported(&old, "hut.jsonl").await;
+    take(&new, "load", &old, "hut.jsonl").await;
+    add(&new, 2).await;
+    let heights = Vec::from_iter(rows(&new, "hut").await.iter().map(|hut| hut["at"]["y"].as_f64().unwrap()));
+    assert_eq!(heights, [99.75, 100.0]);
+}
+
+/// Bug anvil-5.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timer_moves_after_its_handler_has_become_a_request() {
+    let game = |kind: &str, start: &str| {
+        format!(
+            "import {{ request as asked }} from 'zonedb';
+            export const player = table({{ id: t.key(), hp: t.u32().default(0) }});
+            export const heal = {kind}({{}}, (ctx) => void ctx.update(player, ctx.key, {{ hp: ctx.get(player, ctx.key).hp + 1 }}));
+            export const rest = call(player, {{}}, (ctx) => {{ ctx.insert(player, {{ id: ctx.key }}); {start} }});"
+        )
+    };
+    let _turn = take_turn().await;
+    let last = game("asked", "");
+    let (mut old, new) = two_worlds(&last).await;
+    stdout(publish(&old, &game("handler", "ctx.setInterval(player, ctx.key, heal, 100);"), &[]).await);
+    call(&mut old, "rest").await;
+    stdout(publish(&old, &last, &["--pause"]).await);
+    let hp = lines(&exported(&old, "player.jsonl").await)[0]["row"]["hp"].as_u64().unwrap();
+    take(&new, "load", &old, "player.jsonl").await;
+    stdout(publish(&new, &last, &[]).await);
+    let has_healed = async || (rows(&new, "player").await[0]["hp"].as_u64().unwrap() > hp + 1).then_some(());
+    eventually("the timer to go on", has_healed).await;
+}
+
+/// Bug anvil-4.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_of_a_moved_world_stops_if_it_lacks_the_guests_secret() {
+    let game = "export const player = table({ id: t.key() });
+        export const join = call(player, {}, (ctx) => void ctx.insert(player, { id: ctx.key }));";
+    let _turn = take_turn().await;
+    let (mut old, mut new) = two_worlds(game).await;
+    stdout(publish(&old, game, &[]).await);
+    call(&mut old, "join").await;
+    let (_, guest) = Wire::greet(&old.gateways[0], hello("")).await.unwrap();
+    exported(&old, "player.jsonl").await;
+    stdout(
+        new.cli(&["load", "--accounts", "keep", old.folder().join("out/player.jsonl").to_str().unwrap()])
+            .await,
+    );
+    stdout(publish(&new, game, &[]).await);
+    let file = new.folder().join("secrets.toml");
+    std::fs::write(&file, "signing-secret = ['the new cluster has a secret of its own, and a long one']")
+        .unwrap();
+    let gateway = new.add_gateway();
+    gateway.set("--secrets-file", file.display());
+    gateway.start();
+    assert_eq!(gateway.wait().await.code(), Some(1));
+    assert!(gateway.log().contains("--abandon-guests "));
+    let gateway = new.add_gateway();
+    gateway.start();
+    gateway.wait_ready().await;
+    assert_eq!(Wire::greet(gateway, hello(guest.credential.unwrap())).await.unwrap().1.caller, guest.caller);
 }
