@@ -38,6 +38,12 @@ pub enum Bug {
     GroupKeepsUnwatchedRim,
     /// A row that enters a view cannot be found where a search has listed it.
     SearchListsAbsentRow,
+    /// Each view judges every update of the columns that it does not show.
+    ViewsJudgeHiddenUpdates,
+    /// A stream sends no op for such an update, although its transaction moves the result's edge past its row.
+    EdgesPassSilentRows,
+    /// The same in a group.
+    GroupsEdgesPassSilentRows,
     /// A view in a room matches the rows at the same points of other rooms.
     RoomsOverlap,
     /// A move from one room to another counts as a step within a view.
@@ -54,6 +60,12 @@ pub enum Bug {
     AdmissionStaysClosed,
     /// An edge lets nobody in from its queue of logins.
     QueueOfLoginsStaysShut,
+    /// A gateway grants no logins after any one late round.
+    DoorGoesByLastRound,
+    /// A gateway grants no logins while a crowd is late, wherever its newcomers go.
+    DoorGoesByCrowds,
+    /// A gateway hands its clients over to one that is later than itself.
+    HandOverToLateGateways,
     /// One timer in twenty is dropped when it is due, without running its handler.
     SkipOneTimerInTwenty,
     /// A row arrives in a shard without its timers.

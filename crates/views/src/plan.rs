@@ -14,7 +14,7 @@ pub use requirements::Requirement;
 pub use viewer::Viewer;
 
 use crate::Limits;
-use crate::mirror::{Mark, Packed};
+use crate::mirror::{Event, Mark, Packed};
 use conditions::{Conditions, Readings};
 use serde::Serialize;
 use siphasher::sip::SipHasher13;
@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 use std::cmp::Ordering;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
+use zonedb_model::planted::Bug;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, MinRevision, Schema};
 use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, TableId, Value, codec};
@@ -95,6 +96,9 @@ pub struct Projection {
     /// By the low bits of a table's id: the columns that are shown, and that no filter or limit reads.
     #[serde(skip)]
     copied: [ColumnSet; 8],
+    /// The columns by which its rows are ordered, of whichever tables.
+    #[serde(skip)]
+    ranked: ColumnSet,
     /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
     /// It is equal for equal projections. Clients cannot compute it.
@@ -255,7 +259,8 @@ impl Projection {
         self.is_filtered |=
             self.rules.iter().any(|rule| rule.min_revision.is_some() || rule.conditions.is_some());
         self.find_copied(has_limit);
-        self.hash = SipHasher13::new_with_key(secret).hash(&codec::encode(&(&self, self.copied)));
+        self.hash =
+            SipHasher13::new_with_key(secret).hash(&codec::encode(&(&self, self.copied, self.ranked)));
     }
 
     fn find_copied(&mut self, has_limit: bool) {
@@ -284,6 +289,34 @@ impl Projection {
     #[inline(always)]
     pub fn whole_update<'m>(&self, mark: &'m Mark) -> Option<&'m Packed> {
         mark.update().filter(|_| (mark.changed & !self.copied[usize::from(mark.id.table().0) % 8]).is_empty())
+    }
+
+    /// Whether a change in its tables is an update that sends nothing, unless its row enters or leaves the scope.
+    ///
+    /// Such an update that leaves its row in place is *silent*. Views pass over those without judging them, or a few
+    /// callers could keep all their neighbours' streams busy. A silent update has an op only if another change of the same
+    /// transaction moves the result's edge past its row. See `journal/bugs/brink-2-hidden-updates-cost-watchers.md`.
+    pub fn hides(&self, event: &Event) -> bool {
+        let Some((old, new)) = event.update() else { return false };
+        if Bug::ViewsJudgeHiddenUpdates.is_planted() {
+            return false;
+        }
+        let rule = self.rule(event.id);
+        let is_unaltered = (event.changed & (rule.columns | self.ranked)).is_empty();
+        match [old, new].map(|cells| self.passes_filters(event.id, cells)) {
+            [false, false] => true,
+            // The forms that a lenient one stands for may still differ over the two values.
+            [true, true] if matches!(self.readings, Readings::Any) => {
+                is_unaltered && (event.changed & rule.columns_tested()).is_empty()
+            }
+            [was, is] => is_unaltered && was == is,
+        }
+    }
+
+    /// Whether a change is in its tables and is silent. See [`Self::hides`].
+    #[inline]
+    pub fn is_silent(&self, event: &Event) -> bool {
+        self.reads(event.id) && event.is_in_place() && self.hides(event)
     }
 
     #[inline]
@@ -435,7 +468,9 @@ impl Arguments<'_> {
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
         let (is_filtered, copied) = (!filters.is_empty(), Default::default());
         let readings = Readings::Known(Vec::new());
-        let mut projection = Projection { tables, rules, readings, is_filtered, copied, table_bits, hash: 0 };
+        let ranked = ranges.iter().flat_map(|range| &range.by.key.column).map(|field| field.id).collect();
+        let mut projection =
+            Projection { tables, rules, readings, is_filtered, copied, ranked, table_bits, hash: 0 };
         projection.derive(count.is_some(), self.planner.seal_key);
         let mut selection = Selection {
             scope: Scope::Keys(Arc::default()),

@@ -1,6 +1,8 @@
 //! A dense crowd in one zone, and a few scattered players in each of the others. The clock advances by the work that the
 //! gateway counts, so the tests do not depend on the machine.
 
+mod door;
+mod hidden;
 mod storms;
 mod towns;
 
@@ -89,8 +91,12 @@ impl World {
     }
 
     fn of(layout: Layout, slowness: u32, configure: impl FnOnce(&mut Config)) -> Self {
+        Self::playing(GAME, layout, slowness, configure)
+    }
+
+    fn playing(game: &str, layout: Layout, slowness: u32, configure: impl FnOnce(&mut Config)) -> Self {
         let clients = layout.crowd + layout.bystanders;
-        let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+        let schema = zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
         let table = schema.table_named("player").unwrap().id;
         let rig = Rig::among(vec![None; ZONES as usize], schema, configure);
         let player = |key: u64| {
@@ -237,17 +243,20 @@ impl World {
         let Place::At(from) = cells.place() else { unreachable!() };
         let new = Cells::numbered([Value::Point(Point { x: from.x ^ 2048, ..from })]);
         let change = Change::Update { id: *id, old: std::mem::replace(cells, new.clone()), new };
-        let (feed, position, stamp) = &mut self.zones[*zone];
+        let zone = *zone;
+        unseen.push((self.zones[zone].1.next(), self.rig.now));
+        self.commit(zone, [change]);
+        zone
+    }
+
+    fn commit(&mut self, zone: usize, changes: impl IntoIterator<Item = Change>) {
+        let (feed, position, stamp) = &mut self.zones[zone];
         (*position, *stamp) = (position.next(), Stamp(self.rig.now.0.max(stamp.0 + 1)));
-        unseen.push((*position, self.rig.now));
-        let txns =
-            codec::encode(&Txn { stamp: *stamp, changes: [change].into_iter().collect(), ..Txn::default() })
-                .into();
+        let txns = codec::encode(&Txn { stamp: *stamp, changes: changes.into_iter().collect(), ..Txn::default() }).into();
         let batch = Batch { first: *position, count: 1, stamp: *stamp, txns, ..Batch::default() };
         if let Some(feed) = *feed {
             self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
         }
-        *zone
     }
 }
 

@@ -74,6 +74,18 @@ impl Event {
         self.old.as_ref().filter(|old| old.since <= position).map(|old| &old.cells)
     }
 
+    /// The old and the new value, if the change is an update.
+    #[inline]
+    pub fn update(&self) -> Option<(&Cells, &Cells)> {
+        self.old().zip(self.new.as_ref()).filter(|_| self.kind == Kind::Local)
+    }
+
+    /// Whether the change is an update that leaves its row where it is.
+    #[inline]
+    pub fn is_in_place(&self) -> bool {
+        self.update().is_some_and(|(old, new)| old.place() == new.place())
+    }
+
     pub fn is_arrival(&self) -> bool {
         matches!(self.kind, Kind::Arrive { .. })
     }
@@ -216,6 +228,8 @@ pub struct Hits<'a> {
     lone: u64,
     /// A bit for each that has failed the test of `next_passing`.
     failed: u64,
+    /// The hash of that test, once there has been one.
+    test: Option<u64>,
 }
 
 impl<'a> Hits<'a> {
@@ -236,30 +250,57 @@ impl<'a> Hits<'a> {
         if self.remaining == 0 && (self.rest.is_empty() || !self.find_block(clue, work)) {
             return None;
         }
-        self.mark = &self.marks[self.remaining.trailing_zeros() as usize % BLOCK];
-        self.bit = self.remaining & self.remaining.wrapping_neg();
-        self.remaining ^= self.bit;
-        Some(self.mark)
+        Some(self.take())
     }
 
     /// Like `next`, but it skips nearly all the changes that fail a test. Tests with the same hash share their results.
+    /// Unless it `tests_all`, it tests only the updates that leave their rows in place.
     ///
     /// It stops at least once in each block whose changes it has had to test, so that the caller can keep to its budget.
-    #[inline(never)]
+    #[inline(always)]
     pub fn next_passing(
         &mut self,
         clue: &Clue,
-        hash: u64,
+        (hash, tests_all): (u64, bool),
         test: impl Fn(&Event) -> bool,
         work: &Work,
     ) -> Option<&'a Mark> {
-        while self.remaining == 0 && !self.rest.is_empty() && self.find_block(clue, work) {
-            let verdicts = &self.history.block(self.rest.start - 1).verdicts;
-            let (passed, tested) = verdicts.get_or(hash, self.remaining, |index| test(self.event_at(index)));
-            work.add(Step::Change, 2 * tested.count_ones() as usize);
-            (self.remaining, self.failed) = (passed | tested & tested.wrapping_neg(), !passed);
+        if self.remaining == 0 && !self.rest.is_empty() {
+            self.find_passing(clue, (hash, tests_all), test, work);
         }
-        self.next(clue, work)
+        (self.remaining != 0).then(|| self.take())
+    }
+
+    #[inline(never)]
+    fn find_passing(
+        &mut self,
+        clue: &Clue,
+        (hash, tests_all): (u64, bool),
+        test: impl Fn(&Event) -> bool,
+        work: &Work,
+    ) {
+        self.test = Some(hash);
+        while self.remaining == 0 && !self.rest.is_empty() && self.find_block(clue, work) {
+            let block = self.history.block(self.rest.start - 1);
+            let doubtful = if tests_all { self.remaining } else { self.remaining & block.in_place };
+            self.failed = 0;
+            if doubtful != 0 {
+                let (passed, tested) =
+                    block.verdicts.get_or(hash, doubtful, |index| test(self.event_at(index)));
+                work.add(Step::Change, 2 * tested.count_ones() as usize);
+                self.failed = doubtful & !passed;
+                self.remaining = self.remaining & !self.failed | tested & tested.wrapping_neg();
+            }
+        }
+    }
+
+    /// Goes to the first hit that remains in the last block.
+    #[inline(always)]
+    fn take(&mut self) -> &'a Mark {
+        self.mark = &self.marks[self.remaining.trailing_zeros() as usize % BLOCK];
+        self.bit = self.remaining & self.remaining.wrapping_neg();
+        self.remaining ^= self.bit;
+        self.mark
     }
 
     /// Goes to the next block that has a hit, and returns whether there is one. Each usual clue has a loop of its own.
@@ -338,7 +379,8 @@ impl<'a> Hits<'a> {
         let (block, first) = (self.history.block(self.rest.start), self.rest.start % BLOCK);
         let count = (self.rest.end - self.rest.start).min(BLOCK - first);
         (self.marks, self.rest.start) = (&block.marks, self.rest.start + count);
-        Some((block, u64::MAX >> (BLOCK - count) << first))
+        let failed = self.test.filter(|_| block.in_place != 0).map_or(0, |hash| block.verdicts.failed(hash));
+        Some((block, u64::MAX >> (BLOCK - count) << first & !(failed & block.in_place)))
     }
 
     #[inline(always)]
@@ -465,6 +507,7 @@ impl History {
         self.value_bytes += event.new.as_ref().or(event.old()).map_or(0, |cells| cells.view().bytes().len());
         let open = self.blocks.back_mut().expect("a block is open");
         open.add(index, &mark, &self.stripes);
+        open.in_place |= u64::from(mark.from == mark.to && event.is_in_place()) << index;
         if open.placed >> index & 1 == 0 && mark.from.is_in_room() | mark.to.is_in_room() {
             open.add_rooms(index, mark.rooms(&event));
         }
@@ -545,6 +588,7 @@ impl History {
             inside: 0,
             lone: 0,
             failed: 0,
+            test: None,
         }
     }
 

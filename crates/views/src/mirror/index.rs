@@ -82,7 +82,9 @@ pub struct Block {
     pub owned: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
-    /// Which marks have an old or a new value that passes a filter.
+    /// The updates that leave their rows where they are.
+    pub in_place: u64,
+    /// Which marks may concern a projection.
     pub verdicts: Verdicts,
     columns: [u64; STRIPES],
     rows: [u64; STRIPES],
@@ -157,6 +159,7 @@ impl Block {
             walled: 0,
             owned: 0,
             lone,
+            in_place: 0,
             verdicts,
             columns,
             rows,

@@ -3,14 +3,17 @@
 //! A merge reads the mirrors' histories in place. So all streams share the work of indexing and encoding a change,
 //! wherever their frames begin and end.
 
+use super::cut::Cut;
 use super::reader::{Reader, Time};
 use crate::mirror::{Clue, Event, Hits, Mark, Packed};
 use crate::plan::Projection;
 use crate::work::Work;
 use smallvec::SmallVec;
-use zonedb_model::ShardId;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Position, ShardId};
+use zonedb_protocol::At;
 
-/// The changes of a selection's tables that may fit a clue.
+/// The changes of a selection's tables that may fit a clue, less nearly all silent updates.
 pub struct Merge<'a, 'c> {
     source: Source<'c>,
     /// It has only the changes before this time.
@@ -28,19 +31,50 @@ struct Source<'c> {
 }
 
 impl Source<'_> {
-    /// Goes to the next hit. An area follows no rows, so it can skip the changes that its filters hide.
+    /// Goes to the next hit, and skips silent updates. An area follows no rows, so it can skip any change that its filters hide.
     #[inline(always)]
     fn next<'a>(&self, hits: &mut Hits<'a>) -> Option<&'a Mark> {
         let Self { clue, selection, work } = self;
-        if !selection.is_filtered || !clue.has_ring() {
-            return hits.next(clue, work);
-        }
-        let is_shown = |event: &Event| {
+        let may_be_shown = |event: &Event| {
             let mut values = event.new.iter().chain(event.old());
-            selection.reads(event.id) && values.any(|cells| selection.passes_filters(event.id, cells))
+            selection.reads(event.id)
+                && match event.is_in_place() {
+                    true => !selection.hides(event),
+                    false => values.any(|cells| selection.passes_filters(event.id, cells)),
+                }
         };
-        hits.next_passing(clue, selection.hash, is_shown, work)
+        hits.next_passing(
+            clue,
+            (selection.hash, selection.is_filtered && clue.has_ring()),
+            may_be_shown,
+            work,
+        )
     }
+}
+
+/// The silent updates in the transaction of a `change` that has moved a result's edge, less those inside the clue's ring.
+/// A merge skips them, but their rows may enter or leave the result with that transaction.
+pub fn silent_beside<'a>(
+    change: &Event,
+    selection: &Projection,
+    clue: Clue,
+    end: &Cut<'a>,
+) -> impl Iterator<Item = (&'a Mark, &'a Event)> {
+    let (history, At { position, .. }) = (&end.at(change.at.shard).0.history, change.at);
+    let numbers = history.numbers(Position(position.0 - 1), position);
+    let mut hits = history.hits_among(if numbers.len() > 1 && !Bug::EdgesPassSilentRows.is_planted() {
+        numbers
+    } else {
+        0..0
+    });
+    std::iter::from_fn(move || {
+        loop {
+            let mark = hits.next(&clue, end.work)?;
+            if !hits.is_inside() && mark.from == mark.to && selection.is_silent(hits.event()) {
+                return Some((mark, hits.event()));
+            }
+        }
+    })
 }
 
 struct Pass<'a> {

@@ -8,7 +8,7 @@ use super::area::Region;
 use super::binding::{Binding, Target};
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts};
-use super::merge::Merge;
+use super::merge::{Merge, silent_beside};
 use super::reader::Time;
 use super::scan::{fits_in_turn, read_step};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
@@ -96,16 +96,16 @@ impl<'c, 'a> Steady<'c, 'a> {
         let around = |centre| Region::around(centre, radius, None, grid);
         self.end.work.add(Step::Change, self.updates.len());
         self.steps(selection)
-            .all(|(_, to)| first.is_some_and(|(from, _)| around(from).has_zones_of(&around(to), grid)))
+            .all(|(_, to, _)| first.is_some_and(|(from, _)| around(from).has_zones_of(&around(to), grid)))
     }
 
-    /// When a selection's centre steps, and where to.
+    /// When a selection's centre steps, where to, and by which change.
     #[inline]
-    fn steps(&self, selection: &Selection) -> impl Iterator<Item = (Time, Point)> {
+    fn steps(&self, selection: &Selection) -> impl Iterator<Item = (Time, Point, &'a Event)> {
         let centre = selection.walks_with().map(|(row, _)| row);
         let steps =
             self.updates.iter().filter(move |(_, mark, _)| Some(mark.id) == centre && mark.from != mark.to);
-        steps.map(|(time, mark, _)| (*time, mark.to.point()))
+        steps.map(|(time, mark, event)| (*time, mark.to.point(), *event))
     }
 
     /// Whether any centre of a query steps.
@@ -192,7 +192,7 @@ impl<'c, 'a> Steady<'c, 'a> {
         let (selection, first) = (section.selection, base.target.region());
         let mut ring = first.edge();
         let mut steps = SmallVec::<[(Time, Region); 2]>::new();
-        for (time, centre) in self.steps(selection) {
+        for (time, centre, _) in self.steps(selection) {
             let region = Region::around(centre, selection.radius()?, None, self.request.mirrors.grid());
             ring = ring.joined(region.edge());
             steps.push((time, region.in_room(first.room)));
@@ -202,7 +202,14 @@ impl<'c, 'a> Steady<'c, 'a> {
             return None;
         }
         let (tables, sieves) = (&selection.tables[..], [ring.sieve()]);
-        let mut merge = Merge::new(selection, first.clue(tables, &sieves), Time::END, self.end.work);
+        let clue = first.clue(tables, &sieves);
+        if self
+            .steps(selection)
+            .any(|(.., step)| silent_beside(step, selection, clue, self.end).next().is_some())
+        {
+            return None;
+        }
+        let mut merge = Merge::new(selection, clue, Time::END, self.end.work);
         for (mirror, _, numbers) in
             self.spans.iter().filter(|(it, after, _)| it.history.has_changed(tables, *after))
         {

@@ -52,7 +52,7 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received) -> (Changes,
             let [old, new] = [&before, &after].map(|result| result.get(&id).cloned());
             let owed = match change {
                 Change::Emit(event) if view.hears(shard, event, &state_after) => {
-                    Owed::Event(truth.shown(id, &event.cells))
+                    Owed::Event(truth.shown(view.select, id, &event.cells))
                 }
                 Change::Arrive(_) if is_keyed || state_before.contains_key(&id) => continue,
                 Change::Insert(_)

@@ -17,6 +17,7 @@ mod quiet;
 mod rig;
 mod rooms;
 mod scenes;
+mod secrets;
 mod truth;
 mod viewers;
 mod world;

@@ -37,6 +37,8 @@ impl Play {
         let mut repertoires = Vec::from_iter(anchors.map(|(table, key)| queries(table, key, &mut random)));
         let selects = repertoires.iter_mut().flatten().flatten().filter(|_| kind.has_viewers);
         selects.for_each(|select| select.add_viewer(true, &mut random));
+        let selects = repertoires.iter_mut().flatten().flatten().filter(|_| kind.has_secrets);
+        selects.for_each(|select| select.hides_place = select.tables != ["ware"] && random.random_bool(0.3));
         let (anchors, each) = (repertoires.len(), repertoires[0].len());
         let mut play = Self::populated(random, repertoires.concat(), kind);
         (play.rig, play.feeds) = (
@@ -59,7 +61,7 @@ impl Play {
     }
 
     /// Feeds lag, the edge fills up, and clients are blocked, change their queries and resume.
-    fn run_neighbours(kind: Kind, seed: u64) -> Self {
+    pub fn run_neighbours(kind: Kind, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(!seed);
         let mut play = Self::of_neighbours(kind, seed, |config| {
             config.slice = Duration::from_micros(*[5, 250, 250].choose(&mut random).unwrap());
@@ -220,7 +222,7 @@ pub fn compare_with_single_streams(kind: Kind) {
 }
 
 /// Returns the run that had groups.
-fn compare_in_lockstep(kind: Kind, seed: u64, tick: Duration) -> Play {
+pub fn compare_in_lockstep(kind: Kind, seed: u64, tick: Duration) -> Play {
     let [grouped, single] = [true, false].map(|parks| Play::run_in_lockstep(kind, seed, parks, tick));
     let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
     println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);

@@ -34,11 +34,13 @@ pub struct Kind {
     pub has_rooms: bool,
     /// Whether its queries have the conditions of `viewers.rs`.
     pub has_viewers: bool,
+    /// Whether its dense crowd also has the call of `secrets.ts`, and some of its queries hide positions.
+    pub has_secrets: bool,
 }
 
 impl Kind {
     pub const SPARSE: Self =
-        Self { is_crowded: false, is_dense: false, has_rooms: false, has_viewers: false };
+        Self { is_crowded: false, is_dense: false, has_rooms: false, has_viewers: false, has_secrets: false };
     pub const CROWDED: Self = Self { is_crowded: true, ..Self::SPARSE };
     pub const DENSE: Self = Self { is_dense: true, ..Self::CROWDED };
 }
@@ -228,11 +230,13 @@ impl Play {
     pub fn populated(random: SmallRng, queries: Vec<Vec<Select>>, kind: Kind) -> Self {
         let calls = if kind.is_crowded { include_str!("crowd.ts") } else { "" };
         let calls = if kind.is_dense { include_str!("throng.ts") } else { calls };
+        let calls = &[calls, if kind.has_secrets { include_str!("secrets.ts") } else { "" }].concat();
         let mut play = match kind.has_rooms {
             true => Self::with_rooms(random, queries, calls, kind),
             false => Self::empty(random, queries, calls),
         };
         (play.world.is_crowded, play.world.is_dense) = (kind.is_crowded, kind.is_dense);
+        play.world.has_secrets = kind.has_secrets;
         for table in ["player", "guild", "thing"] {
             (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
         }

@@ -13,6 +13,8 @@ pub struct Select {
     pub scope: Scope,
     /// A row matches only if its `secret`, which no query shows, is below this.
     pub secret_below: Option<i64>,
+    /// Whether it does not show `at` either.
+    pub hides_place: bool,
     pub order: Option<Order>,
     /// How many of the first rows it keeps.
     pub count: usize,
@@ -77,6 +79,7 @@ pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
         secret_below,
         order,
         count,
+        hides_place: false,
         conditions: Vec::new(),
     }]
 }
@@ -85,7 +88,15 @@ pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
 pub fn queries_around(table: &'static str, key: u64, random: &mut SmallRng) -> Vec<Vec<Select>> {
     let select = |tables: &[&'static str], scope, order, random: &mut SmallRng| {
         let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..30));
-        Select { tables: tables.to_vec(), scope, secret_below, order, count, conditions: Vec::new() }
+        Select {
+            tables: tables.to_vec(),
+            scope,
+            secret_below,
+            order,
+            count,
+            hides_place: false,
+            conditions: Vec::new(),
+        }
     };
     let area = |tables, order, random: &mut SmallRng| {
         let radius_mm = *[3_000, 8_000, 15_000, 30_000, 100_000, 560_000].choose(random).unwrap();
@@ -124,6 +135,7 @@ pub fn queries_in_throng(table: &'static str, key: u64, random: &mut SmallRng) -
             secret_below,
             order: Some(Order::Nearest),
             count,
+            hides_place: false,
             conditions: Vec::new(),
         }]
     };
@@ -172,11 +184,12 @@ impl Select {
             tables.iter().copied().filter(fits).filter(|_| random.random_bool(0.7)).collect();
         chosen.extend(chosen.is_empty().then_some(tables[0]));
         let (secret_below, count) = (random.random_bool(0.3).then_some(3), random.random_range(1..4));
-        Self { tables: chosen, scope, secret_below, order, count, conditions: Vec::new() }
+        Self { tables: chosen, scope, secret_below, order, count, hides_place: false, conditions: Vec::new() }
     }
 
     pub fn source(&self) -> String {
-        let tables = Vec::from_iter(self.tables.iter().map(|table| format!("{table}.without('secret')")));
+        let hidden = if self.hides_place { "'secret', 'at'" } else { "'secret'" };
+        let tables = Vec::from_iter(self.tables.iter().map(|table| format!("{table}.without({hidden})")));
         let point = |it: &Point| format!("{{ x: {}, y: {} }}", it.x / 1000, it.y / 1000);
         let scope = match &self.scope {
             Scope::Around(Centre::Point(centre), mm) => {

@@ -21,6 +21,7 @@ fn around(table: &'static str, centre: Centre, radius_mm: i32, count: Option<usi
         secret_below: None,
         order: count.map(|_| Order::Nearest),
         count: count.unwrap_or(1),
+        hides_place: false,
         conditions: Vec::new(),
     }]
 }

@@ -68,6 +68,7 @@ impl Play {
             secret_below: None,
             order: None,
             count: 0,
+            hides_place: false,
             conditions: Vec::new(),
         };
         let query = vec![
@@ -270,6 +271,7 @@ fn the_zone_for_which_a_former_owners_rows_depart_gives_just_the_changes_of_the_
             secret_below: None,
             order: None,
             count: 0,
+            hides_place: false,
             conditions: Vec::new(),
         };
         let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![vec![select]], CALLS_OF_A_GUILD);
@@ -310,6 +312,7 @@ fn a_row_passes_from_one_result_to_the_other_between_owners_of_two_tables_that_h
             secret_below: None,
             order: None,
             count: 0,
+            hides_place: false,
             conditions: Vec::new(),
         }]
     };

@@ -187,12 +187,13 @@ impl<'w> Truth<'w> {
         };
         rows.sort_by_key(|(id, cells)| (rank(**id, cells), id.key(), id.table()));
         rows.truncate(select.order.map_or(usize::MAX, |_| select.count));
-        rows.into_iter().map(|(id, cells)| (*id, self.shown(*id, cells))).collect()
+        rows.into_iter().map(|(id, cells)| (*id, self.shown(select, *id, cells))).collect()
     }
 
-    pub fn shown(&self, id: RowId, cells: &Cells) -> Cells {
-        let secret = self.schema.table(id.table()).unwrap().column_named("secret").unwrap().id;
-        Cells::new(cells.view().iter().filter(|(column, _)| *column != secret))
+    pub fn shown(&self, select: &Select, id: RowId, cells: &Cells) -> Cells {
+        let named = |name| self.schema.table(id.table()).unwrap().column_named(name).map(|it| it.id);
+        let hidden = [named("secret"), named("at").filter(|_| select.hides_place)];
+        Cells::new(cells.view().iter().filter(|(column, _)| !hidden.contains(&Some(*column))))
     }
 }
 

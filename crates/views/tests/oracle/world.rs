@@ -28,6 +28,8 @@ pub struct World {
     pub is_crowded: bool,
     /// Whether those of `throng.ts` take their place. No row then strays from the crowd.
     pub is_dense: bool,
+    /// Whether the game has the call of `secrets.ts`.
+    pub has_secrets: bool,
     has_rooms: bool,
     /// The latest time that each shard has been asked to close.
     pub closings: Vec<Stamp>,
@@ -59,6 +61,7 @@ impl World {
             now: Moment(0),
             is_crowded: false,
             is_dense: false,
+            has_secrets: false,
             has_rooms: game.schema.rooms().is_some(),
             closings: vec![Stamp(0); SHARDS],
             logic: zonedb_script::load(game).unwrap(),
@@ -99,6 +102,7 @@ impl World {
                     return self.call(shard, "stir", "player", absent, []);
                 }
                 let name = if let 1 | 2 = shard.0 { "mill" } else { "gather" };
+                let name = if self.has_secrets && random.random() { "tattle" } else { name };
                 (0..4).for_each(|_| self.call(shard, name, "player", absent, []));
             }
         }

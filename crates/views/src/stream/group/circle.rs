@@ -5,7 +5,7 @@ use super::super::binding::Binding;
 use super::super::nearest::Edge;
 use super::super::scan::{fits_in_turn, read_step};
 use super::super::section::{Bindings, Exceptions};
-use super::pass::{CLOSING, Pass};
+use super::pass::{CLOSING, Pass, Step};
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
 use crate::ring::{Ring, bits};
@@ -28,11 +28,22 @@ impl Pass<'_, '_> {
             self.window.holds(step.to, radius).then_some(())?;
         }
         if has_changed {
-            self.window.sift(selection, sight, &ring.sieve(), self.first..usize::MAX, &mut self.sheet.hits);
+            let sieve = ring.sieve();
+            self.window.sift(selection, sight, &sieve, self.first..usize::MAX, &mut self.sheet.hits);
+            for &Step { entry, .. } in &self.sheet.steps {
+                if self.window.lone(entry / 64) >> (entry % 64) & 1 == 0 {
+                    self.window.add_silent(
+                        sight,
+                        &sieve,
+                        self.window.transaction(entry),
+                        &mut self.sheet.hits,
+                    );
+                }
+            }
             for block in self.first / 64..self.sheet.hits.len() {
                 let hits = self.sheet.hits[block];
                 if hits.near & !hits.inside == 0 && !exceptions.may_be_anywhere {
-                    self.sheet.copy_all(block, hits.near);
+                    self.sheet.copy_all(block, hits.near & hits.moves);
                 } else {
                     self.judge_block(block, hits, ((selection, sight), radius), &mut exceptions)?;
                 }
@@ -86,7 +97,7 @@ impl Pass<'_, '_> {
         for bit in bits(near) {
             let index = 64 * block + bit;
             if inside >> bit & 1 == 1 && !exceptions.may_be_anywhere {
-                self.sheet.copy(index);
+                self.sheet.copy_all(block, moves & 1 << bit);
                 continue;
             }
             let (time, mut edges) = (self.window.entries[index].time(), [base; 3]);

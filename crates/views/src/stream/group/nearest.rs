@@ -109,7 +109,7 @@ impl Pass<'_, '_> {
                 let rest = (near | steps) & !lowest(it.next.saturating_sub(64 * block));
                 let plain = if it.exceptions.may_be_anywhere { 0 } else { inside & lone & !steps };
                 let bit = (rest & !plain).trailing_zeros() as usize;
-                self.sheet.copy_all(block, rest & lowest(bit));
+                self.sheet.copy_all(block, rest & moves & lowest(bit));
                 if bit == 64 {
                     break;
                 }
@@ -155,6 +155,9 @@ impl Pass<'_, '_> {
             }
         }
         let has_lasted = self.find_edge(it, centre, has_lasted)?;
+        if has_lasted && it.edge != before {
+            self.window.add_silent(it.sight, &it.ring.sieve(), entries.clone(), &mut self.sheet.hits);
+        }
         self.cut.work.add(Step::Point, 2 * entries.len());
         for index in entries {
             // Another rim may reach changes that the last did not.

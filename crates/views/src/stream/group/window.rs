@@ -15,9 +15,12 @@ use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Point, Rect, RowId, ShardId, Stamp, TableId};
 
 const USUAL_ENTRIES: usize = 256;
+/// The ends of a transaction with more entries are searched for.
+const SHORT_TRANSACTION: usize = 8;
 /// Ends a chain.
 const END: u32 = u32::MAX;
 
@@ -63,8 +66,11 @@ pub struct Index {
 /// A bit for each of 64 entries, as one projection sees them.
 #[derive(Clone, Copy, Default)]
 struct Masks {
-    /// Those in its tables, less those that are known to fail its filters.
+    /// Those in its tables, less those that are known to fail its filters or to be silent.
     read: u64,
+    /// The silent updates, and the moves from one position to another that it hides. See [`Projection::hides`](crate::plan::Projection::hides).
+    silent: u64,
+    hidden_moves: u64,
     /// The moves from one position to another that it sends whole.
     moves: u64,
     /// Those that have yet to be held against its filters.
@@ -86,11 +92,23 @@ impl Sight {
 /// A bit for each of 64 entries, as one ring sees them.
 #[derive(Clone, Copy, Default)]
 pub struct Hits {
-    /// No others begin or end within the ring's outer circle.
+    /// No others begin or end within the ring's outer circle, except for silent updates.
     pub near: u64,
-    /// The moves that are sent whole, and those of them that surely begin and end inside its inner circle.
+    /// The moves that are sent whole.
     pub moves: u64,
+    /// Of those and of the hidden moves, the ones that surely begin and end inside its inner circle.
     pub inside: u64,
+}
+
+impl Masks {
+    /// Notes that the projection hides an entry's update.
+    fn hide(&mut self, bit: usize, Entry { mark, event, .. }: Entry) {
+        if mark.from == mark.to && event.is_in_place() {
+            (self.read, self.silent) = (self.read & !(1 << bit), self.silent | 1 << bit);
+        } else {
+            self.hidden_moves |= u64::from((mark.from.point().y | mark.to.point().y) >= 0) << bit;
+        }
+    }
 }
 
 pub struct Window<'a> {
@@ -220,10 +238,16 @@ impl<'a> Window<'a> {
     /// The entries of an entry's transaction.
     #[inline]
     pub fn transaction(&self, index: usize) -> Range<usize> {
-        let is_same = |other: &&Entry| other.time() == self.entries[index].time();
-        let (before, rest) = self.entries.split_at(index);
-        index - before.iter().rev().take_while(is_same).count()
-            ..index + rest.iter().take_while(is_same).count()
+        let (time, (before, rest)) = (self.entries[index].time(), self.entries.split_at(index));
+        let is_same = |other: &&Entry| other.time() == time;
+        let start = match before.iter().rev().take(SHORT_TRANSACTION).take_while(is_same).count() {
+            SHORT_TRANSACTION => before.partition_point(|other| other.time() < time),
+            count => index - count,
+        };
+        match rest.iter().take(SHORT_TRANSACTION).take_while(is_same).count() {
+            SHORT_TRANSACTION => start..index + rest.partition_point(|other| other.time() <= time),
+            count => start..index + count,
+        }
     }
 
     /// Where a selection's masks are, and whether it reads any entry.
@@ -246,12 +270,13 @@ impl<'a> Window<'a> {
                 read |= u64::from(selection.reads(mark.id)) << bit;
                 moves |= u64::from(selection.whole_update(mark).is_some() & is_placed) << bit;
             }
-            self.index.masks.push(Masks {
-                read,
-                moves,
-                untested: if selection.is_filtered { read } else { 0 },
-            });
-            reads_any |= read != 0;
+            let untested = if selection.is_filtered { read } else { 0 };
+            let mut masks = Masks { read, moves, untested, ..Masks::default() };
+            for bit in bits(read & !moves & !untested).filter(|bit| selection.hides(entries[*bit].event)) {
+                masks.hide(bit, entries[bit]);
+            }
+            self.index.masks.push(masks);
+            reads_any |= (masks.read | masks.silent) != 0;
         }
         self.work.add(Step::Point, 2 * self.len());
         self.index.projections.push((selection.hash, reads_any));
@@ -276,7 +301,7 @@ impl<'a> Window<'a> {
         dispatch!(Level::new(), simd => for (block, (masks, points)) in masks.iter().zip(&*points).enumerate().skip(first) {
             let wanted = masks.read & !lowest(start.saturating_sub(64 * block));
             let Sifted { inside, near } = sieve.sift_moves(simd, points, wanted);
-            out.push(Hits { near: near & wanted, moves: masks.moves, inside: inside & masks.moves });
+            out.push(Hits { near: near & wanted, moves: masks.moves, inside: inside & (masks.moves | masks.hidden_moves) });
         });
         self.work.add(Step::Point, 12 * count.saturating_sub(first));
         if selection.is_filtered {
@@ -284,17 +309,43 @@ impl<'a> Window<'a> {
         }
     }
 
-    /// Drops the hits whose old and new values both fail a selection's filters.
+    /// Adds to the hits of a `sift` the silent updates among some entries that may lie on the ring. Call it for a
+    /// transaction that has moved a result's edge within that ring.
+    #[inline(never)]
+    pub fn add_silent(
+        &self,
+        sight: Sight,
+        sieve: &Sieve,
+        Range { start, end }: Range<usize>,
+        all: &mut [Hits],
+    ) {
+        for (block, hits) in all.iter_mut().enumerate().take(end.div_ceil(64)).skip(start / 64) {
+            let among = lowest(end - 64 * block) & !lowest(start.saturating_sub(64 * block));
+            let wanted = self.index.masks[sight.0 + block].silent & among;
+            if wanted != 0 && !Bug::GroupsEdgesPassSilentRows.is_planted() {
+                let points = &self.index.points[block];
+                let Sifted { inside, near } =
+                    dispatch!(Level::new(), simd => sieve.sift_moves(simd, points, wanted));
+                hits.near |= near & !inside & wanted;
+                self.work.add(Step::Point, 12);
+            }
+        }
+    }
+
+    /// Drops the hits whose old and new values both fail a selection's filters, and those that are silent.
     #[inline(never)]
     fn filter(&mut self, selection: &Selection, sight: Sight, first: usize, all: &mut [Hits]) {
         for (block, (hits, masks)) in
             all.iter_mut().zip(&mut self.index.masks[sight.0..]).enumerate().skip(first)
         {
             for bit in bits(hits.near & masks.untested) {
-                let Entry { mark, event, .. } = self.entries[64 * block + bit];
+                let entry @ Entry { mark, event, .. } = self.entries[64 * block + bit];
                 let passes =
                     event.new.iter().chain(event.old()).any(|it| selection.passes_filters(mark.id, it));
                 masks.read ^= u64::from(!passes) << bit;
+                if passes && masks.moves >> bit & 1 == 0 && selection.hides(event) {
+                    masks.hide(bit, entry);
+                }
                 self.work.add(Step::Change, 2);
             }
             masks.untested &= !hits.near;

@@ -12,7 +12,7 @@ mod state;
 use super::band::Band;
 use super::binding::{Binding, Keys, Target};
 use super::follow::{Anchor, Whereabouts};
-use super::merge::Merge;
+use super::merge::{Merge, silent_beside};
 use super::reader::{Reader, Time};
 use super::request::Stop;
 use super::rooms::clue_across;
@@ -250,7 +250,7 @@ impl Walk {
                     return Ok(Some(time));
                 }
             }
-            if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
+            if !events.is_empty() && !self.take_transaction(time, &events, clue, cx)? {
                 cx.out.take_back_copies(time, earlier_runs);
                 return Ok(Some(time));
             }
@@ -288,6 +288,7 @@ impl Walk {
         &mut self,
         time: Time,
         events: &Events<'a>,
+        clue: Clue,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<bool, Stop> {
         let (selection, joined) = (cx.selection, self.joined.len());
@@ -323,6 +324,20 @@ impl Walk {
             && changes.iter().any(|it| self.binding.is_disturbed_by(selection, it))
         {
             return Ok(false);
+        }
+        if let Some(before) = &before {
+            let silent = silent_beside(events[0].1, selection, clue, cx.reader.end);
+            let mut silent = Events::from_iter(silent.take(changes_at_once(cx) + 1));
+            if silent.len() > changes_at_once(cx) {
+                (self.binding, self.band) = (before.clone(), None);
+                return Ok(false);
+            }
+            // The merge has let a few of them through.
+            for (_, taken) in events.iter().filter(|(_, event)| selection.is_silent(event)) {
+                silent.retain(|(_, event)| !std::ptr::eq(*event, *taken));
+            }
+            self.follow_rows(time, &silent, cx)?;
+            self.list_changes(time, &silent, cx, &mut changes);
         }
         self.send(time, &changes, before.as_ref(), cx)?;
         Ok(true)
