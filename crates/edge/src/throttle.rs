@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 use zonedb_model::Moment;
+use zonedb_model::planted::Bug;
 
 /// Logins a second. A thread can take about this many, so a rate that has grown to it is no limit.
 pub const RATE_MAX: f64 = 4000.0;
@@ -16,6 +17,8 @@ const FIRST_RATE_MIN: f64 = 100.0;
 /// has cured was late for the logins' own work, and has room for more.
 const FIRST_CUT: f64 = 0.6;
 const LATER_CUT: f64 = 0.9;
+/// A thread that may be nearly full lets its rate be at most this many times what has lately come in.
+const TIMES_RECENT: f64 = 2.0;
 /// What a prompt sample multiplies it by, and what one does that follows so many others.
 const GROWTH: f64 = 1.1;
 const FAST_GROWTH: f64 = 1.25;
@@ -35,6 +38,8 @@ pub struct Throttle {
     /// What has lately come in a second.
     logins: f64,
     calls: f64,
+    /// Whether a login has come since the last cut. Lateness that no login has caused says nothing against the rate.
+    has_new_logins: bool,
 }
 
 impl Throttle {
@@ -47,12 +52,14 @@ impl Throttle {
             sampled_at: Moment(0),
             logins: 0.0,
             calls: 0.0,
+            has_new_logins: false,
         }
     }
 
     /// Counts a client that the thread has taken.
     pub fn note_login(&mut self) {
         self.logins += 1.0 / MEMORY.as_secs_f64();
+        self.has_new_logins = true;
     }
 
     /// Counts calls of its clients.
@@ -63,10 +70,13 @@ impl Throttle {
 
     /// Call it about every 50 ms, with whether the thread's `clients` are waiting too long for it.
     pub fn sample(&mut self, now: Moment, clients: usize, is_late: bool) {
-        let is_late = is_late && clients >= self.least_clients && self.calls >= LEAST_CALLS * clients as f64;
+        let is_late = is_late && self.has_players(clients);
+        let is_cut =
+            is_late && (std::mem::take(&mut self.has_new_logins) || Bug::DoorGoesByLastRound.is_planted());
+        let cut = |by| if is_cut { self.rate * by } else { self.rate };
         let rate = match (is_late, self.prompt_samples) {
-            (true, 0) => self.rate * LATER_CUT,
-            (true, _) => (self.rate * FIRST_CUT).min(self.logins.max(FIRST_RATE_MIN)),
+            (true, 0) => cut(LATER_CUT),
+            (true, _) => cut(FIRST_CUT).min(self.logins.max(FIRST_RATE_MIN)),
             (false, ..FAST_AFTER_SAMPLES) => self.rate * GROWTH,
             (false, _) => self.rate * FAST_GROWTH,
         };
@@ -74,6 +84,18 @@ impl Throttle {
         self.prompt_samples = if is_late { 0 } else { self.prompt_samples.saturating_add(1) };
         let kept = (-(now - std::mem::replace(&mut self.sampled_at, now)).div_duration_f64(MEMORY)).exp();
         (self.logins, self.calls) = (self.logins * kept, self.calls * kept);
+    }
+
+    /// Call it after a sample that was not late, if the thread may yet be nearly full. A wave of logins then begins slowly,
+    /// and grows for as long as the thread bears it.
+    pub fn note_doubt(&mut self, clients: usize) {
+        if self.has_players(clients) {
+            self.rate = self.rate.min((TIMES_RECENT * self.logins).max(FIRST_RATE_MIN));
+        }
+    }
+
+    fn has_players(&self, clients: usize) -> bool {
+        clients >= self.least_clients && self.calls >= LEAST_CALLS * clients as f64
     }
 
     /// The logins a second for which there is room, which is none while the thread is late.
@@ -127,12 +149,25 @@ mod tests {
         }
     }
 
+    /// Bug brink-6.
+    #[test]
+    fn spells_of_lateness_without_logins_do_not_wear_the_rate_down() {
+        let (mut throttle, mut now) = (Throttle::new(100), Moment(0));
+        for is_late in [true, true, true, false].repeat(100) {
+            now = now + SAMPLE;
+            throttle.note_calls(100);
+            throttle.sample(now, 1000, is_late);
+        }
+        assert!(throttle.rate() >= FIRST_RATE_MIN, "{}", throttle.rate());
+    }
+
     #[test]
     fn the_limit_ends_within_three_seconds_of_the_longest_overload() {
         let (mut throttle, mut now) = (Throttle::new(100), Moment(0));
         for is_late in [true; 1000].into_iter().chain([false; 60]) {
             now = now + SAMPLE;
             throttle.note_calls(100);
+            throttle.note_login();
             throttle.sample(now, 1000, is_late);
             assert_eq!(throttle.rate() == 0.0, is_late);
         }

@@ -1,14 +1,18 @@
 //! How many newcomers a gateway has room for, and who may come in without waiting.
 //!
 //! Edges hold the queue of logins. A gateway only grants them a rate of openings, which falls to nothing while it, or most
-//! nodes, cannot keep up with those who are playing. See `journal/queue-of-logins.md`.
+//! nodes, cannot keep up with those who are playing. A late crowd counts only if that is where newcomers go.
+//! See `journal/queue-of-logins.md` and `journal/room-for-logins.md`.
 
 use crate::context::Context;
 use crate::effects::Admitted;
+use crate::newcomers::Newcomers;
+use crate::scheduler::Waits;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_edge::{Openings, Throttle, Waiting};
 use zonedb_format::feed::FeedEvent;
+use zonedb_model::planted::Bug;
 use zonedb_model::{EdgeId, Moment, Stamp};
 use zonedb_protocol::Hello;
 use zonedb_views::stream::Sealer;
@@ -20,6 +24,12 @@ pub const OPERATOR_CLAIM: &str = "zonedb_operator";
 const RESUME_WITHIN: Duration = Duration::from_secs(300);
 /// A round is late once it takes this many times the longest tick. A call then still reaches its watchers in 150 ms.
 const LATE_ROUND: f64 = 1.25;
+/// Rounds are judged by their mean over about this long, so a short stutter shuts nobody out.
+const ROUNDS_MEMORY: Duration = Duration::from_millis(500);
+/// In that mean a round counts as at most this many times the longest tick, and one look at it for at most this long. The
+/// thread then has room again soon after a pause.
+const COUNTED_ROUND_MAX: f64 = 2.5;
+const COUNTED_PERIOD_MAX: Duration = Duration::from_millis(100);
 /// With a longer wait for snapshots the thread has work enough, and further ones would hold up those who resume.
 const LATE_SNAPSHOTS: Duration = Duration::from_millis(250);
 /// A thread that is late while at work for less of its time has been paused by its host, which no queue would mend.
@@ -36,6 +46,9 @@ pub struct Door {
     worked: Duration,
     last_upkeep: Moment,
     busy: f64,
+    /// The mean round of the clients in no crowd, and that of all clients, as multiples of the longest tick.
+    rounds: [f64; 2],
+    newcomers: Newcomers,
     /// One bit for each of the nodes' last answers, which is set if that node was full.
     full_nodes: u8,
     /// The latest that any feed has brought. The age of a token is measured by it.
@@ -44,6 +57,8 @@ pub struct Door {
     pub is_shut: bool,
     /// At the last upkeep the thread, or most nodes, could not keep up.
     pub is_strained: bool,
+    /// At the last upkeep the thread could not keep up with all its clients, those in crowds included.
+    pub is_late: bool,
     /// What the edges are told.
     pub openings: Openings,
 }
@@ -59,6 +74,9 @@ impl Door {
             worked,
             last_upkeep,
             busy,
+            rounds: [0.0; 2],
+            newcomers: Newcomers::default(),
+            is_late: false,
             full_nodes,
             latest,
             is_shut: false,
@@ -86,6 +104,9 @@ impl Door {
     pub fn note_hello(&mut self, hello: &Hello) {
         if !zonedb_edge::is_move(hello.connection) {
             self.throttle.note_login();
+            if hello.token.is_none() && !hello.redirected {
+                self.newcomers.note_login();
+            }
         }
     }
 
@@ -105,22 +126,42 @@ impl Door {
         self.openings.a_second == Some(0)
     }
 
-    pub fn upkeep(&mut self, cx: &Context, clients: usize) {
+    pub fn upkeep(&mut self, cx: &mut Context, clients: usize) {
         let period =
             (cx.now - std::mem::replace(&mut self.last_upkeep, cx.now)).max(Duration::from_millis(1));
         self.busy += (std::mem::take(&mut self.worked).div_duration_f64(period).min(1.0) - self.busy) / 3.0;
-        let is_behind = cx.scheduler.round(cx.now) > cx.config.longest_tick.mul_f64(LATE_ROUND)
-            || cx.scheduler.queue_wait(cx.now) > LATE_SNAPSHOTS;
-        let is_full = is_behind && self.busy >= BUSY_SHARE || 2 * self.full_nodes.count_ones() > NODE_ANSWERS;
-        self.is_strained = is_full;
+        let (waits, is_busy) = (cx.scheduler.waits(cx.now), self.busy >= BUSY_SHARE);
+        let [are_bystanders_late, are_all_late] =
+            [0, 1].map(|side| self.is_behind(side, waits[side], period, cx.config.longest_tick) && is_busy);
+        let joined = cx.scheduler.take_newcomers_in_crowds();
+        let go_to_crowds =
+            self.newcomers.go_to_crowds(cx.now, joined, are_all_late) || Bug::DoorGoesByCrowds.is_planted();
+        let is_stuttering =
+            is_busy && cx.scheduler.round(cx.now) > cx.config.longest_tick.mul_f64(LATE_ROUND);
+        self.is_late = are_bystanders_late || are_all_late;
+        self.is_strained = are_bystanders_late
+            || are_all_late && go_to_crowds
+            || is_stuttering && Bug::DoorGoesByLastRound.is_planted()
+            || 2 * self.full_nodes.count_ones() > NODE_ANSWERS;
         self.throttle.note_calls(cx.metrics.calls - std::mem::replace(&mut self.calls, cx.metrics.calls));
-        self.throttle.sample(cx.now, clients, is_full);
+        self.throttle.sample(cx.now, clients, self.is_strained);
+        if !self.is_strained && (is_stuttering || self.is_late) {
+            self.throttle.note_doubt(clients);
+        }
         // An edge that is full itself could not use a share.
         let sharing = self.waiting.values().filter(|it| it.has_room);
         let waiting = sharing.fold(0, |all: u32, it| all.saturating_add(it.clients));
         let is_limited = waiting > 0 || !self.throttle.is_free();
         let a_second = if self.is_shut { Some(0) } else { is_limited.then(|| self.throttle.rate() as u32) };
         self.openings = Openings { a_second, waiting };
+    }
+
+    /// Takes some clients' present waits into one of `rounds`, and returns whether they wait too long.
+    fn is_behind(&mut self, side: usize, waits: Waits, period: Duration, longest_tick: Duration) -> bool {
+        let (mean, round) = (&mut self.rounds[side], waits.round.div_duration_f64(longest_tick));
+        *mean += (round.min(COUNTED_ROUND_MAX) - *mean)
+            * period.min(COUNTED_PERIOD_MAX).div_duration_f64(ROUNDS_MEMORY);
+        *mean > LATE_ROUND || waits.queue > LATE_SNAPSHOTS
     }
 
     /// Whether a client is an operator, or has a token that a gateway has lately sealed for its player.

@@ -858,7 +858,7 @@ impl Gateway {
         self.cx.edges.wait = edges.edges_wait();
         self.cx.scheduler.tick.edges_busy = edges.edges_busy();
         edges.set_full(self.is_full());
-        edges.set_openings(self.door.openings);
+        edges.set_openings(self.openings());
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());
         if let Some(services) = &self.services {
@@ -896,6 +896,11 @@ impl Gateway {
             && knows_the_time
             && !self.cx.cluster.is_cut_off()
             && self.stopping_since.is_none()
+    }
+
+    /// The room for newcomers that it grants the edges.
+    pub fn openings(&self) -> zonedb_edge::Openings {
+        self.door.openings
     }
 
     /// Whether it has no time for clients that other gateways shed.

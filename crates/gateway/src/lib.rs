@@ -31,6 +31,7 @@ mod kicks;
 mod map_age;
 pub mod marks;
 mod metrics;
+mod newcomers;
 mod presences;
 mod rates;
 mod rejoiners;

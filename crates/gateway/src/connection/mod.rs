@@ -146,7 +146,7 @@ impl Connection {
             clock: client_clock::ClientClock { since: cx.now, began_at: cx.time() },
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
-            steering: steering::Steering::new(hello.redirected),
+            steering: steering::Steering::new(hello),
             standing,
             searches_under_way: 0,
             lateness: lateness::Lateness::new(cx.now, hello.redirected),

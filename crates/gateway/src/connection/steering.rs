@@ -20,7 +20,7 @@ use crate::effects::Effect;
 use crate::router::Router;
 use std::time::Duration;
 use zonedb_model::{EdgeId, GatewayId, Moment, SessionId, ShardId, rare};
-use zonedb_protocol::{ClientMessage, Error, Frame};
+use zonedb_protocol::{ClientMessage, Error, Frame, Hello};
 
 /// A player who walks along a region's edge is not handed back and forth. One who has teleported goes at once.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -40,6 +40,8 @@ const HELD_MESSAGES_MAX: usize = 64;
 pub struct Steering {
     /// It has had no result here yet.
     may_bounce: bool,
+    /// It came without a token, and has yet to be seen in a zone where it belongs.
+    is_newcomer: bool,
     /// It came by a redirect, and has not yet been seen to belong here.
     was_sent: bool,
     /// The zone in which it last belonged here.
@@ -56,10 +58,11 @@ pub struct Steering {
 }
 
 impl Steering {
-    pub fn new(redirected: bool) -> Self {
+    pub fn new(hello: &Hello) -> Self {
         Self {
             may_bounce: true,
-            was_sent: redirected,
+            is_newcomer: hello.token.is_none(),
+            was_sent: hello.redirected,
             belonged_in: None,
             standby: None,
             standby_of: (None, 0),
@@ -174,6 +177,9 @@ impl Connection {
         let steering = &mut self.steering;
         if belongs {
             (steering.was_sent, steering.belonged_in) = (false, zone);
+        }
+        if let Some(zone) = zone.filter(|_| !is_astray && std::mem::take(&mut steering.is_newcomer)) {
+            cx.scheduler.note_newcomer(zone);
         }
         let patience = || match claimed {
             _ if steering.was_sent => PATIENCE_WITH_THE_SENT,

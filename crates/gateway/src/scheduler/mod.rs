@@ -17,6 +17,7 @@ mod crowds;
 mod demand;
 mod state;
 mod sweep;
+mod waits;
 
 use crate::Config;
 use crate::client_id::ClientId;
@@ -29,6 +30,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 use sweep::Sweep;
 pub use sweep::{Lane, place_in_sweep};
+pub use waits::Waits;
 use zonedb_format::map::Crowd;
 use zonedb_model::planted::Bug;
 use zonedb_model::usage::{Consumer, Cost, Ledger, Meter, WINDOW};
@@ -283,6 +285,7 @@ pub struct Scheduler {
     heavy_share: f64,
     calls: CallRate,
     has_refused: bool,
+    newcomers_in_crowds: u32,
     last_upkeep: Moment,
     /// When the last series of tasks began, if it has left work that was due.
     unrested_since: Option<Moment>,
@@ -309,6 +312,7 @@ impl Scheduler {
             heavy_share,
             calls,
             has_refused,
+            newcomers_in_crowds: 0,
             last_upkeep: Moment(0),
             unrested_since: None,
             frames_with_changes: 0,

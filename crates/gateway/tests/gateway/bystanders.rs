@@ -252,7 +252,9 @@ impl World {
     fn commit(&mut self, zone: usize, changes: impl IntoIterator<Item = Change>) {
         let (feed, position, stamp) = &mut self.zones[zone];
         (*position, *stamp) = (position.next(), Stamp(self.rig.now.0.max(stamp.0 + 1)));
-        let txns = codec::encode(&Txn { stamp: *stamp, changes: changes.into_iter().collect(), ..Txn::default() }).into();
+        let txns =
+            codec::encode(&Txn { stamp: *stamp, changes: changes.into_iter().collect(), ..Txn::default() })
+                .into();
         let batch = Batch { first: *position, count: 1, stamp: *stamp, txns, ..Batch::default() };
         if let Some(feed) = *feed {
             self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));

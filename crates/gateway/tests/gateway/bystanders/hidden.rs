@@ -41,8 +41,10 @@ fn play_flood(world: &mut World, flood: Flood, rate: u64) -> (u64, u64) {
     while world.rig.now - began < Duration::from_secs(1) {
         while count < rate * (world.rig.now - began).as_millis() as u64 {
             count += 1;
-            let update = |Player { row, .. }: &Player| {
-                Change::Update { id: row.id, old: flood(count - 1, row), new: flood(count, row) }
+            let update = |Player { row, .. }: &Player| Change::Update {
+                id: row.id,
+                old: flood(count - 1, row),
+                new: flood(count, row),
             };
             let changes = Vec::from_iter(world.players[FAIR.crowd as usize..].iter().map(update));
             world.commit(0, changes);
@@ -75,8 +77,11 @@ fn cost(query: &'static str, flood: Flood, parks: bool, bug: Option<Bug>) -> f64
 
 #[test]
 fn an_update_that_shows_a_watcher_nothing_costs_it_next_to_nothing() {
-    let in_and_out_of_groups = [("others", gold as Flood), ("others", notes), ("nearest", gold), ("poor", gold), ("first", gold)];
-    let cases = in_and_out_of_groups.into_iter().flat_map(|(query, flood)| [(query, flood, true), (query, flood, false)]);
+    let in_and_out_of_groups =
+        [("others", gold as Flood), ("others", notes), ("nearest", gold), ("poor", gold), ("first", gold)];
+    let cases = in_and_out_of_groups
+        .into_iter()
+        .flat_map(|(query, flood)| [(query, flood, true), (query, flood, false)]);
     for (query, flood, parks) in cases.chain([("names", steps as Flood, true)]) {
         let [new, old] = [None, Some(Bug::ViewsJudgeHiddenUpdates)].map(|bug| cost(query, flood, parks, bug));
         println!("{query}, parked {parks}: {new:.1} ns, and {old:.1} ns if each is judged");
