@@ -7,7 +7,7 @@ use crate::limits::{
     Limits, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
 use crate::link::{
-    Admission, Channel, Down, EdgeLoad, Open, Openings, Reach, Received, Route, Turns, Up, Waiting,
+    Admission, Channel, Down, EdgeLoad, Lateness, Open, Openings, Reach, Received, Route, Turns, Up, Waiting,
     frame_bytes, units,
 };
 use crate::memory::{Holding, choose_to_drop, is_jwt};
@@ -66,6 +66,8 @@ pub enum Input {
     Spread(EdgeId, Vec<Share>),
     /// Whether all the other gateways to which this edge could move a client are full, so that shedding would not help.
     OthersFull(EdgeId, bool),
+    /// The gateways that have told this edge that they are not prompt, in the order of their ids.
+    Late(EdgeId, Vec<(GatewayId, Lateness)>),
     /// This edge's queue of logins has changed.
     Waiting(EdgeId, Waiting),
     /// Whether this edge has gone unheard for a few checks. It may be dead, although it has not been given up yet.
@@ -89,6 +91,8 @@ pub struct EdgeLinks {
     may_delay: bool,
     /// The edges have been told that the gateway is full.
     is_full: bool,
+    /// It is `None` until every edge can read it.
+    lateness: Option<Lateness>,
     openings: Openings,
     reach: Reach,
     weight: u16,
@@ -195,6 +199,7 @@ impl EdgeLinks {
             is_ready: false,
             may_delay: false,
             is_full: false,
+            lateness: None,
             openings: Openings::default(),
             reach: Reach::default(),
             weight: Share::WHOLE,
@@ -260,6 +265,13 @@ impl EdgeLinks {
     pub fn set_full(&mut self, is_full: bool) {
         if std::mem::replace(&mut self.is_full, is_full) != is_full {
             self.broadcast(&Down::Full(is_full));
+        }
+    }
+
+    /// Tells the edges how well the gateway keeps up. Call it only from cluster version 4 on.
+    pub fn set_lateness(&mut self, lateness: Lateness) {
+        if self.lateness.replace(lateness) != Some(lateness) {
+            self.broadcast(&Down::Lateness(lateness));
         }
     }
 
@@ -350,6 +362,7 @@ impl EdgeLinks {
         }
         self.time.into_iter().for_each(|time| link.channel.sender.send_control(&Down::Time(time)));
         link.channel.sender.send_control(&Down::Full(self.is_full));
+        self.lateness.into_iter().for_each(|it| link.channel.sender.send_control(&Down::Lateness(it)));
         if self.openings != Openings::default() {
             link.channel.sender.send_control(&Down::Openings(self.openings));
         }
@@ -471,6 +484,7 @@ impl EdgeLinks {
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::OthersFull(are_full) => self.inputs.push_back(Input::OthersFull(edge, are_full)),
+            Up::Late(gateways) => self.inputs.push_back(Input::Late(edge, gateways)),
             Up::Waiting(waiting) => self.inputs.push_back(Input::Waiting(edge, waiting)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
             Up::Memory(memory) => self.inputs.push_back(Input::Memory(edge, memory)),

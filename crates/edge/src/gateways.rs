@@ -9,7 +9,7 @@ use crate::limits::{
     BUSY_SILENT_CHECKS, CHECK_EVERY, GATEWAY_SILENT_CHECKS, IDLE_CHANNEL_CHECKS_MAX, LAST_CHANCE, Limits,
     PROBE_AFTER_CHECKS, REST_CHECKS, STEADY_AFTER_CHECKS,
 };
-use crate::link::{Channel, Openings, Reach, Route, Up, Waiting};
+use crate::link::{Channel, Lateness, Openings, Reach, Route, Up, Waiting};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use zonedb_format::Peer;
@@ -54,6 +54,9 @@ pub struct Gateway {
     pub is_full: bool,
     /// Whether it was last told that all the others are full.
     told_others_full: bool,
+    /// How well it keeps up, once it has said so, and what it was last told of the gateways that do not.
+    pub lateness: Option<Lateness>,
+    told_late: Option<Vec<(GatewayId, Lateness)>>,
     /// Its room for newcomers, and what it was last told of the queue of logins.
     pub openings: Openings,
     told_waiting: Waiting,
@@ -278,6 +281,8 @@ impl Gateways {
             may_delay: false,
             is_full: false,
             told_others_full: false,
+            lateness: None,
+            told_late: None,
             openings: Openings::default(),
             told_waiting: Waiting::default(),
             weight: Share::WHOLE,
@@ -324,6 +329,7 @@ impl Gateways {
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.told_laden = false;
             (gateway.is_full, gateway.told_others_full) = (false, false);
+            (gateway.lateness, gateway.told_late) = (None, None);
             (gateway.openings, gateway.told_waiting) = Default::default();
             gateway.unconfirmed.clear();
             gateway.standing.restart();
@@ -374,6 +380,7 @@ impl Gateways {
         }
         self.announce_usable();
         self.announce_whether_others_are_full();
+        self.announce_late();
     }
 
     /// While the edge has no clients, a gateway that has confirmed all its packets gets the next after so many checks.
@@ -425,6 +432,17 @@ impl Gateways {
         for gateway in self.all.values_mut().filter(|it| it.is_full && it.told_others_full != are_full) {
             gateway.told_others_full = are_full;
             gateway.channel.sender.send_control(&Up::OthersFull(are_full));
+        }
+    }
+
+    /// Tells the gateways that have clients to hand over which others have no time for them.
+    fn announce_late(&mut self) {
+        let late = self.iter().filter_map(|(id, it)| Some((id, it.lateness?)));
+        let late = Vec::from_iter(late.filter(|(_, lateness)| *lateness > Lateness::Prompt));
+        let senders = self.all.values_mut().filter(|it| it.clients > 0 && it.lateness.is_some());
+        for gateway in senders.filter(|it| it.told_late.as_ref() != Some(&late)) {
+            gateway.told_late = Some(late.clone());
+            gateway.channel.sender.send_control(&Up::Late(late.clone()));
         }
     }
 

@@ -35,7 +35,7 @@ pub use limits::{CLOCKS_DIFFER_BY, LEAST_CLIENTS, Limits};
 pub use link::Admission;
 #[doc(hidden)]
 pub use link::{Down, Receiver, Up, packed_frame};
-pub use link::{Openings, Reach, Waiting};
+pub use link::{Lateness, Openings, Reach, Waiting};
 pub use memory::{CLIENT_BYTES_MAX, Holding, choose_to_drop};
 pub use session::{household, is_first, is_move};
 pub use throttle::Throttle;

@@ -5,6 +5,7 @@ use crate::client_id::ClientId;
 use crate::scheduler::Standing;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use zonedb_edge::Lateness;
 use zonedb_format::map::{EdgeReport, Share};
 use zonedb_model::{EdgeId, FastMap, FastSet, GatewayId, Moment, SessionId, rare};
 
@@ -15,7 +16,8 @@ const SHED_A_SECOND: u32 = 200;
 const SHED_AT_ONCE: usize = 20;
 /// After shedding a client, a gateway takes none like it for this long.
 const SHEDDING_LASTS: Duration = Duration::from_secs(1);
-/// A gateway counts as full for this long after its rounds were last long, or a light client was last overdue.
+/// A gateway counts as full for this long after its rounds were last long, or a light client was last overdue. It
+/// counts as late for as long after it last was.
 const FULLNESS_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -35,6 +37,12 @@ pub struct Edges {
     with_others_full: FastSet<EdgeId>,
     /// Until when the edges are told that this gateway is full.
     full_until: Moment,
+    /// The same for being late.
+    late_until: Moment,
+    /// The gateways that each edge knows not to be prompt, in the order of their ids.
+    late: FastMap<EdgeId, Vec<(GatewayId, Lateness)>>,
+    /// The directory has taken every zone from this gateway.
+    pub is_being_emptied: bool,
     /// How long most of them typically wait for this gateway.
     pub wait: Duration,
 }
@@ -92,6 +100,30 @@ impl Edges {
     /// Whether this gateway has no time for the clients that others shed.
     pub fn is_full(&self, now: Moment) -> bool {
         now < self.full_until
+    }
+
+    pub fn note_late(&mut self, now: Moment) {
+        self.late_until = now + FULLNESS_LASTS;
+    }
+
+    /// How well this gateway has lately kept up.
+    pub fn lateness(&self, now: Moment) -> Lateness {
+        match (self.is_full(now), now < self.late_until) {
+            (true, _) => Lateness::Full,
+            (false, true) => Lateness::Late,
+            (false, false) => Lateness::Prompt,
+        }
+    }
+
+    pub fn set_late(&mut self, edge: EdgeId, gateways: Vec<(GatewayId, Lateness)>) {
+        self.late.insert(edge, gateways);
+    }
+
+    /// Whether a client of this edge had better stay here than go to the `other` gateway, which is later than this one.
+    pub fn is_better_than(&self, now: Moment, edge: EdgeId, other: GatewayId) -> bool {
+        let late = self.late.get(&edge).map_or(&[][..], Vec::as_slice);
+        let is_later = |index: usize| late[index].1 > self.lateness(now);
+        !self.is_being_emptied && late.binary_search_by_key(&other, |(id, _)| *id).is_ok_and(is_later)
     }
 
     pub fn set_others_full(&mut self, edge: EdgeId, are_full: bool) {
@@ -154,6 +186,7 @@ impl Edges {
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
+        self.late.remove(&edge);
         self.with_others_full.remove(&edge);
         self.reports.remove(&edge);
         self.congested -= usize::from(self.rooms.remove(&edge).is_some_and(|room| room.is_congested));

@@ -562,6 +562,7 @@ impl Gateway {
                 }
             }
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
+            Input::Late(edge, gateways) => self.cx.edges.set_late(edge, gateways),
             Input::OthersFull(edge, are_full) => self.cx.edges.set_others_full(edge, are_full),
             Input::Silent(edge, is_silent) => self.cx.edges.set_silent(edge, is_silent),
             Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
@@ -646,6 +647,9 @@ impl Gateway {
         self.next_upkeep = now + UPKEEP_EVERY;
         cx.scheduler.upkeep(now, self.clients.len(), &cx.config);
         self.door.upkeep(cx, self.clients.len());
+        if self.door.is_late {
+            cx.edges.note_late(now);
+        }
         services.feeds.upkeep(cx, cx.scheduler.round(now));
         services.feeds.warm(cx, self.door.is_strained);
         services.router.upkeep(cx);
@@ -665,6 +669,7 @@ impl Gateway {
             self.stopping_since.is_some(),
         );
         if now >= self.next_report {
+            self.cx.edges.is_being_emptied = self.cx.map().weight_of(self.cx.config.id) == 0;
             self.shed_memory();
             self.report();
         }
@@ -858,6 +863,9 @@ impl Gateway {
         self.cx.edges.wait = edges.edges_wait();
         self.cx.scheduler.tick.edges_busy = edges.edges_busy();
         edges.set_full(self.is_full());
+        if self.map().is_some_and(|map| map.cluster_version >= ClusterVersion::FOURTH) {
+            edges.set_lateness(self.cx.edges.lateness(self.cx.now));
+        }
         edges.set_openings(self.openings());
         edges.set_reach(self.cx.cluster.overall_reach());
         edges.set_state(self.map(), self.is_ready());

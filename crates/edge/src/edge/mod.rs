@@ -456,6 +456,7 @@ impl Edge {
                 self.attach_detached();
             }
             Down::Full(is_full) => gateway.is_full = is_full,
+            Down::Lateness(lateness) => gateway.lateness = Some(lateness),
             Down::Openings(openings) => gateway.openings = openings,
             Down::Reach(reach) => gateway.standing.reach = reach,
             Down::Weight(weight) => gateway.weight = weight,

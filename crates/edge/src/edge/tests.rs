@@ -73,6 +73,8 @@ struct Rig {
     is_laden: bool,
     /// Whether a gateway was last told that the others are full.
     are_others_full: bool,
+    /// What a gateway was last told of those that are not prompt.
+    late: Option<Vec<(GatewayId, crate::Lateness)>>,
     /// What the gateways have sent to other edges.
     from_gateways: Vec<EdgeMessage>,
 }
@@ -124,6 +126,7 @@ impl Rig {
             usable: Vec::new(),
             is_laden: false,
             are_others_full: false,
+            late: None,
             from_gateways: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
@@ -216,6 +219,7 @@ impl Rig {
                         Input::Drained(id) => self.drained.push(id),
                         Input::Admitted(_, admission) => self.admissions.push(admission),
                         Input::Laden(_, is_laden) => self.is_laden = is_laden,
+                        Input::Late(_, gateways) => self.late = Some(gateways),
                         Input::OthersFull(_, are_full) => self.are_others_full = are_full,
                         Input::Usable(EDGE, gateways) => self.usable = gateways,
                         Input::Spread(EDGE, shares) => {

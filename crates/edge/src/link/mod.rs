@@ -17,8 +17,8 @@ mod sender;
 
 pub use receiver::{Received, Receiver};
 pub use records::{
-    Admission, Down, EdgeLoad, EncodedFrame, Open, Openings, Reach, Route, Up, Waiting, frame_bytes,
-    packed_frame,
+    Admission, Down, EdgeLoad, EncodedFrame, Lateness, Open, Openings, Reach, Route, Up, Waiting,
+    frame_bytes, packed_frame,
 };
 pub use sender::{Deferral, Sender};
 

@@ -79,6 +79,20 @@ pub enum Up {
     Memory(zonedb_format::memory::Memory),
     /// The edge's queue of logins. It is empty until the edge says otherwise.
     Waiting(Waiting),
+    /// The gateways that are not prompt, in the order of their ids. It is sent only to one that has sent `Down::Lateness`.
+    Late(Vec<(GatewayId, Lateness)>),
+}
+
+/// How well a gateway thread has lately kept up with its clients, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lateness {
+    /// It keeps its tick.
+    #[default]
+    Prompt,
+    /// Its rounds are longer than its tick, or its snapshots wait.
+    Late,
+    /// It has no time even for clients that other gateways shed.
+    Full,
 }
 
 /// What an edge thread says of its queue of logins.
@@ -225,6 +239,8 @@ pub enum Down {
     Standby(Route, GatewayId),
     /// Its room for newcomers. It sets no limit until it says otherwise.
     Openings(Openings),
+    /// How well it keeps up. It says so from cluster version 4 on.
+    Lateness(Lateness),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

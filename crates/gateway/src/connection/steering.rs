@@ -10,6 +10,9 @@
 //! A client that no region claims, as in a small world, belongs where its edge would put it now. So a gateway that has
 //! been away gets its share back. A client that is behind has no quiet moment, and goes once it is overdue.
 //!
+//! Regions only save mirrors, so they give way to lateness: a client that is being served stays while its gateway is prompter
+//! than the one where it belongs. A crowd that gathers is then still spread when the directory splits its zone.
+//!
 //! A hand-over waits for the client's answers. An edge must assume that a call under way has run, and could then no
 //! longer pass on a refusal (C1, C8). It also waits for a verdict of `onAdmit` that is outstanding. The next gateway may
 //! need that verdict, and would then have to turn away a player whom this one can serve.
@@ -19,6 +22,7 @@ use crate::context::{Context, Services};
 use crate::effects::Effect;
 use crate::router::Router;
 use std::time::Duration;
+use zonedb_model::planted::Bug;
 use zonedb_model::{EdgeId, GatewayId, Moment, SessionId, ShardId, rare};
 use zonedb_protocol::{ClientMessage, Error, Frame, Hello};
 
@@ -107,8 +111,23 @@ impl Connection {
         gateway.filter(|gateway| *gateway != cx.config.id).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
-    /// Where the client should be, if not here: by its region, or else by its edge's choice.
+    /// Where the client should go now, if anywhere. One that has had no result here goes even to a late gateway, or each
+    /// prompt one would come to mirror the whole world.
     fn destination(&self, cx: &Context) -> Option<Farewell> {
+        let farewell = self.proper_place(cx)?;
+        if let Farewell::HandOver(Ok(other)) = farewell
+            && !self.steering.may_bounce
+            && cx.edges.is_better_than(cx.now, self.edge, other)
+            && !Bug::HandOverToLateGateways.is_planted()
+        {
+            rare!("gateway: a client stays away from a gateway that is later");
+            return None;
+        }
+        Some(farewell)
+    }
+
+    /// Where the client belongs, if not here: by its region, or else by its edge's choice.
+    fn proper_place(&self, cx: &Context) -> Option<Farewell> {
         if self.row_to_be_judged().is_some() {
             return None;
         }

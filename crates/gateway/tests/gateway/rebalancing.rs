@@ -4,8 +4,9 @@ use crate::logs::{World, at, text};
 use crate::resuming::*;
 use crate::rig::EDGE;
 use std::time::Duration;
-use zonedb_edge::Input;
-use zonedb_model::{Cells, Timestamp};
+use zonedb_edge::{Input, Lateness};
+use zonedb_model::planted::{Bug, plant};
+use zonedb_model::{Cells, GatewayId, Timestamp};
 use zonedb_protocol::{Answer, Call, ClientMessage, ServerMessage};
 
 fn hear(world: &mut World, input: Input) {
@@ -23,6 +24,54 @@ fn in_a_small_world_a_client_goes_to_the_gateway_that_its_edge_would_now_choose(
         hear(&mut world, crate::rig::spread_to(gateway));
         world.pass(4);
         assert_eq!(has_left(&world), leaves);
+    }
+}
+
+/// The edge's word of the second gateway.
+fn second_is(lateness: Lateness) -> Input {
+    Input::Late(EDGE, Vec::from_iter((lateness > Lateness::Prompt).then_some((GatewayId(2), lateness))))
+}
+
+/// Bug brink-5.
+#[test]
+fn a_client_stays_until_the_gateway_where_it_belongs_is_as_prompt_as_its_own() {
+    for bug in [None, Some(Bug::HandOverToLateGateways)] {
+        plant(bug);
+        let mut world = watching(WEST, None, &["around"]);
+        hear(&mut world, second_is(Lateness::Late));
+        hear(&mut world, crate::rig::spread_to(2));
+        world.pass(20);
+        assert_eq!(has_left(&world), bug.is_some());
+        hear(&mut world, second_is(Lateness::Prompt));
+        world.pass(4);
+        assert!(has_left(&world));
+    }
+}
+
+#[test]
+fn a_gateway_that_is_full_itself_hands_over_to_any_other() {
+    let mut world = watching(WEST, None, &["around"]);
+    hear(&mut world, second_is(Lateness::Full));
+    hear(&mut world, crate::rig::spread_to(2));
+    hear(&mut world, Input::Congested(EDGE, true));
+    shout(&mut world, 256, "unheard");
+    world.pass(7);
+    assert!(has_left(&world));
+}
+
+#[test]
+fn a_gateway_that_stops_or_is_being_emptied_keeps_nobody_from_a_late_one() {
+    for is_stopping in [true, false] {
+        let mut world = watching(WEST, None, &["around"]);
+        hear(&mut world, second_is(Lateness::Full));
+        hear(&mut world, crate::rig::spread_to(2));
+        if is_stopping {
+            world.rig.gateway.begin_shutdown(world.rig.now);
+        } else {
+            world.rig.give_all_zones_to(GatewayId(2));
+        }
+        world.pass(5);
+        assert_eq!(world.rig.gateway.metrics().connections, 0);
     }
 }
 

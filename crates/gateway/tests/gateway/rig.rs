@@ -173,6 +173,13 @@ impl Rig {
         self.hear(Message::Map(MapUpdate::Whole(map.into())));
     }
 
+    /// The map goes on listing this gateway.
+    pub fn give_all_zones_to(&mut self, gateway: GatewayId) {
+        self.servers.fill(Some(gateway));
+        self.is_listed = true;
+        self.publish(self.gateway.map().unwrap().game.schema.clone());
+    }
+
     /// `game_version` is that of the game which the player has met before, if any.
     pub fn connect(&mut self, player: u64, game_version: Option<u64>) -> ConnectionId {
         self.connect_session(player, player, game_version)

@@ -29,11 +29,22 @@ fn sent_on(zone: u16, failed: &[u64]) -> BTreeMap<u64, usize> {
 }
 
 fn sent_on_with(zone: u16, failed: &[u64], standby: Option<u64>) -> (Rig, BTreeMap<u64, usize>) {
+    sent_on_among(zone, failed, standby, false)
+}
+
+fn sent_on_among(
+    zone: u16,
+    failed: &[u64],
+    standby: Option<u64>,
+    are_others_late: bool,
+) -> (Rig, BTreeMap<u64, usize>) {
     let mut rig = Rig::among((0..40).map(|zone| Some(GatewayId(1 + zone / 2))).collect(), schema(), |_| {});
     rig.standby = standby.map(GatewayId);
     rig.publish(schema());
     let usable = (1..=20).filter(|id| !failed.contains(id)).map(GatewayId).collect();
     rig.gateway.on_edge_input(rig.now, Input::Usable(EDGE, usable));
+    let late = (2..=20).map(|id| (GatewayId(id), zonedb_edge::Lateness::Full));
+    rig.gateway.on_edge_input(rig.now, Input::Late(EDGE, late.filter(|_| are_others_late).collect()));
     for player in 1..=PLAYERS {
         let id = rig.connect(player as u64, None);
         let subscription = Subscription { id: SubscriptionId(1), query: "me".into(), args: Cells::default() };
@@ -54,6 +65,12 @@ fn sent_on_with(zone: u16, failed: &[u64], standby: Option<u64>) -> (Rig, BTreeM
 fn newcomers_are_sent_to_the_gateway_of_their_zone() {
     assert_eq!(sent_on(20, &[]), [(11, PLAYERS)].into());
     assert_eq!(sent_on(1, &[]), [].into());
+}
+
+#[test]
+fn newcomers_go_to_their_gateway_or_its_standby_however_late_that_is() {
+    assert_eq!(sent_on_among(20, &[], Some(17), true).1, [(11, PLAYERS)].into());
+    assert_eq!(sent_on_among(20, &[11], Some(17), true).1, [(17, PLAYERS)].into());
 }
 
 /// If they stayed, every gateway that they happened on would want feed snapshots of the same zones.

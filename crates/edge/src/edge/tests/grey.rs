@@ -277,3 +277,29 @@ fn a_client_that_is_shed_goes_to_the_gateway_that_has_room() {
         assert_eq!(rig.hand_over(Err(crate::Dismissal::Overloaded)).0, with_room);
     }
 }
+
+/// Bug brink-5. A gateway that has not said how late it is may be of a release that cannot read the record.
+#[test]
+fn a_gateway_that_has_said_how_late_it_is_hears_which_others_are() {
+    use crate::Lateness::*;
+    let mut rig = Rig::new(2);
+    let (own, other) = (rig.gateway_in_use(), 1 - rig.gateway_in_use());
+    let told = [(other, Late), (own, Prompt), (other, Prompt)].map(|(gateway, lateness)| {
+        rig.links[gateway].set_lateness(lateness);
+        rig.run(SECOND / 4);
+        rig.late.take()
+    });
+    assert_eq!(told, [None, Some(vec![(GatewayId(other as u64), Late)]), Some(vec![])]);
+}
+
+#[test]
+fn a_late_gateway_takes_the_clients_of_one_that_has_failed() {
+    let mut rig = Rig::new(2);
+    let (own, other) = (rig.gateway_in_use(), 1 - rig.gateway_in_use());
+    rig.links[own].set_lateness(crate::Lateness::Prompt);
+    rig.links[other].set_lateness(crate::Lateness::Full);
+    rig.run(SECOND / 4);
+    rig.paused.push(own);
+    rig.run(SECOND);
+    assert_eq!(rig.gateway_in_use(), other);
+}
