@@ -162,9 +162,11 @@ const CLIENT_CREDIT_BYTES: u64 = 64 << 10;
 pub const UNANSWERED_CALLS_MAX: usize = 4096;
 /// The same limit, by the size of the calls.
 pub const UNANSWERED_BYTES_MAX: usize = 4 << 20;
-/// The same limit, for all the clients of one thread together.
+/// The same limit, for all the clients of one thread together that have been let in.
 pub const ALL_UNANSWERED_BYTES_MAX: usize = 128 << 20;
-/// That limit does not apply to a client that holds less than this, so that others cannot get its calls refused.
+/// The same for those in its queue of logins. Nothing ends their calls while they wait, so they are counted apart.
+pub const WAITING_UNANSWERED_BYTES_MAX: usize = 32 << 20;
+/// Those two limits do not apply to a client that holds less than this, so that others cannot get its calls refused.
 pub const UNANSWERED_BYTES_ASSURED: usize = 16 << 10;
 /// An edge keeps each subscription until a frame ends it, and fails new ones beyond this many bytes.
 pub const SUBSCRIPTION_BYTES_MAX: usize = 8 << 20;

@@ -183,8 +183,18 @@ impl Edge {
             self.logins.last_ticket += 1;
             session.ticket = Some(self.logins.last_ticket);
             self.logins.unscreened.insert(self.logins.last_ticket);
+            let will_wait = !session.has_token();
+            self.set_waiting(slot, will_wait);
         }
         self.attach_anywhere(slot);
+    }
+
+    /// Counts a client's calls among those of the waiting, or among those of the rest.
+    pub(super) fn set_waiting(&mut self, slot: Slot, is_waiting: bool) {
+        let Some(session) = self.sessions.get(slot) else { return };
+        let was_waiting = std::mem::replace(&mut session.is_waiting, is_waiting);
+        self.unanswered_bytes[usize::from(was_waiting)] -= session.unanswered_bytes();
+        self.unanswered_bytes[usize::from(is_waiting)] += session.unanswered_bytes();
     }
 
     /// Makes a client wait that has a ticket, and that a gateway has sent back.
@@ -214,6 +224,7 @@ impl Edge {
         self.metrics.logins_queued += 1;
         self.logins.queue.insert(ticket, (slot, self.now + TELL_PLACE_AFTER, payer));
         *self.logins.held.entry(payer).or_default() += 1;
+        self.set_waiting(slot, true);
     }
 
     fn refuse_for_full_queue(&mut self, slot: Slot) {

@@ -137,7 +137,8 @@ pub struct Edge {
     backlog: Backlog,
     is_storm: bool,
     rebalancer: Rebalancer,
-    unanswered_bytes: usize,
+    /// The size of all unanswered calls, indexed by `Session::is_waiting`.
+    unanswered_bytes: [usize; 2],
     last_check: Moment,
     /// The time at work since the last check, and a moving average of its share.
     worked: Duration,
@@ -179,7 +180,7 @@ impl Edge {
             backlog: Backlog::default(),
             is_storm: false,
             rebalancer: Rebalancer::default(),
-            unanswered_bytes: 0,
+            unanswered_bytes: [0; 2],
             last_check: now,
             worked: Duration::ZERO,
             busy: 0.0,
@@ -483,6 +484,7 @@ impl Edge {
             session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
             self.logins.leave(session.ticket);
             self.end_runner_up(route.slot, false);
+            self.set_waiting(route.slot, false);
         }
         let schema = self.gateways.get(from).filter(|_| is_welcome).map(|gateway| gateway.schema.clone());
         self.with(route.slot, |session, out| match (message, schema) {
@@ -512,7 +514,7 @@ impl Edge {
         let mut out = Output {
             now: self.now,
             effects: &mut self.effects,
-            unanswered_bytes: &mut self.unanswered_bytes,
+            unanswered_bytes: &mut self.unanswered_bytes[usize::from(session.is_waiting)],
             sender: gateway.map(|gateway| &mut gateway.channel.sender),
         };
         let had_refusals = session.held_refusals() > 0;
@@ -543,7 +545,7 @@ impl Edge {
         self.end_route(slot, u64::MAX, true);
         let session = self.sessions.remove(slot)?;
         self.logins.leave(session.ticket);
-        self.unanswered_bytes -= session.unanswered_bytes();
+        self.unanswered_bytes[usize::from(session.is_waiting)] -= session.unanswered_bytes();
         Some(session.id)
     }
 
@@ -783,7 +785,7 @@ impl Edge {
             connections: self.sessions.len() as u64,
             logins_waiting: self.logins.len() as u64,
             usable_gateways: self.gateways.usable().count() as u64,
-            buffered_bytes: (self.buffered_bytes() + self.unanswered_bytes) as u64,
+            buffered_bytes: (self.buffered_bytes() + self.unanswered_bytes.iter().sum::<usize>()) as u64,
             ..self.metrics
         }
     }

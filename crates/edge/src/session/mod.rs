@@ -9,7 +9,7 @@ mod stream;
 use crate::edge::{Client, Effect, Ticket};
 use crate::limits::{
     ALL_UNANSWERED_BYTES_MAX, CLOCKS_DIFFER_BY, HELD_REFUSALS_MAX, RENEW_CREDENTIAL_AFTER,
-    UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX,
+    UNANSWERED_BYTES_ASSURED, UNANSWERED_CALLS_MAX, WAITING_UNANSWERED_BYTES_MAX,
 };
 use crate::link::{Admission, Deferral, EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
@@ -71,6 +71,8 @@ pub struct Session {
     pub declined_by: Vec<GatewayId>,
     /// Its socket is full.
     pub is_blocked: bool,
+    /// It is in the queue of logins, or is expected to join it. Its calls then count among those of the waiting.
+    pub is_waiting: bool,
     stream: Stream,
     calls: Calls,
     /// When the client last sent anything.
@@ -164,7 +166,7 @@ pub struct Attachment {
 pub struct Output<'a> {
     pub now: Moment,
     pub effects: &'a mut Vec<Effect>,
-    /// The size of the unanswered calls of all the edge's clients.
+    /// The size of the unanswered calls of all the edge's clients that wait to log in if this one does, and otherwise of the rest.
     pub unanswered_bytes: &'a mut usize,
     /// The channel to the session's gateway, if it has one.
     pub sender: Option<&'a mut Sender>,
@@ -201,6 +203,7 @@ impl Session {
             attached_at: Moment(0),
             heard: Moment(0),
             is_blocked: false,
+            is_waiting: false,
             refuses_calls_until: Moment(0),
             held_refusals: Vec::new(),
             asked_to_leave: None,
@@ -521,7 +524,8 @@ impl Session {
             error
         } else if self.calls.is_full() {
             Error::new(ErrorCode::Limit, "this connection is sending too many calls")
-        } else if *out.unanswered_bytes >= ALL_UNANSWERED_BYTES_MAX
+        } else if *out.unanswered_bytes
+            >= if self.is_waiting { WAITING_UNANSWERED_BYTES_MAX } else { ALL_UNANSWERED_BYTES_MAX }
             && self.calls.bytes() >= UNANSWERED_BYTES_ASSURED
         {
             Error::new(ErrorCode::Overloaded, "this edge has too many unanswered calls")

@@ -234,6 +234,32 @@ fn the_calls_of_a_waiting_client_go_on_once_it_is_let_in() {
     assert_eq!(world.calls, 2);
 }
 
+/// Bug trails-11. Half of the newcomers have a token that is too old, and all call before they are sent back to wait.
+#[test]
+fn the_calls_of_those_who_wait_take_no_room_from_those_who_play() {
+    let mut world = World::new(1);
+    world.connect(0, "a player", Features::ALL, false);
+    world.grant(&[Some(0)], 0);
+    let args = Cells::numbered([Value::Text("x".repeat(60_000))]);
+    for id in 1..=40 {
+        let (subscriptions, frontier, seal) = Default::default();
+        world.token = (id % 2 == 0).then_some(Token { subscriptions, frontier, seal });
+        world.connect(id, "a newcomer", Features::ALL, false);
+        for number in 1..=65 {
+            let (name, born) = Default::default();
+            let call = zonedb_protocol::Call { number, name, args: args.clone(), settled_below: 1, born };
+            world.edge.on_client(world.now, ConnectionId(id), ClientMessage::Call(call));
+            world.run(Duration::from_millis(number.min(2) - 1));
+        }
+    }
+    (1..=300).for_each(|number| world.call(0, number));
+    world.run(SECOND);
+    assert_eq!((world.calls, world.edge.metrics().logins_waiting), (300, 40));
+    assert!(world.edge.metrics().buffered_bytes < 40 << 20);
+    (0..=40).for_each(|id| world.edge.on_disconnect(ConnectionId(id)));
+    assert_eq!(world.edge.unanswered_bytes, [0; 2]);
+}
+
 #[test]
 fn the_queue_is_bounded_and_leaves_sockets_for_those_who_resume() {
     let is_turned_away = |world: &World, id| matches!(world.last_told(id), Some(ServerMessage::Goodbye(it)) if it.code == ErrorCode::Overloaded);
