@@ -1,5 +1,7 @@
 # The queue of logins
 
+[Room for logins](room-for-logins.md) has since changed how a thread judges whether it keeps its tick.
+
 ## The problem
 
 A cluster took every client that came. Beyond its capacity all players' frames were late, and calls were refused by lateness, which hit those who had been playing as hard as the newcomers.

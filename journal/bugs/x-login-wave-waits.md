@@ -9,7 +9,7 @@ In [one run](../runs-of-release-0.5.md) of `login_wave.toml` on `2ddc557b`, 15,0
 
 ## Cause
 
-It has not been traced. We suspect that [the queue](../queue-of-logins.md) lets newcomers in more slowly than gateways could take them.
+Most of it is probably [brink-6](brink-6-stutters-shut-the-queue.md), which is fixed. The whole workload has not been run since, and [runs of a third of it](../room-for-logins.md#measurements) were too noisy to tell.
 
 ## Test
 

@@ -91,6 +91,19 @@ impl Steering {
         self.belonged_in.is_some()
     }
 
+    /// Whether the client had better stay than go where it belongs, since that gateway is later. One that has had no result
+    /// here goes all the same, or each prompt gateway would come to mirror the whole world.
+    fn stays_away(&self, cx: &Context, edge: EdgeId, to: &Farewell) -> bool {
+        let Farewell::HandOver(Ok(other)) = *to else { return false };
+        let stays = !self.may_bounce
+            && cx.edges.is_better_than(cx.now, edge, other)
+            && !Bug::HandOverToLateGateways.is_planted();
+        if stays {
+            rare!("gateway: a client stays away from a gateway that is later");
+        }
+        stays
+    }
+
     pub(super) fn is_leaving(&self, now: Moment) -> bool {
         self.due.is_some_and(|due| due <= now)
     }
@@ -111,33 +124,19 @@ impl Connection {
         gateway.filter(|gateway| *gateway != cx.config.id).map(|gateway| Farewell::HandOver(Ok(gateway)))
     }
 
-    /// Where the client should go now, if anywhere. One that has had no result here goes even to a late gateway, or each
-    /// prompt one would come to mirror the whole world.
+    /// Where the client should be, if not here: by its region, or else by its edge's choice.
     fn destination(&self, cx: &Context) -> Option<Farewell> {
-        let farewell = self.proper_place(cx)?;
-        if let Farewell::HandOver(Ok(other)) = farewell
-            && !self.steering.may_bounce
-            && cx.edges.is_better_than(cx.now, self.edge, other)
-            && !Bug::HandOverToLateGateways.is_planted()
-        {
-            rare!("gateway: a client stays away from a gateway that is later");
-            return None;
-        }
-        Some(farewell)
-    }
-
-    /// Where the client belongs, if not here: by its region, or else by its edge's choice.
-    fn proper_place(&self, cx: &Context) -> Option<Farewell> {
         if self.row_to_be_judged().is_some() {
             return None;
         }
+        let is_worth_it = |to: &Farewell| !self.steering.stays_away(cx, self.edge, to);
         if let Some(zone) = self.claimed_zone(cx) {
-            return self.better_gateway(cx, zone);
+            return self.better_gateway(cx, zone).filter(is_worth_it);
         }
         // It may yet turn out to be in a region. And a move would not help a client that waits for a shard.
         let waits = cx.has_regions() && self.stream.is_starting() || self.is_stalled();
         let choice = cx.edges.choice(self.edge, self.session).filter(|id| *id != cx.config.id && !waits);
-        choice.map(|gateway| Farewell::HandOver(Ok(gateway)))
+        choice.map(|gateway| Farewell::HandOver(Ok(gateway))).filter(is_worth_it)
     }
 
     /// The client's zone, if that is in some gateway's region.
