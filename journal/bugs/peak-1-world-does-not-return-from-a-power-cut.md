@@ -25,4 +25,8 @@ The gateways took in 3,900 MB a second, against 200 before, and finished fewer s
 - In the gateway: `few_snapshots_are_under_way_at_a_time_and_one_node_holds_up_no_other`, `snapshots_that_are_long_on_the_way_are_begun_only_once`, `snapshots_that_nobody_wants_any_more_are_not_begun` and the module `first_plan`.
 - In the directory: the module `succession`.
 
-The tester's script holds. A copy that also reads `zonedb_gateway_pictures_begun_total` found 1.34 snapshots begun for each mirror that was kept, against about 30 before.
+These tests were not seen to fail without the fix.
+
+A copy of the tester's script also reads `zonedb_gateway_pictures_begun_total`. With the first rules it held, with 1.34 snapshots begun for each mirror that was kept, against about 30 before. The host's 32 cores had a load of 160.
+**With the final rules it has not been seen to hold.** It failed at loads of 190 and 685, with 6.5 and 4.4 snapshots for each mirror, and could not set its scene at 765. Hundreds of feeds a second were reopened, and in the run whose logs were read the nodes kept losing each other.
+So the host may be the cause, but that was not shown. A node that seems silent still costs its snapshots under way.

@@ -33,3 +33,7 @@ The order `CheckShares` is new. It goes only to a node of release 0.6, at any cl
 ## Test
 
 The directory's module `restarts`.
+Those tests were not seen to fail without the fix.
+
+The tester's script, with a load of 180 s, gave no verdict, since calls failed on the busy host before any restart. In that run no gateway had over 1,900 of 7,200 players in the samples that were read, against about half before.
+With 200,000 players, before restarted gateways inherited their regions, a roll still reset 14 streams. See [the run](../recovery.md#with-200000-players).

@@ -23,3 +23,4 @@ None is known.
 ## Test
 
 `router::tests::one_decline_neither_slows_a_clients_later_calls_nor_keeps_it_declining`.
+It was not seen to fail without the fix. The tester's script holds: the slow gateway had no client left.

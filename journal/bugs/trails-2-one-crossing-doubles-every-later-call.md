@@ -25,3 +25,4 @@ A call that is made just after a decline waits in the gateway, instead of making
 ## Test
 
 `router::tests::one_decline_neither_slows_a_clients_later_calls_nor_keeps_it_declining`.
+It was not seen to fail without the fix. The tester's script holds: a call took 84 ms before the step and after it.

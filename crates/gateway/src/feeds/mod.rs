@@ -440,7 +440,7 @@ impl Feeds {
             };
             let is_spent = !is_read && supply.earned.is_zero() && self.supplied.len() > MANY_MIRRORS;
             let is_idle = is_spent || now - supply.wanted > linger;
-            if supply.is_only_queued() && (is_idle || is_held_for_plan(cx, shard)) {
+            if supply.has_nothing() && (is_idle || is_held_for_plan(cx, shard)) {
                 unbegun.push(shard);
             } else if is_idle {
                 idle.push(shard);

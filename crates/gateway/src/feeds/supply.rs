@@ -128,6 +128,11 @@ impl Supply {
         self.serving.is_none() && self.fetch().is_some_and(|fetch| !fetch.is_under_way)
     }
 
+    /// Whether it has no mirror, and none is on the way: it is queued, or pauses after a failed try.
+    pub fn has_nothing(&self) -> bool {
+        self.serving.is_none() && self.coming.as_ref().is_some_and(|it| it.head().is_none() && !it.is_open())
+    }
+
     /// Asks the node for the feed snapshot whose turn has come.
     pub fn begin_fetch(&mut self, cx: &mut Context) {
         cx.metrics.feed_snapshots_begun += 1;
