@@ -14,4 +14,4 @@
 
 **Cost:** The load fails with advice, where the old world said that there was nothing to do. A job's digests depend on the grid, and no record says that it has finished, so the new world can tell neither whether the file is the same nor whether all its rows came along. Each named load asks one zone one more question. An export by release 0.5 lists no jobs.
 
-**Test:** `a_finished_load_creates_nothing_after_one_move_or_two` in `crates/zonedb/tests/cluster/backup/moving.rs`. The finder's script holds unchanged.
+**Test:** `a_finished_load_creates_nothing_after_one_move_or_two` in `crates/zonedb/tests/cluster/backup/moving.rs`. Each test named here was seen to fail without the fix. The finder's script holds unchanged.

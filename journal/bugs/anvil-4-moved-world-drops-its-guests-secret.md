@@ -14,4 +14,4 @@
 
 **Cost:** A move onto other secrets needs `--abandon-guests`. If the new world has had guests under another secret before its first load, its record stays, since replacing it would lock those out, and the load warns. An export by release 0.5 has no id.
 
-**Test:** `a_gateway_of_a_moved_world_stops_if_it_lacks_the_guests_secret` in `crates/zonedb/tests/cluster/backup/moving.rs`. The finder's script holds unchanged.
+**Test:** `a_gateway_of_a_moved_world_stops_if_it_lacks_the_guests_secret` in `crates/zonedb/tests/cluster/backup/moving.rs`. Each test named here was seen to fail without the fix. The finder's script holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** A file may give a row a timer for a request, which a game cannot set itself.
 
-**Test:** `a_timer_moves_after_its_handler_has_become_a_request` in `crates/zonedb/tests/cluster/backup/moving.rs`. The finder's script holds unchanged.
+**Test:** `a_timer_moves_after_its_handler_has_become_a_request` in `crates/zonedb/tests/cluster/backup/moving.rs`. Each test named here was seen to fail without the fix. The finder's script holds unchanged.

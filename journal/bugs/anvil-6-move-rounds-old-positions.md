@@ -14,4 +14,4 @@
 
 **Cost:** A message of cluster version 4. A newly founded world has that version, but an upgraded one rounds exported rows until it is finalized. The command keeps the ids of the exported rows whose table has a precision.
 
-**Test:** `a_precision_rounds_a_new_row_and_no_exported_one` in `crates/zonedb/tests/cluster/backup/moving.rs`. The finder's script holds unchanged.
+**Test:** `a_precision_rounds_a_new_row_and_no_exported_one` in `crates/zonedb/tests/cluster/backup/moving.rs`. Each test named here was seen to fail without the fix. The finder's script holds unchanged.

@@ -14,4 +14,4 @@
 
 **Cost:** One check of the arguments for each attempt while the versions differ. There is no new message. A socket's call, also in JSON, is refused for its arguments as an older client's would be, and is not packed again. A gateway of release 0.5 still sends such a call again unchecked, so the rejection is possible until the gateways are upgraded. As with any inquiry, an attempt that the network holds back until a further publish has made it fit again is not fenced.
 
-**Test:** `a_call_that_only_its_gateways_game_takes_is_given_no_outcome` in `crates/shard/tests/shard/publishing.rs`, `a_call_under_way_that_the_new_game_does_not_take_is_refused_unless_it_has_run` in `crates/gateway/tests/gateway/publishing.rs`, and `a_body_that_fits_both_games_is_never_turned_down_during_a_publish` in `crates/zonedb/tests/cluster/http_calls.rs`. The finder's script holds unchanged.
+**Test:** `a_call_that_only_its_gateways_game_takes_is_given_no_outcome` in `crates/shard/tests/shard/publishing.rs`, `a_call_under_way_that_the_new_game_does_not_take_is_refused_unless_it_has_run` in `crates/gateway/tests/gateway/publishing.rs`, and `a_body_that_fits_both_games_is_never_turned_down_during_a_publish` in `crates/zonedb/tests/cluster/http_calls.rs`. Each test named here was seen to fail without the fix. The finder's script holds unchanged.
