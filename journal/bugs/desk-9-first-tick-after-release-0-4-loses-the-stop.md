@@ -14,7 +14,8 @@ Release 0.4 stored no last turns, so each row's first run stands for one interva
 
 ## Why it is open
 
-That release stored only each tick's last run that changed something. To count from that would pay again for the idle runs since then, for the runs of a row in its earlier zone, and for any time in which the game lacked the tick. No fix was built.
+That release stored only each tick's last run that changed something. To count from that would pay again for the idle runs since then, for the runs of a row in its earlier zone, and for any time in which the game lacked the tick.
+To count from the zone's last commit would avoid those, but a checkpoint has only that commit's logical timestamp, which need not be the time. No fix was built.
 
 ## Test
 

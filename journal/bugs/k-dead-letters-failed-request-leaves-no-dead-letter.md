@@ -16,6 +16,7 @@ All dead letters counted towards the quota that stops their senders. The fix of 
 
 These failures have 64 MiB of their own, and count towards no quota, so they stop no sender. Beyond that, each handler still has 1 MiB, so routine failures do not displace rare ones.
 The rest are logged, counted in `zonedb_dead_letters_dropped_total`, and shown by `zonedb status` until the dead letters are cleared. A new writer shows that there is no room too, and counts from zero.
+That room exists only once the upgrade from release 0.5 is finalized ([chimes-2](chimes-2-old-writer-stops-senders.md)).
 
 A zone cannot keep them all without either growing for ever or stopping the sender, so some are still dropped. A dead letter still cannot be run again, which would be a new command.
 

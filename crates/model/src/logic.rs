@@ -29,9 +29,12 @@ pub struct RunError {
 pub enum RunErrorKind {
     /// The game has said no.
     Rejected,
+    /// The game has said no after it was refused a value that is beyond a limit.
+    RejectedAtLimit,
     /// The game has thrown an error, or has not caught one.
     Threw,
-    /// The run has failed after it was refused a value that is beyond a limit, such as that on the size of a row.
+    /// The run has failed after it was refused a value that is beyond a limit, such as that on the size of a row, or the
+    /// shard has refused what it did.
     OverLimit,
     /// The run has used up its processor time, which includes the time of the host's searches.
     OutOfTime,

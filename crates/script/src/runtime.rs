@@ -128,19 +128,20 @@ impl Supervisor<'_> {
         let attempt = || {
             let result = invoke(&run);
             let is_over_limit = bindings.convert.is_over_limit.get();
-            let unless_over_limit = |kind| if is_over_limit { RunErrorKind::OverLimit } else { kind };
+            let (rejected, threw) = if is_over_limit {
+                (RunErrorKind::RejectedAtLimit, RunErrorKind::OverLimit)
+            } else {
+                (RunErrorKind::Rejected, RunErrorKind::Threw)
+            };
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
                 (Some(reason), _, _) => {
                     drop(engine.cx.catch());
-                    Err(RunError { kind: unless_over_limit(RunErrorKind::Rejected), reason })
+                    Err(RunError { kind: rejected, reason })
                 }
                 (None, Err(error), _) => {
                     let (failure, spent) =
                         engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
-                    Err(RunError {
-                        kind: spent.map_or(unless_over_limit(RunErrorKind::Threw), Spent::kind),
-                        reason: report(failure),
-                    })
+                    Err(RunError { kind: spent.map_or(threw, Spent::kind), reason: report(failure) })
                 }
                 (None, Ok(_), Some(spent)) => {
                     let failure = Failure::public(format!("`{name}`: {}", spent.reason()));

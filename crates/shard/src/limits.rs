@@ -32,7 +32,7 @@ pub struct Limits {
     /// all that this row owns, is not counted.
     pub transaction_bytes: usize,
     /// Once a shard's dead letters take this much, sending fails for the callers and handlers that made them.
-    /// The failed requests that nobody awaits have as much room again.
+    /// The failed requests that nobody awaits have as much room again, from the fourth cluster version on.
     pub dead_letter_bytes: usize,
     /// How many failed calls and messages a shard logs each second. Without a limit, any client could flood the log.
     pub failures_logged_a_second: usize,
@@ -318,6 +318,10 @@ pub const UNNOTED_ROWS_MAX: usize = 16_384;
 /// However many failed requests a zone keeps, those of each handler may take this part of their room.
 pub const FAILED_REQUESTS_RESERVE_DIVISOR: usize = 64;
 
+/// Release 0.5 counts failed requests against the room for all dead letters. So while it may become a zone's writer, they
+/// are kept only until this part of that room is taken.
+pub const FAILED_REQUESTS_SPARE_DIVISOR: usize = 16;
+
 /// A shorter gap in a repeating timer's times is not remembered. If the clock comes back to it, the timer waits for that long.
 pub const TIMER_GAP_MIN: Duration = Duration::from_secs(10);
 
@@ -331,6 +335,9 @@ pub const START_RETRY: Duration = Duration::from_secs(5);
 
 /// A pass whose run was unserved tries it again after this long.
 pub const TICK_RETRY: Duration = Duration::from_millis(500);
+
+/// A row that is catching up tries a longer part of its debt at least once in about so many runs. See `timers::debts`.
+pub const TICK_PART_REPEATS_MAX: u32 = 255;
 
 /// A run is late if it begins this long after it was due, or a whole interval if that is less.
 pub const LATE_AFTER: Duration = Duration::from_secs(1);

@@ -462,7 +462,8 @@ export const populate = onZoneStart((ctx) => {
 
 export const pulse = everyZone(400, (ctx, elapsed) => {
   if (ctx.zone.min.x < EAST) return;
-  if (ctx.random() < 0.05) throw new Error("a tick may fail");
+  // A longer run that threw would be paid in parts, and each run's `elapsed` is held against the time since the last.
+  if (elapsed === 400 && ctx.random() < 0.05) throw new Error("a tick may fail");
   say(ctx, "tick", { id: "pulse", ms: 400, elapsed });
 });
 

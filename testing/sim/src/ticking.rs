@@ -8,8 +8,15 @@ use zonedb_format::log::{Cause, Story};
 use zonedb_model::{Frontier, Moment, RowId, ShardId, Timestamp};
 
 /// How many runs of each function change something, for each zone that the world has.
-const RUNS_A_ZONE: [(&str, usize); 6] =
-    [("populate", 1), ("beat", 90), ("chime", 5), ("prowl", 2 * 70), ("feed", 2 * 45), ("howl", 2 * 18)];
+const RUNS_A_ZONE: [(&str, usize); 7] = [
+    ("populate", 1),
+    ("beat", 90),
+    ("chime", 5),
+    ("prowl", 2 * 70),
+    ("feed", 2 * 45),
+    ("water", 2 * 45),
+    ("howl", 2 * 18),
+];
 
 /// What the logs have shown of the game's ticks so far.
 #[derive(Default)]
@@ -92,7 +99,9 @@ impl Sim {
         let (grid, tally) = (self.scenario.grid, &self.auditor.ticks);
         tally.run_twice.clone().map_or(Ok(()), Err)?;
         if tally.runs.contains_key("misfed") && !self.scenario.has_wrong_clocks() {
-            return Err("a run of `feed` has not stood for the time since its row's last run (T4)".into());
+            return Err(
+                "a run of `feed` or `water` has not stood for the time since its row's last run (T4)".into(),
+            );
         }
         for (name, each) in RUNS_A_ZONE {
             // A timer that was set by a clock that was far ahead is not due yet, and must not fire early.

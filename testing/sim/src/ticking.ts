@@ -6,7 +6,7 @@ import { everyRow, everyZone, onZoneStart } from "zonedb";
 
 const count = t.u8().default(0);
 export const tower = table({ id: t.key(), at: t.position(), beats: count, chimes: count, inSight: count }).visibleAcross(64);
-const books = { meals: count, fedUntil: t.float().default(0) };
+const books = { meals: count, fedUntil: t.float().default(0), sips: count, wateredUntil: t.float().default(0) };
 export const wolf = table({ id: t.key(), at: t.position(), steps: count, howls: count, nips: count, ...books }).visibleAcross(12);
 
 function stumble(ctx: Context) {
@@ -47,14 +47,30 @@ export const prowl = everyRow(wolf, 100, (ctx, { id, at, steps }) => {
   stumble(ctx);
 });
 
-// Each run must stand for just the time since the last that took effect, however many have thrown.
+// Each run must stand for just the time since the last that took effect. One that throws with a longer time than
+// its interval may be made again for a part of that, which `water` checks.
 export const feed = everyRow(wolf, 150, (ctx, { id, meals, fedUntil }, elapsed) => {
   if (meals >= 45) return;
   const period = ctx.now - (ctx.now % 150);
   if (fedUntil && fedUntil + elapsed !== period) ctx.setTimer(wolf, id, misfed, 0);
   ctx.update(wolf, id, { meals: meals + 1, fedUntil: period });
-  stumble(ctx);
+  if (elapsed === 150) stumble(ctx);
 });
+
+// Its early runs often throw, and go beyond a limit if they stand for a long time. So wolves catch up in parts, through
+// moves and failovers. No part may be paid ahead of its time, and by the last run all of them must add up exactly.
+export const water = everyRow(wolf, 100, (ctx, { id, sips, wateredUntil }, elapsed) => {
+  if (sips >= 45) return;
+  const period = ctx.now - (ctx.now % 100);
+  const until = sips === 0 ? period : wateredUntil + elapsed;
+  if (sips === 44 ? until !== period : until > period) ctx.setTimer(wolf, id, misfed, 0);
+  ctx.update(wolf, id, { sips: sips + 1, wateredUntil: until });
+  if (sips === 0 || sips >= 15) return;
+  if (elapsed > 200) ctx.send(wolf, id, splash, { water: "~".repeat(70_000) });
+  if (ctx.random() < 0.3) throw new Error("spilled");
+});
+
+export const splash = handler({ water: t.string() }, () => {});
 
 export const misfed = handler({}, () => {});
 

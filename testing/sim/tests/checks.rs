@@ -829,6 +829,41 @@ fn c9_lets_a_repeating_timer_go_back_only_as_far_as_the_clock_has() {
 }
 
 #[test]
+fn c9_lets_a_repeating_timer_keep_its_times_only_if_it_is_renamed_and_nothing_else() {
+    let [row, other] = [ME, Key(ME.0 + 1)].map(|key| player(key, ZONES[0]).id);
+    // The timer of 10 s takes its new name late, at 14 s.
+    let breaks = |rows: [RowId; 3], [cancelled, repeated, rewound]: [&str; 3], seconds: u64, fires: u64| {
+        let repeat = |handler: &str, seconds: u64| TimerRequest::Repeat {
+            handler: handler.into(),
+            interval_micros: seconds * 1_000_000,
+        };
+        let requests = [
+            TimerRequest::Cancel { handler: cancelled.into() },
+            repeat(repeated, seconds),
+            TimerRequest::Rewind { handler: rewound.into() },
+        ];
+        let mut scene = Scene::new(GAME);
+        scene.tell(ms(0), request(repeat("beat", 10)));
+        scene.tell(ms(14_000), Story { timers: rows.into_iter().zip(requests).collect(), ..firing() });
+        scene.tell(
+            ms(fires),
+            Story { cause: Cause::Timer { row, handler: "pulse".into() }, ..Story::default() },
+        );
+        scene.breaks(Promise::C9)
+    };
+    let names = ["beat", "pulse", "pulse"];
+    assert!(!breaks([row; 3], names, 10, 20_000));
+    assert!(breaks([row; 3], names, 10, 19_999), "it fires early");
+    assert!(breaks([row; 3], names, 5, 20_000), "its interval has changed");
+    for index in 0..3 {
+        let (mut rows, mut wrong_names) = ([row; 3], names);
+        (rows[index], wrong_names[index]) = (other, "other");
+        assert!(breaks(rows, names, 10, 20_000), "request {index} is for another row");
+        assert!(breaks([row; 3], wrong_names, 10, 20_000), "request {index} has another name");
+    }
+}
+
+#[test]
 fn c9_is_broken_by_a_timer_that_fires_for_a_condemned_row() {
     for is_condemned in [true, false] {
         let mut scene = Scene::new(GAME);

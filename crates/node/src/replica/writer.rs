@@ -227,6 +227,7 @@ impl Writing<'_> {
         let limited = if matches!(request.ask, Ask::Call(_)) { usage } else { Usage::default() };
         node.accounts.check_bytes(limited, self.counted_log_bytes(), uncommitted, &node.config.limits)?;
         self.progress.was_asked = true;
+        self.shard.set_cluster_version(node.map().cluster_version);
         let (writer, game) = (&mut *self.writer, node.game.as_mut().expect("it was admitted"));
         if writer.held.len() >= HELD_MAX {
             return Err(Decline::Overloaded);
@@ -296,6 +297,7 @@ impl Writing<'_> {
             self.shard.follow_shared(node.shared.copy.as_ref());
         }
         self.shard.set_clock_disputed(!node.is_time_confirmed());
+        self.shard.set_cluster_version(node.map().cluster_version);
         let timers = self.run_background(node);
         self.report_ticks(node);
         self.hold_outcomes(node.now);
@@ -398,6 +400,7 @@ impl Writing<'_> {
         self.shard.set_log_share(share.max(LITTLE_BYTES));
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.shard.set_tick_rate(rate);
+        self.shard.set_cluster_version(node.map().cluster_version);
         self.shard.set_clock_unchecked(node.time.may_be_behind());
         self.shard.set_clock_disputed(!node.is_time_confirmed());
         self.shard.set_quota_violations(&node.quota_violations.all);

@@ -521,7 +521,8 @@ fn a_publish_forgets_the_rows_on_which_a_tick_ran_away() {
     let game = zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap().into();
     let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
     world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
-    assert_eq!(world.runs_in(ms(30_000), [0, 100]), [1, 7]);
+    // The mended row has failed in the period of the publish, so it has its turn in that one and in the next.
+    assert_eq!(world.runs_in(ms(30_000), [0, 100]), [2, 7]);
 }
 
 #[test]

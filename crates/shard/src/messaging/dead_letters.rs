@@ -35,9 +35,8 @@ pub fn serve_page(mut tx: Transaction, after: Position, clear: bool) -> Held {
 /// Makes a dead letter of a failed request that nobody awaits, or else counts it, if there is no room for more of those.
 pub fn bury_unawaited(tx: &mut Transaction, row_message: &RowMessage, reason: String) -> Fate {
     let (handler, limit_bytes) = (&row_message.handler, tx.writer.limits.dead_letter_bytes);
-    let unawaited = &mut tx.writer.dead_letters.unawaited;
-    if !unawaited.has_room(handler, limit_bytes) {
-        unawaited.count_dropped(handler);
+    if !tx.writer.dead_letters.has_room_for_unawaited(handler, limit_bytes) {
+        tx.writer.dead_letters.unawaited.count_dropped(handler);
         let line =
             format!("the request `{handler}` failed, and there is no room for its dead letter: {reason}");
         tx.writer.log_details(tx.wall, &line);

@@ -52,8 +52,8 @@ use zonedb_format::shard::borders::BorderUpdate;
 use zonedb_format::shard::calls::Calls;
 use zonedb_format::shard::mail::{Ack, Envelope};
 use zonedb_format::shard::payers::QuotaViolation;
-use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::Malformed;
 use zonedb_model::logic::Edition;
@@ -383,8 +383,8 @@ impl Shard {
     #[inline]
     pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
         if std::mem::replace(&mut self.writing().1.followed_game, game_version) != game_version {
-            self.meet_game(game_version);
             let (state, writer, ticks) = self.ticking();
+            writer.meet_game(state, game_version);
             // The next input says whether the new game is paused too.
             writer.is_paused = false;
             // An earlier game runs nothing here, and must not end the turns of a later one's ticks.
@@ -415,6 +415,12 @@ impl Shard {
     #[inline]
     pub fn set_clock_disputed(&mut self, is_disputed: bool) {
         self.writing().1.is_clock_disputed = is_disputed;
+    }
+
+    /// Writer: says which releases may write this shard later. Until it is told, a writer allows for the oldest.
+    #[inline]
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.writing().1.dead_letters.are_unawaited_apart = version >= ClusterVersion::FOURTH;
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
@@ -603,7 +609,7 @@ impl Shard {
     /// whose timers, messages or hooks wait, or whose dead letters are dropped. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         let Some(writer) = &self.writer else { return Vec::new() };
-        let dropping = writer.dead_letters.unawaited.troubles(writer.limits.dead_letter_bytes);
+        let dropping = writer.dead_letters.troubles(writer.limits.dead_letter_bytes);
         writer.waits.troubles().chain(writer.tick_health.troubles()).chain(dropping).collect()
     }
 
@@ -744,18 +750,6 @@ impl Shard {
         }
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
-    }
-
-    /// The note commits with the next transaction, which is the first that can need it. That begins a batch, so that a reader
-    /// of the log knows which game has run each transaction.
-    fn meet_game(&mut self, version: u64) {
-        if version > self.game_version() {
-            let (state, writer) = self.writing();
-            if writer.tail.has_open_transactions() {
-                writer.close_batch(state);
-            }
-            writer.tail.note(state, SystemChange::GameVersion(version));
-        }
     }
 
     fn writing(&mut self) -> (&mut State, &mut Writer) {

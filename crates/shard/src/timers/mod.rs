@@ -1,5 +1,6 @@
 //! The logic that runs by the clock: timers on rows, ticks and start hooks.
 
+mod debts;
 pub mod firing;
 pub mod gaps;
 mod runaways;

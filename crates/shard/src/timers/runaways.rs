@@ -2,9 +2,6 @@
 //!
 //! The first of them would always use up what the tick has paid off. So a pass that could afford one of them also tries
 //! one that it cannot afford, and they take turns at that.
-//!
-//! A run may have run away only because it stood for a long time, and would then do so ever after. So its row *catches up*
-//! over many runs, each of which stands for a part of the time that is owed.
 
 use std::collections::BTreeSet;
 use zonedb_model::RowId;
@@ -14,8 +11,6 @@ use zonedb_model::logic::Suspended;
 pub struct Runaways {
     /// Each is here until a run on it has kept within its budget.
     rows: BTreeSet<RowId>,
-    /// Each is here from a run that has run away until one has stood for all the time that is owed.
-    catching_up: BTreeSet<RowId>,
     /// The last that ran away in an extra try. The next such try goes to a later row.
     last_extra: Option<RowId>,
     /// Whether this pass has an extra try left. A row that has recovered does not use it up.
@@ -26,8 +21,7 @@ pub struct Runaways {
 
 impl Runaways {
     pub fn begin_pass(&mut self, is_here: impl Fn(&RowId) -> bool) {
-        self.rows.retain(&is_here);
-        self.catching_up.retain(is_here);
+        self.rows.retain(is_here);
         if std::mem::take(&mut self.has_extra) {
             self.last_extra = None;
         }
@@ -45,22 +39,11 @@ impl Runaways {
     }
 
     #[inline]
-    pub fn is_catching_up(&self, row: RowId) -> bool {
-        self.catching_up.contains(&row)
-    }
-
-    #[inline]
-    pub fn on_caught_up(&mut self, row: RowId) {
-        self.catching_up.remove(&row);
-    }
-
-    #[inline]
     pub fn on_ran(&mut self, row: RowId, has_run_away: bool) {
         if !has_run_away {
             self.rows.remove(&row);
             return;
         }
-        self.catching_up.insert(row);
         if !self.rows.insert(row) && self.is_throttled {
             (self.has_extra, self.last_extra) = (false, Some(row));
         }

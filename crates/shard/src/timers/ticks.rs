@@ -9,11 +9,13 @@
 //!
 //! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
 //! it ends, and leaves out the rows that have had their turn in that period. A run stands for all the time since its row's last
-//! turn, which `writer::last_turns` keeps. A run that fails is no turn, unless the game has rejected it.
+//! turn, which `writer::last_turns` keeps. A run that fails is no turn, unless the game has rejected it. `timers::debts` says
+//! when a run stands for only a part of that time.
 
 use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, RARE_TICK_INTERVAL_MIN, START_RETRY, TICK_RETRY};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
+use crate::timers::debts::Debts;
 use crate::timers::runaways::Runaways;
 use crate::timers::tick_pace::Pace;
 use crate::txn::completing::{Failure, Obstacle};
@@ -68,6 +70,11 @@ struct Tick {
     pass: Pass,
     pace: Pace,
     runaways: Runaways,
+    debts: Debts,
+    /// Whether the latest pass has left a row unpaid on which the tick fails.
+    has_failed: bool,
+    /// A publish may have mended that. So the period's pass is made again once it is over, as a new writer would make it.
+    must_repeat: bool,
     /// The last time for which a run has had to wait. The pass goes on from that row.
     wait: Range<Timestamp>,
     /// The rows on which an earlier writer's runs may have failed, and which this writer's first pass does not run.
@@ -87,6 +94,8 @@ struct Pass {
     previous: Turns,
     /// The last row that it has come by.
     done: Option<RowId>,
+    /// The last row on which it has failed. Operators hear of that once, however many parts are tried.
+    failed: Option<RowId>,
     /// The time since the period of the last row's previous turn, and the same as the function's argument.
     elapsed: (Duration, Cells),
     /// When it last made progress.
@@ -130,7 +139,12 @@ impl Ticks {
             let identity = schema.identity_of(declared);
             let kept =
                 before.iter().position(|it| it.identity == identity).map(|index| before.swap_remove(index));
-            let kept = kept.map(|tick| Tick { runaways: Runaways::default(), ..tick });
+            let kept = kept.map(|tick| Tick {
+                runaways: Runaways::default(),
+                debts: Debts::default(),
+                must_repeat: tick.has_failed,
+                ..tick
+            });
             self.ticks.push(kept.unwrap_or(Tick {
                 declared: declared.clone(),
                 identity,
@@ -140,6 +154,9 @@ impl Ticks {
                 pass: Pass::default(),
                 pace: Pace::default(),
                 runaways: Runaways::default(),
+                debts: Debts::default(),
+                has_failed: false,
+                must_repeat: false,
                 wait: Range::default(),
                 probes: Vec::new(),
             }));
@@ -203,6 +220,7 @@ impl Tick {
             _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
             // The pass went on into this period, and its first rows have yet to have their turn in it.
             _ if self.pass.turns.len() > 1 => wall,
+            _ if self.must_repeat => wall,
             Some(ran) if ran <= next(self.interval.period_at(wall)) => next(ran),
             _ => wall,
         }
@@ -212,9 +230,12 @@ impl Tick {
     /// release may have run any row in a period that began before `ticks_from`.
     fn begin_pass(&mut self, state: &mut State, writer: &mut Writer, wall: Timestamp, ticks_from: Timestamp) {
         let (mut period, interval) = (self.interval.period_at(wall), self.interval.duration());
+        let must_repeat = std::mem::take(&mut self.must_repeat);
         if self.pass.turns.len() > 1 {
             // A clock that has gone back a little must not start this pass in a period that the last one has left.
             period = self.period.filter(|ran| covers(*ran, period, self.interval)).unwrap_or(period);
+        } else if must_repeat {
+            (self.period, self.pass) = (None, Pass::default());
         }
         if self.period.is_none() {
             self.take_up_interval(state, writer, wall);
@@ -248,7 +269,10 @@ impl Tick {
         }
         self.probes = writer.last_turns.take_left_behind(&self.identity);
         self.probes.retain(|row| Some(*row) <= done);
-        self.runaways.begin_pass(|row| row.is_zone() || state.rows.contains_key(row));
+        self.has_failed = !self.probes.is_empty();
+        let is_here = |row: &RowId| row.is_zone() || state.rows.contains_key(row);
+        self.runaways.begin_pass(is_here);
+        self.debts.retain(is_here);
         let turns = vec![(RowId::default(), period)];
         self.pass = Pass { turns, previous, done, advanced: wall, ..Pass::default() };
         match self.table {
@@ -288,7 +312,6 @@ impl Tick {
         wall: Timestamp,
     ) {
         if self.period == Some(paid) {
-            self.runaways.on_caught_up(row);
             self.come_by(writer, row, wall);
             writer.end_own_turn(state, row, &self.identity, paid);
         } else if self.table.is_none() {
@@ -306,16 +329,7 @@ impl Tick {
         (if last != NO_TURN && last < period { last } else { previous() })..period
     }
 
-    /// The part of the time `owed` that a row's next run stands for. A row that is catching up gets twice its usual time.
-    fn to_pay(&self, row: RowId, owed: Range<Timestamp>) -> Range<Timestamp> {
-        if !self.runaways.is_catching_up(row) {
-            return owed;
-        }
-        let usual = self.owed(self.pass.previous_period(row).unwrap_or(NO_TURN));
-        owed.start..owed.end.min(owed.start + (usual.end - usual.start) * 2)
-    }
-
-    /// Makes a run that takes no effect, so that operators still hear of a failure after a change of writer.
+    /// Makes a run that takes no effect, so that operators still hear of a failure after a change of writer or a publish.
     fn probe(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context, row: RowId) {
         if !state.rows.contains_key(&row) {
             return;
@@ -421,8 +435,9 @@ impl Tick {
             writer.set_own_turn(state, row, tick, Some(last));
             return self.come_by(writer, row, wall);
         }
-        let pays = self.to_pay(row, self.owed(last));
+        let pays = self.debts.to_pay(row, self.owed(last));
         if self.runaways.leaves_out(row, suspended) {
+            self.has_failed = true;
             return self.end_turn(state, writer, (row, pays.start), wall);
         }
         let before = writer.tail.bytes();
@@ -560,6 +575,18 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
                 context.wall..if is_stay { tx.writer.stays.end() } else { context.wall + TICK_RETRY };
         }
     };
+    let is_reported = has_failed && tick.pass.failed.replace(row) == Some(row);
+    let (name, interval) = (&tick.declared.name, tick.interval.duration());
+    let ended =
+        if is_reported { None } else { tx.writer.tick_health.on_ended(name, result, interval, tx.wall) };
+    if !has_failed {
+        tick.debts.on_paid(row, elapsed, tick.period == Some(pays.end));
+    } else if tick.debts.on_failed(row, elapsed, interval) && !tick.has_failed {
+        // Once a row has gone unpaid in this pass, a bug is the likelier cause, and shorter parts wait for the next period.
+        rare!("shard: a tick's run is made again for a part of its time");
+        return tick.pass.rows.push(row);
+    }
+    tick.has_failed |= has_failed;
     // Unless the time from which a row is owed is logged, the next writer takes its run for the first one.
     let begins_to_owe = has_failed && tx.writer.last_turn(tx.state, row, &tick.identity) == NO_TURN;
     tx.writer
@@ -567,7 +594,6 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
         .add(tx.state, begins_to_owe || tick.interval.duration() >= RARE_TICK_INTERVAL_MIN);
     tick.end_turn(tx.state, tx.writer, (row, if has_failed { pays.start } else { pays.end }), tx.wall);
     let Tick { declared: TickDef { name, .. }, interval, pass, .. } = tick;
-    let ended = tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall);
     if ended.is_none() && Bug::EndTickAtException.is_planted() {
         *interval = Interval(1 << 40);
     }

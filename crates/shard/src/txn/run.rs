@@ -36,6 +36,11 @@ fn stop_at<T>(met: &mut Met, obstacle: Obstacle, reason: String) -> Result<T, St
     Err(reason)
 }
 
+/// The error of a run that the shard has refused. Callers must not take it for one that the game has ended.
+fn refusal(reason: String) -> RunError {
+    RunError { kind: RunErrorKind::OverLimit, reason }
+}
+
 /// What operators are told of a run that has no plan. A run that is only put off has no fault.
 fn fault_of<'a>(
     error: &'a RunError,
@@ -68,13 +73,13 @@ impl<'a> Transaction<'a> {
         loop {
             let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
             let (random, searches) = (self.writer.random.clone(), self.searches.len());
-            let (mut result, took) =
-                if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene) {
-                    let reason = "its row is still being moved or deleted".into();
-                    (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(RunError::from), Duration::ZERO)
-                } else {
-                    (self.attempt(context, entry, args, scene, &mut met), context.logic.last_run_time())
-                };
+            let (result, took) = if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene)
+            {
+                let reason = "its row is still being moved or deleted".into();
+                (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(refusal), Duration::ZERO)
+            } else {
+                (self.attempt(context, entry, args, scene, &mut met), context.logic.last_run_time())
+            };
             if let Some((payer, _)) = self.payer {
                 self.writer.payers.charge(payer, Cost { time: took, bytes: 0 }, self.wall);
             }
@@ -116,15 +121,10 @@ impl<'a> Transaction<'a> {
                 }
                 _ => {}
             }
-            if let Err(error) = &mut result
+            if let Err(error) = &result
                 && let Some(fault) = fault_of(error, obstacle, details.as_deref(), entry, &scene)
             {
-                let is_failure = matches!(fault, Fault::Failed(_));
                 context.logic.on_fault(entry, fault);
-                // The shard has refused the run, so callers must not take it for one that the game has ended.
-                if is_failure && error.kind == RunErrorKind::Rejected {
-                    error.kind = RunErrorKind::OverLimit;
-                }
             }
             return match met.filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
                 Some((obstacle, reason)) => Err(Failure::NotNow(Hindrance { obstacle, reason, took })),
@@ -176,6 +176,10 @@ impl<'a> Transaction<'a> {
                 "it reads shared tables, of which this zone's node has no copy".into(),
             );
         }
+        if let Some(error) = value.as_mut().err().filter(|it| it.kind == RunErrorKind::RejectedAtLimit) {
+            error.kind = RunErrorKind::Rejected;
+            draft.meet(Obstacle::Limit, error.reason.clone());
+        }
         if let Some(error) =
             value.as_mut().err().filter(|it| it.has_run_away() || it.kind == RunErrorKind::OverLimit)
         {
@@ -213,25 +217,22 @@ impl<'a> Transaction<'a> {
         }
         let value = value?;
         if let Some((_, reason)) = met.as_ref().filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
-            return Err(reason.into());
+            return Err(refusal(reason.clone()));
         }
         if value_bytes(&value) > RESULT_BYTES {
-            return Ok(stop_at(
-                met,
-                Obstacle::Limit,
-                format!("a result may take at most {RESULT_BYTES} bytes"),
-            )?);
+            let reason = format!("a result may take at most {RESULT_BYTES} bytes");
+            return stop_at(met, Obstacle::Limit, reason).map_err(refusal);
         }
         let effects: Effects = draft.effects;
         if let Some(name) = entry.answering().filter(|_| value != Value::Null && effects.has_asked()) {
             let reason =
                 format!("`{name}` both asks and returns a value: return it from the request's .replied()");
-            return Ok(stop_at(met, Obstacle::Threw, reason)?);
+            return stop_at(met, Obstacle::Threw, reason).map_err(refusal);
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
         let plan = self.plan_run(effects, entry, scene, met);
-        Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
+        Ok((value, plan.map_err(|details| refusal(self.rejection_for(entry, details)))?))
     }
 
     /// Holds a run's effects against the limits on sizes, and charges its large moves.

@@ -8,10 +8,12 @@
 //! handler only a small part of what is left of it in a period that is usually longer than a message takes to come back.
 //!
 //! A game may have requests fail as a matter of course, with nobody to hear of it. Those must never stop a sender, so they
-//! have room of their own. They are the only ones that are dropped, and each of those is counted.
+//! have room of their own. They are the only ones that are dropped, and each of those is counted. A writer of release 0.5
+//! knows no such room, so they get it only once the upgrade from that release has been finalized.
 
 use crate::limits::{
-    DEAD_LETTER_PERIOD, DEAD_LETTER_ROOM_BYTES_MIN, DEAD_LETTER_ROOM_DIVISOR, FAILED_REQUESTS_RESERVE_DIVISOR,
+    DEAD_LETTER_PERIOD, DEAD_LETTER_ROOM_BYTES_MIN, DEAD_LETTER_ROOM_DIVISOR,
+    FAILED_REQUESTS_RESERVE_DIVISOR, FAILED_REQUESTS_SPARE_DIVISOR,
 };
 use crate::state::State;
 use std::collections::BTreeMap;
@@ -31,6 +33,8 @@ pub struct DeadLetterCounts {
     period_began: Timestamp,
     /// The fields above leave these out.
     pub unawaited: UnawaitedFailures,
+    /// Whether every writer that the shard can have leaves them out too.
+    pub are_unawaited_apart: bool,
 }
 
 /// The dead letters of the failed requests that have no `.returned()`, and for which no call or other request waits.
@@ -74,7 +78,7 @@ impl UnawaitedFailures {
     }
 
     /// Each handler has a reserve, so that the routine failures of one do not displace the rare ones of another.
-    pub fn has_room(&self, handler: &str, limit_bytes: usize) -> bool {
+    fn has_room(&self, handler: &str, limit_bytes: usize) -> bool {
         let reserve = limit_bytes / FAILED_REQUESTS_RESERVE_DIVISOR;
         self.bytes < limit_bytes || self.by_handler.get(handler).is_none_or(|it| it.bytes < reserve)
     }
@@ -82,20 +86,6 @@ impl UnawaitedFailures {
     pub fn count_dropped(&mut self, handler: &str) {
         self.by_handler.entry(handler.into()).or_default().dropped += 1;
         self.newly_dropped += 1;
-    }
-
-    /// What operators are shown of each handler that has no room left. A new writer can tell that too.
-    pub fn troubles(&self, limit_bytes: usize) -> impl Iterator<Item = TickTrouble> {
-        let full = self.by_handler.iter().filter(move |(handler, _)| !self.has_room(handler, limit_bytes));
-        full.map(|(handler, Failures { kept, dropped, .. })| TickTrouble {
-            function: handler.clone(),
-            failed: kept + dropped,
-            error: Some(format!(
-                "nobody awaits these requests, and the zone has no room for more of their dead letters. Its present \
-                 writer has dropped {dropped}. Give the request a .returned(), and run `zonedb dead-letters --clear`"
-            )),
-            ..TickTrouble::default()
-        })
     }
 }
 
@@ -122,6 +112,32 @@ impl DeadLetterCounts {
         self.bytes -= bytes(dead);
         count_down(&mut self.by_source, source(&dead.row_message));
         count_down(&mut self.by_handler, dead.row_message.handler.clone());
+    }
+
+    /// Whether another of this handler's [`UnawaitedFailures`] can be kept.
+    pub fn has_room_for_unawaited(&self, handler: &str, limit_bytes: usize) -> bool {
+        if self.are_unawaited_apart {
+            return self.unawaited.has_room(handler, limit_bytes);
+        }
+        self.bytes + self.unawaited.bytes < limit_bytes / FAILED_REQUESTS_SPARE_DIVISOR
+    }
+
+    /// What operators are shown of each handler that has no room left. A new writer can tell that too.
+    pub fn troubles(&self, limit_bytes: usize) -> impl Iterator<Item = TickTrouble> {
+        let full = self
+            .unawaited
+            .by_handler
+            .iter()
+            .filter(move |(handler, _)| !self.has_room_for_unawaited(handler, limit_bytes));
+        full.map(|(handler, Failures { kept, dropped, .. })| TickTrouble {
+            function: handler.clone(),
+            failed: kept + dropped,
+            error: Some(format!(
+                "nobody awaits these requests, and the zone has no room for more of their dead letters. Its present \
+                 writer has dropped {dropped}. Give the request a .returned(), and run `zonedb dead-letters --clear`"
+            )),
+            ..TickTrouble::default()
+        })
     }
 
     pub fn is_full(&self, limit_bytes: usize) -> bool {

@@ -50,6 +50,7 @@ use crate::writer::tick_health::TickHealth;
 use crate::writer::unmigrated::Unmigrated;
 use crate::writer::waits::Waits;
 use rand::rngs::SmallRng;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::logic::Edition;
 use zonedb_model::{Position, Stamp, Timestamp, Walk};
@@ -116,6 +117,17 @@ impl Writer {
     pub fn close_batch(&mut self, state: &mut State) {
         self.note_last_turns(state);
         self.tail.close(state);
+    }
+
+    /// The note commits with the next transaction, which is the first that can need it. That begins a batch, so that a reader
+    /// of the log knows which game has run each transaction.
+    pub fn meet_game(&mut self, state: &mut State, version: u64) {
+        if version > state.system_state.game_version {
+            if self.tail.has_open_transactions() {
+                self.close_batch(state);
+            }
+            self.tail.note(state, SystemChange::GameVersion(version));
+        }
     }
 
     /// Frees something that may be as large as the shard, or leaves that to the node if the shard is large.

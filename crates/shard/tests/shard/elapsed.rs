@@ -177,6 +177,8 @@ fn the_time_in_which_the_game_lacked_a_tick_is_not_paid_for() {
 
 const ZONE_TICK: &str = "export const wage = everyZone(500, (ctx, elapsed) => ctx.all(player, { limit: 1 }).forEach((row) => pay(player)(ctx, row, elapsed)));";
 
+const NOTHING: &str = "import { handler } from 'zonedb'; export const nothing = handler({}, () => {});";
+
 /// The game, with `fault` at the start of each run of its ticks.
 fn with_fault(ticks: &str, fault: &str) -> String {
     format!("{HEAD}{ticks}").replace("  const last =", &format!("  {fault}\n  const last ="))
@@ -222,18 +224,106 @@ fn a_run_that_the_game_rejects_uses_up_its_time() {
     assert_eq!(paid(&world, key), before + 500);
 }
 
+/// Bug chimes-4. The sandbox refuses the row, and the shard refuses the message.
 #[test]
-fn a_tick_that_runs_away_after_an_outage_catches_up_by_itself() {
-    for ticks in [TICKS, ZONE_TICK] {
-        let mut world = World::running(&with_fault(ticks, "while (elapsed > 2000);"));
+fn a_run_that_the_game_rejects_after_it_has_caught_a_limit_uses_up_its_time() {
+    let too_large = "ctx.insert(bag, { at: ctx.zone.centre, text: 'x'.repeat(70000) });";
+    for excess in [too_large, "for (let n = 0; n < 5000; n++) ctx.send(table, id, nothing);"] {
+        let fault = format!("try {{ if (rests) {excess} }} catch {{ ctx.reject('full'); }}");
+        let ticks = format!(
+            "{TICKS}{NOTHING} export const bag = table({{ id: t.key(), at: t.position(), text: t.string() }});"
+        );
+        let mut world = World::running(&with_fault(&ticks, &fault));
+        let key = world.join(A, A);
+        world.call(key, "rest", &[]).unwrap();
+        let before = paid(&world, key);
+        (0..5).for_each(|_| pass(&mut world, 500));
+        assert!(world.zone(A).writer.tick_troubles()[0].to_string().ends_with("full"));
+        world.call(key, "rest", &[]).unwrap();
+        pass(&mut world, 500);
+        assert_eq!(paid(&world, key), before + 500, "{excess}");
+    }
+}
+
+/// Bug chimes-1.
+#[test]
+fn a_tick_that_fails_in_any_way_after_an_outage_catches_up_by_itself() {
+    let faults = [
+        "while (elapsed > 2000);",
+        "if (elapsed > 2000) null.rate;",
+        "if (elapsed > 2000) ctx.update(table, id, { paid: 1e30 });",
+        "if (elapsed > 2000) for (let n = 0; n < 5000; n++) ctx.send(table, id, nothing);",
+        "if (elapsed > 2000) for (let n = 0; n < 5; n++) ctx.insert(item, { at: { owner: id } });",
+    ];
+    for (ticks, fault) in faults.into_iter().flat_map(|fault| [(TICKS, fault), (ZONE_TICK, fault)]) {
+        let ticks = format!("{ticks}{NOTHING}");
+        let limits = Limits { owned_bytes: 1024, ..Limits::default() };
+        let mut world = World::running_within(limits, &with_fault(&ticks, fault));
         let key = world.join(A, A);
         pass(&mut world, 500);
         let before = paid(&world, key);
-        pass(&mut world, 10_000);
+        let totals = [10_000, 500, 500, 500, 500, 500, 500, 500, 500].map(|millis| {
+            pass(&mut world, millis);
+            paid(&world, key) - before
+        });
+        assert_eq!(totals, [500, 1500, 3500, 5500, 7500, 9500, 11_500, 13_500, 14_000], "{fault} {ticks}");
+    }
+}
+
+/// Bug chimes-3.
+#[test]
+fn a_tick_that_can_stand_for_only_one_interval_runs_in_every_period_and_rarely_tries_more() {
+    for ticks in [TICKS, ZONE_TICK] {
+        let mut world = World::running(&with_fault(ticks, "while (elapsed > 500);"));
+        let key = world.join(A, A);
         pass(&mut world, 500);
-        assert_eq!(paid(&world, key), before + 1000);
-        (0..23).for_each(|_| pass(&mut world, 500));
-        assert_eq!(paid(&world, key), before + 22_000);
+        let before = paid(&world, key);
+        pass(&mut world, 1500);
+        for period in 1..100 {
+            assert_eq!(paid(&world, key), before + period * 500);
+            pass(&mut world, 500);
+        }
+        assert_eq!(world.zone(A).writer.tick_troubles()[0].failed, 8);
+        world.replace_game(&with_fault(ticks, ""));
+        pass(&mut world, 500);
+        assert_eq!(paid(&world, key), before + 103 * 500);
+    }
+}
+
+#[test]
+fn a_row_that_is_catching_up_has_one_run_in_each_period_however_often_its_writer_changes() {
+    let mut world = World::running(&with_fault(TICKS, "if (elapsed > 2000) null.rate;"));
+    let key = world.join(A, A);
+    pass(&mut world, 500);
+    let before = paid(&world, key);
+    pass(&mut world, 10_000);
+    for period in 1..10 {
+        match period % 3 {
+            0 => _ = world.restore(),
+            1 => SHARDS.into_iter().for_each(|zone| world.fail_over(zone)),
+            _ => _ = world.call(key, "move", &[middle(SHARDS[period as usize / 3 + 1])]).unwrap(),
+        }
+        pass(&mut world, 0);
+        assert_eq!(paid(&world, key), before + period * 500);
+        pass(&mut world, 500);
+    }
+    (0..10).for_each(|_| pass(&mut world, 500));
+    assert_eq!(paid(&world, key), before + 10_000 + 19 * 500);
+}
+
+#[test]
+fn the_time_of_failures_that_were_not_due_to_its_length_is_paid_in_two_runs_at_most() {
+    for (failures, first_pay) in [(1, 1000), (9, 5000), (10, 500)] {
+        let mut world = World::running(&with_fault(TICKS, "if (rests) null.rate;"));
+        let key = world.join(A, A);
+        world.call(key, "rest", &[]).unwrap();
+        let before = paid(&world, key);
+        (0..failures).for_each(|_| pass(&mut world, 500));
+        world.call(key, "rest", &[]).unwrap();
+        pass(&mut world, 500);
+        assert_eq!(paid(&world, key), before + first_pay);
+        pass(&mut world, 500);
+        assert_eq!(paid(&world, key), before + (failures + 2) * 500);
     }
 }
 

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::time::Duration;
 use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::request::Ask;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{GatewayId, Key, Position, ShardId};
 use zonedb_script::{Sources, TimeLimit};
 use zonedb_shard::{Limits, Shard};
@@ -283,10 +284,7 @@ fn a_failed_request_of_which_nobody_hears_is_kept_as_a_dead_letter() {
     }
 }
 
-/// Bug logics-3.
-#[test]
-fn failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender() {
-    let source = r#"import { call, handler, request, t, table } from "zonedb";
+const DODGING: &str = r#"import { call, handler, request, t, table } from "zonedb";
         export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
         export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.key, at }));
         export const hit = request({}, (ctx) => ctx.reject("dodged"));
@@ -298,8 +296,37 @@ fn failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender() {
         export const gift = request({}, (ctx) => ctx.reject("full")), give = handler({}, (ctx) => ctx.ask(player, ctx.key, gift));
         export const bequeath = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, give, 0));
         export const count = call(player, {}, (ctx) => ctx.get(player, ctx.key).count);"#;
+
+/// Bug chimes-2. Release 0.5 counts these letters against the one quota that it has.
+#[test]
+fn failed_requests_leave_a_writer_of_release_0_5_its_room_until_the_upgrade_is_finalized() {
     let limits = Limits { dead_letter_bytes: 8000, ..Limits::default() };
-    for mut world in [World::upgraded(limits, source), World::running_within(limits, source)] {
+    for mut world in [World::upgraded(limits, DODGING), World::running_within(limits, DODGING)] {
+        world.cluster_version = ClusterVersion::THIRD;
+        let key = world.join(A, A);
+        let fail = |world: &mut World, name| {
+            world.call(key, name, &[]).unwrap();
+            world.wait(1);
+        };
+        (0..50).for_each(|_| ["provoke", "bequeath"].into_iter().for_each(|name| fail(&mut world, name)));
+        assert_eq!(world.call(key, "count", &[]), Ok(zonedb_model::Value::Int(50)));
+        let (kept, dropped) = (dead_letters(&world), world.zone(A).writer.take_dropped_dead_letters());
+        assert!((1..10).contains(&kept), "{kept} are kept");
+        assert!(kept * size_of::<zonedb_format::log::DeadLetter>() < 2 * 8000 / 16);
+        assert_eq!(kept + dropped as usize, 100);
+        assert!(troubles(&mut world).contains("has dropped"));
+
+        world.cluster_version = ClusterVersion::FOURTH;
+        fail(&mut world, "provoke");
+        assert_eq!((dead_letters(&world), troubles(&mut world)), (kept + 1, String::new()));
+    }
+}
+
+/// Bug logics-3.
+#[test]
+fn failed_requests_that_nobody_awaits_are_kept_or_counted_and_stop_no_sender() {
+    let limits = Limits { dead_letter_bytes: 8000, ..Limits::default() };
+    for mut world in [World::upgraded(limits, DODGING), World::running_within(limits, DODGING)] {
         let key = world.join(A, A);
         for _ in 0..100 {
             world.call(key, "provoke", &[]).unwrap();

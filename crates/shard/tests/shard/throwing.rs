@@ -231,3 +231,19 @@ fn a_rejection_or_the_deletion_of_its_row_ends_a_disconnect_hook() {
         assert_eq!((troubles(&mut world), world.zone(A).writer.next_deadline(wall)), (String::new(), None));
     }
 }
+
+/// Bug k-hook-throws.
+#[test]
+#[should_panic(expected = "the hook has counted as run")]
+fn a_connect_hook_that_throws_runs_after_the_fix_for_a_player_who_is_still_there() {
+    let hook = "export const hello = onConnect(player, complete);";
+    let mut world = world(Limits::default(), THROWS, hook);
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
+    let news = Presence { row, session, connection: 1, gateway, online: true, ..Presence::default() };
+    world.pursue(row, Ask::Presence(news));
+    mend(&mut world, hook);
+    world.wait(300);
+    assert_eq!(count(&world, key), 1, "the hook has counted as run");
+}

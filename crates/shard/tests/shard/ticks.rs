@@ -1109,6 +1109,35 @@ fn a_new_writer_knows_that_a_tick_fails_and_repeats_no_run() {
     }
 }
 
+/// Bug chimes-5.
+#[test]
+fn a_publish_runs_a_failing_tick_again_in_its_period_and_repeats_no_run_that_took_effect() {
+    let for_zone = "export const wage = everyZone(3600000, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, PAY)));";
+    let for_rows = "export const wage = everyRow(thing, 3600000, (ctx, { id }) => add(ctx, id, PAY));";
+    let cases = [
+        (for_zone, "0.5", [0, 0], [1, 1]),
+        (for_rows, "0.5", [0, 0], [1, 1]),
+        (for_rows, "id === ctx.all(thing)[0].id ? 1 : 0.5", [1, 0], [1, 1]),
+        // A pass takes rows in order, so the first is paid in the next period.
+        (for_rows, "id === ctx.all(thing)[0].id ? 0.5 : 1", [0, 1], [0, 1]),
+    ];
+    for (source, wrong_pay, while_wrong, once_mended) in cases {
+        let mut world = world("");
+        (0..2).for_each(|_| _ = world.join(A, A));
+        for _ in 0..3 {
+            publish(&mut world, &source.replace("PAY", wrong_pay));
+            pass(&mut world, 1000);
+            assert!(troubles(&mut world).concat().starts_with("`wage` has failed"), "{source}");
+            assert_eq!(counts(&world, A), while_wrong);
+        }
+        for _ in 0..2 {
+            publish(&mut world, &source.replace("PAY", "1"));
+            pass(&mut world, 1000);
+            assert_eq!((counts(&world, A), troubles(&mut world)), (once_mended.into(), vec![]), "{source}");
+        }
+    }
+}
+
 #[test]
 fn a_daily_run_that_changed_nothing_in_a_quiet_zone_is_not_repeated_by_the_next_writer() {
     let run = "for (const { id } of ctx.all(thing)) if (ctx.now % 86400000 > 60000) add(ctx, id, 1);";

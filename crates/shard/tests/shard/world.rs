@@ -5,6 +5,7 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Batch, Story, Txn};
 use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Schema;
 use zonedb_model::{
@@ -105,6 +106,7 @@ pub struct World {
     /// That of whichever writer is given an input next.
     pub ticks_from: Option<Timestamp>,
     pub game_version: u64,
+    pub cluster_version: ClusterVersion,
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
     pub schema: Schema,
@@ -131,6 +133,7 @@ impl World {
             declined: vec![],
             ticks_from: Some(Timestamp(0)),
             game_version: 1,
+            cluster_version: ClusterVersion::NEWEST,
             schema: game::schema(),
             logic: Box::new(Game),
             shared: None,
@@ -183,6 +186,7 @@ impl World {
             shared: self.shared.as_ref(),
         };
         let writer = &mut self.zones[usize::from(shard.0)].writer;
+        writer.set_cluster_version(self.cluster_version);
         input(writer, &mut context);
     }
 
@@ -195,7 +199,9 @@ impl World {
             logic: &mut *self.logic,
             shared: self.shared.as_ref(),
         };
-        self.zones[usize::from(request.shard.0)].writer.request(&mut context, request)
+        let writer = &mut self.zones[usize::from(request.shard.0)].writer;
+        writer.set_cluster_version(self.cluster_version);
+        writer.request(&mut context, request)
     }
 
     /// One attempt, committed. One that is early only for a walk of a large zone is made again when that is over.

@@ -61,6 +61,7 @@ enum EventKind {
     Renamed {
         from: String,
         to: String,
+        interval_micros: u64,
     },
 }
 
@@ -92,13 +93,16 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
     if let Cause::Timer { row, handler } = &story.cause {
         push(*row, EventKind::Fired { handler: handler.clone(), time: story.time });
         if let [
-            (_, TimerRequest::Cancel { .. }),
-            (_, TimerRequest::Repeat { .. }),
-            (_, TimerRequest::Rewind { handler: to }),
+            (cancelled_on, TimerRequest::Cancel { handler: from }),
+            (repeated_on, TimerRequest::Repeat { handler: to, interval_micros }),
+            (rewound_on, TimerRequest::Rewind { handler: rewound }),
             rest @ ..,
         ] = requests
+            && [cancelled_on, repeated_on, rewound_on] == [row; 3]
+            && (from, to) == (handler, rewound)
         {
-            push(*row, EventKind::Renamed { from: handler.clone(), to: to.clone() });
+            let (from, to, interval_micros) = (from.clone(), to.clone(), *interval_micros);
+            push(*row, EventKind::Renamed { from, to, interval_micros });
             requests = rest;
         }
     }
@@ -192,8 +196,12 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                     *due = first_time_after(time, *first, *interval_micros).min(*due);
                 }
             }
-            EventKind::Renamed { ref from, ref to } => {
+            EventKind::Renamed { ref from, ref to, interval_micros: new } => {
                 let timer = timers.insert(from, Pending::Nothing).unwrap_or(Pending::Nothing);
+                if matches!(timer, Pending::Repeating { interval_micros, .. } if interval_micros != new) {
+                    let what = format!("timer `{from}` changed its interval as it became `{to}`");
+                    verdict.add(Promise::C9.broken(what).row(*row).at(at));
+                }
                 timers.insert(to, timer);
             }
             EventKind::Cancelled { ref handler } => _ = timers.insert(handler, Pending::Nothing),
