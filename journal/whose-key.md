@@ -28,5 +28,6 @@ The first version also gave tokens without `iss` from a bare key set that set's 
 - An account has a `Title`, which says which unclaimed keys it may have. A provider's claims with `ClaimUnused`, which guests already used. No record is new, so it works before `finalize`. A writer of 0.5 looks for rows under the wrong key, and so grants the claim as it always did.
 - `sole-issuer` sets one entry in each zone's registry. A new state in the map would have needed version 4, and a backup's cut has the entry exactly when it has the later claims.
 - The own keys' tokens claim for one issuer without a name: a public key's always, and a secret's unless it stands beside guests with no provider. `jwt-own-issuer` names that issuer later, and its accounts then inherit those claims. An alias could not, since the named issuer may already have claims of its own.
+- Such a claim has one heir, in an entry of its own ([latch-1](bugs/latch-1-second-issuer-takes-an-inherited-key.md)). Replacing the claim would have needed a new record to be one step, broken the rule that a claim never changes, and locked out the gateways that do not have the name yet.
 - A secret beside guests and no provider claims nothing, so benchmarks and bots pay nothing. Its players are protected by their rows. Such a gateway can still sign for another gateway's players, as its holder always can with `zonedb_operator`.
 - A provider without a list of its own is believed for the issuer at whose address its document is. The same host is enough unless another signer has that issuer, since Entra names a tenant by its id and serves it under its domain. Loopback counts as every host, since only the operator's own relay can be there.

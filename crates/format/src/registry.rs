@@ -4,6 +4,9 @@
 //! That claim never moves and never changes, so whoever has learnt of one may rely on it for the rest of the history.
 //! Two issuers may have the same subject, so the home records the first account that asks for the key in the same way.
 //!
+//! An account may have claimed its key while its issuer had no name. That claim stays, and the home also records its *heir*:
+//! the first named issuer's account to which it has passed.
+//!
 //! An operator's claim is only *reserved* until a gateway has asked for it. Nobody relies on it yet, so it can be released.
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,8 @@ pub const GUEST_KEYS: Range<u64> = 3 << 50..4 << 50;
 /// No row's key has this bit.
 const ACCOUNT_BIT: u64 = 1 << 62;
 const RESERVATION_BIT: u64 = 1 << 61;
+/// Release 0.5 takes an entry with this bit for a guest's claim, which it keeps and does not export.
+const HEIR_BIT: u64 = 1 << 60;
 /// A zone has this entry once the operator has said that the world has had only one issuer. No claim is to this key.
 pub const SOLE_ISSUER: Key = Key(1);
 /// Shard 0 has the id of the secret that signs guests' credentials in this entry. No claim is to this key.
@@ -34,6 +39,8 @@ pub enum ClaimKind {
     Subject,
     /// The accounts that several issuers have under the key's subject.
     Account,
+    /// The named issuers' accounts that could inherit an account's claim that has no issuer's name.
+    Heir,
 }
 
 impl ClaimKind {
@@ -42,12 +49,14 @@ impl ClaimKind {
         match self {
             Self::Subject => key,
             Self::Account => Key(key.0 | ACCOUNT_BIT),
+            Self::Heir => Key(key.0 | HEIR_BIT),
         }
     }
 
     /// The inverse of `entry`.
     pub fn of_entry(entry: Key) -> (Self, Key) {
-        (if entry.0 & ACCOUNT_BIT == 0 { Self::Subject } else { Self::Account }, Key(entry.0 & !ACCOUNT_BIT))
+        let kind = [Self::Account, Self::Heir].into_iter().find(|kind| kind.entry(entry) == entry);
+        (kind.unwrap_or(Self::Subject), Key(entry.0 & !(ACCOUNT_BIT | HEIR_BIT)))
     }
 }
 
@@ -91,7 +100,8 @@ pub struct Claimant {
 pub struct Account {
     /// Stands for the issuer together with the subject.
     pub fingerprint: Fingerprint,
-    /// What stood for this user before its issuer had a name. A key that was claimed under that is this account's too.
+    /// What stood for this user before its issuer had a name. A key that was claimed under that is this account's
+    /// if it is the heir. Any title but [`Title::Unused`] makes it the heir of a claim that has none.
     pub former: Option<Fingerprint>,
     pub title: Title,
 }

@@ -4,6 +4,7 @@
 //! gateway's memory, the record of an admission that an edge brings, and the copies that two other shards keep.
 //!
 //! A caller first claims a key for its subject, if that is hashed, and then for its account, if it has an issuer.
+//! If that key was claimed before the issuer had a name, the account must be that claim's heir.
 
 use crate::client_id::ClientId;
 use crate::connection::{EarlyBytes, is_attested};
@@ -62,6 +63,7 @@ struct Waiting {
     key: Key,
     kind: ClaimKind,
     fingerprint: Fingerprint,
+    inheritance: Option<Inheritance>,
     /// The key to try if that is another's.
     second_key: Option<Key>,
     since: Moment,
@@ -69,6 +71,15 @@ struct Waiting {
     is_held: bool,
     is_claiming: bool,
     has_read_copies: bool,
+}
+
+/// The steps of an account whose key has turned out to be claimed under its `former` fingerprint.
+#[derive(Clone, Copy)]
+enum Inheritance {
+    /// The home is asked whether this account is the heir.
+    Asking(Fingerprint),
+    /// The heir claims the key under this former fingerprint, since that claim may be only reserved.
+    Securing(Fingerprint),
 }
 
 #[derive(Default)]
@@ -105,15 +116,39 @@ impl Waiting {
 
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
-        let claim = match self.account().map(|account| account.title) {
+        let title = self.account().map(|account| account.title);
+        let (kind, claimed_for) = self.next_claim();
+        let claim = match title {
+            Some(Title::Unused) if kind == ClaimKind::Heir => RegistryAction::ClaimListed,
+            _ if self.inheritance.is_some() => RegistryAction::Claim,
             _ if self.is_guest => RegistryAction::ClaimUnused,
             None | Some(Title::Any) => RegistryAction::Claim,
             Some(_) if cx.map().issuers != Issuers::Settled => RegistryAction::ClaimListed,
             Some(Title::Unawaited) => RegistryAction::Claim,
             Some(Title::Unused) => RegistryAction::ClaimUnused,
         };
-        let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));
-        ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(self.fingerprint) });
+        let (shard, key) = (cx.map().world.grid.home(self.key), kind.entry(self.key));
+        ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(claimed_for) });
+    }
+
+    /// The entry that the home is asked about, and what it must hold.
+    fn next_claim(&self) -> (ClaimKind, Fingerprint) {
+        match self.inheritance {
+            None => (self.kind, self.fingerprint),
+            Some(Inheritance::Asking(_)) => (ClaimKind::Heir, self.fingerprint),
+            Some(Inheritance::Securing(former)) => (ClaimKind::Account, former),
+        }
+    }
+
+    /// The step that follows if the home's entry holds `owner`, or `None` if that answer is final.
+    fn next_step(&self, owner: Fingerprint) -> Option<Inheritance> {
+        match self.inheritance {
+            None => self.account()?.former.filter(|former| *former == owner).map(Inheritance::Asking),
+            Some(Inheritance::Asking(former)) if owner == self.fingerprint => {
+                Some(Inheritance::Securing(former))
+            }
+            Some(_) => None,
+        }
     }
 
     fn refusal(&self) -> Error {
@@ -125,11 +160,12 @@ impl Waiting {
                 ErrorCode::Forbidden,
                 "other accounts have both of the keys that this `sub` hashes to: issue it another `sub`",
             ),
-            ClaimKind::Account => Error::new(
+            ClaimKind::Account | ClaimKind::Heir => Error::new(
                 ErrorCode::Forbidden,
                 "another issuer's account has this `sub`: issue it another `sub` or, if both issuers have the same \
                  users, give the gateways --jwt-issuer-alias. If this issuer's users are those that --jwt-secret or \
-                 --jwt-public-key signs in or has signed in, name it in --jwt-own-issuer",
+                 --jwt-public-key signs in or has signed in, name it in --jwt-own-issuer, or list them with `zonedb load \
+                 --subjects FILE --issuer ISS`",
             ),
         }
     }
@@ -172,6 +208,7 @@ impl KeyClaims {
             key,
             kind,
             fingerprint,
+            inheritance: None,
             second_key: claimant.and_then(|claimant| claimant.second_key),
             since: now,
             is_held,
@@ -291,16 +328,21 @@ impl KeyClaims {
         let (Ask::Registry(request), Some(waiting)) = (&finished.ask, self.waiting.get_mut(&ticket)) else {
             return;
         };
-        let (own, (kind, key)) = (waiting.fingerprint, ClaimKind::of_entry(request.key));
-        let (copy, former) = (own.in_history(cx.history()), waiting.account().and_then(|it| it.former));
-        match (request.action, recorded(finished)) {
-            _ if kind != waiting.kind => {}
+        let ((kind, key), found) = (ClaimKind::of_entry(request.key), recorded(finished));
+        let copy = waiting.fingerprint.in_history(cx.history());
+        let step = found.flatten().and_then(|owner| waiting.next_step(owner));
+        match (request.action, found) {
+            _ if kind != waiting.kind && kind != ClaimKind::Heir => {}
             (RegistryAction::Read, Some(Some(found))) if found == copy => {
                 self.on_confirmed(cx, router, ticket, key)
             }
             (RegistryAction::Read | RegistryAction::Set(_), _) => {}
             (_, None) => waiting.is_claiming = false,
-            (RegistryAction::ClaimListed(_), Some(None)) => {
+            _ if step.is_some() => {
+                waiting.inheritance = step;
+                waiting.claim(cx, router, ticket);
+            }
+            (RegistryAction::ClaimListed(_), Some(None)) if kind != ClaimKind::Heir => {
                 let why = "this world began before zonedb recorded issuers, so this key may be another issuer's user's: its \
                            operator must run `zonedb sole-issuer`, or `zonedb load --subjects FILE --issuer ISS`";
                 self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
@@ -312,8 +354,7 @@ impl KeyClaims {
                 self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
             }
             (_, Some(owner))
-                if owner.is_some_and(|it| it == own || Some(it) == former)
-                    || Bug::TakeAnothersClaim.is_planted() =>
+                if owner == Some(waiting.next_claim().1) || Bug::TakeAnothersClaim.is_planted() =>
             {
                 if !waiting.is_guest {
                     ask_copies(cx, router, ticket, request.key, RegistryAction::Set(copy));

@@ -165,7 +165,7 @@ fn the_user_of_an_issuer_that_has_replaced_another_is_kept_out_while_a_claim_and
 fn an_account_has_the_key_that_it_claimed_before_its_issuer_had_a_name() {
     let mut world = Registries::default();
     let mut rig = world.gateway(&[]);
-    let heir = Account { former: Some(THEIRS), ..account(OURS) };
+    let heir = Account { fingerprint: OURS, former: Some(THEIRS), title: Title::Any };
     for (account, verdict) in
         [(account(THEIRS), Ok(())), (account(OURS), Err(ErrorCode::Forbidden)), (heir, Ok(()))]
     {

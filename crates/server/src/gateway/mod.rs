@@ -15,7 +15,7 @@ mod sign_in;
 pub use sign_in::provided_keys;
 pub use sign_in::{
     Args as SignInArgs, OPERATOR_CLAIM, SignIn, account_fingerprint, admit_unsigned, is_oversized_number,
-    key_of_subject,
+    key_of_subject, nameless_fingerprint,
 };
 
 use crate::access::{Access, ticket_secret};

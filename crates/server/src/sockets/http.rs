@@ -15,6 +15,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 /// hyper asks for no more of a body while this much of it is unsent. A request's head must fit too.
 const BUFFER_BYTES: usize = super::request::REQUEST_BYTES_MAX;
 
+/// hyper sends this for `Expect: 100-continue`. A final response must still follow.
+const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+
 /// Answers one request. `start` is what has already been read of it.
 pub async fn serve(router: Router, visitor: Visitor, stream: &mut Stream, start: Vec<u8>) {
     let (reader, writer) = tokio::io::split(stream);
@@ -42,7 +45,7 @@ impl Stream {
         Ok(Self { transport: unsafe { AsyncFd::register(transport) }?, has_written: false })
     }
 
-    /// Whether a response has begun.
+    /// Whether a final response has begun.
     pub fn has_written(&self) -> bool {
         self.has_written
     }
@@ -95,7 +98,7 @@ impl AsyncRead for Stream {
 
 impl AsyncWrite for Stream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.has_written = true;
+        self.has_written |= bytes != INTERIM_RESPONSE;
         self.when_writable(cx, |transport| transport.write(bytes))
     }
 

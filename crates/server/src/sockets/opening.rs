@@ -220,6 +220,30 @@ mod tests {
         assert_eq!(tokio::join!(status(&opener, ""), second), (Some(504), Some(429)));
     }
 
+    /// The bug latch-8.
+    #[tokio::test]
+    async fn a_trusted_proxy_gets_a_final_status_after_an_interim_one() {
+        let router = Router::new().fallback(async |_: axum::body::Bytes| ());
+        let opener = opener(router, &["127.0.0.1"], Limits::default());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let head = "POST / HTTP/1.1\r\nHost: localhost\r\nX-Forwarded-For: 203.0.113.7\r\n\
+                    Expect: 100-continue\r\nContent-Length: 9\r\n\r\n";
+        client.write_all(head.as_bytes()).await.unwrap();
+        let (socket, peer) = listener.accept().await.unwrap();
+        let response = async {
+            let (mut interim, mut rest) = ([0; 25], String::new());
+            client.read_exact(&mut interim).await.unwrap();
+            assert!(interim.starts_with(b"HTTP/1.1 100"));
+            opener.requests.evict_one();
+            client.read_to_string(&mut rest).await.unwrap();
+            drop(client);
+            rest
+        };
+        let response = tokio::join!(opener.open(socket, peer.ip()), response).1;
+        assert!(response.starts_with("HTTP/1.1 504"), "{response:?}");
+    }
+
     /// The bug k-open-port.
     #[tokio::test]
     async fn a_proxy_header_is_taken_only_from_a_trusted_proxy() {

@@ -47,7 +47,7 @@ fn may_be_anothers(tx: &Transaction, schema: &Schema, entry: Key) -> bool {
     };
     match kind {
         ClaimKind::Subject => schema.tables.iter().map(|table| table.id).any(has_row),
-        ClaimKind::Account => {
+        ClaimKind::Account | ClaimKind::Heir => {
             let of_callers = schema.calls.iter().filter(|call| call.key.is_none()).map(|call| call.table);
             !tx.state.system_state.registry.contains_key(&SOLE_ISSUER)
                 && of_callers.chain(schema.presence).any(has_row)

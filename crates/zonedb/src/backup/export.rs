@@ -229,7 +229,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
             .with_context(|| format!("cannot read {}", unmigrated.display()))?;
     }
     let claims = Claims::of_world(&restored.shards, restored.world.grid);
-    if claims.count() > 0 {
+    if claims.lines().next().is_some() {
         folder
             .write(CLAIMS_FILE, |out| claims.lines().try_for_each(|line| writeln!(out, "{}", json!(line))))?;
     }

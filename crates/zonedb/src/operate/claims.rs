@@ -6,18 +6,20 @@
 //! A claim keeps all other accounts out. So a load makes only those that its rows need, and only the operator can say
 //! whether the other world's accounts are this one's too.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
-use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction, reservation_of};
+use zonedb_format::registry::{
+    ClaimKind, Fingerprint, HASHED_KEYS, RegistryAction, SOLE_ISSUER, reservation_of,
+};
 use zonedb_model::named_keys::keys_in_fields;
 use zonedb_model::schema::Table;
-use zonedb_model::{Grid, Key, NewRow};
+use zonedb_model::{Grid, Key, NewRow, Phase};
 use zonedb_operator::Operator;
-use zonedb_server::gateway::{account_fingerprint, key_of_subject};
+use zonedb_server::gateway::{account_fingerprint, key_of_subject, nameless_fingerprint};
 use zonedb_shard::Shard;
 
 /// In an export's folder. No table's file has this ending.
@@ -47,6 +49,17 @@ pub struct Claim {
     subject: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
     account: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    heir: Option<Hex>,
+    /// The claim that a listed subject's account may inherit.
+    #[serde(skip)]
+    former: Option<Hex>,
+}
+
+impl Claim {
+    fn without_accounts(self) -> Self {
+        Self { subject: self.subject, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -68,12 +81,16 @@ impl TryFrom<String> for Hex {
     }
 }
 
-/// A line of `CLAIMS_FILE`.
-#[derive(Serialize, Deserialize)]
+/// A line of `CLAIMS_FILE`. It has a key with its claim, or else says that `zonedb sole-issuer` had been run.
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Line {
-    key: Key,
-    claim: Claim,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<Key>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    claim: Option<Claim>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    sole_issuer: bool,
 }
 
 #[derive(Clone, Default)]
@@ -81,6 +98,10 @@ pub struct Claims {
     by_key: BTreeMap<Key, Claim>,
     /// The subjects' keys that the exported rows of a load name in their columns.
     named: BTreeSet<Key>,
+    /// Whether `zonedb sole-issuer` had been run in the exported world.
+    has_sole_issuer: bool,
+    /// What `check` was told.
+    accounts: Option<Accounts>,
 }
 
 impl Claims {
@@ -91,10 +112,12 @@ impl Claims {
             for (entry, fingerprint) in shard.registry() {
                 let ((kind, key), owner) = (ClaimKind::of_entry(entry), Some(Hex(fingerprint)));
                 match kind {
+                    _ if entry == SOLE_ISSUER => claims.has_sole_issuer = true,
                     _ if entry == reservation_of(entry) => {}
                     // Only a home has claims. The others have copies.
                     _ if grid.home(key) != zone => {}
                     ClaimKind::Account => claims.by_key.entry(key).or_default().account = owner,
+                    ClaimKind::Heir => claims.by_key.entry(key).or_default().heir = owner,
                     ClaimKind::Subject if HASHED_KEYS.contains(&key.0) => {
                         claims.by_key.entry(key).or_default().subject = owner
                     }
@@ -112,7 +135,9 @@ impl Claims {
             let subject = subject.with_context(|| format!("line {number}"))?;
             let (key, claimant) = key_of_subject(&subject);
             let account = issuer.map(|issuer| Hex(account_fingerprint(issuer, &subject)));
-            let claim = Claim { subject: claimant.map(|it| Hex(it.fingerprint)), account };
+            let former = issuer.map(|_| Hex(nameless_fingerprint(&subject)));
+            let claim =
+                Claim { subject: claimant.map(|it| Hex(it.fingerprint)), account, heir: None, former };
             if !subject.is_empty() && claim != Claim::default() {
                 claims.add(key, claim).with_context(|| format!("line {number}"))?;
             }
@@ -134,7 +159,12 @@ impl Claims {
             "this claim cannot be to the key {key}: leave `claim` out if you have changed the key"
         );
         let known = self.by_key.entry(key).or_default();
-        for (known, new) in [(&mut known.subject, claim.subject), (&mut known.account, claim.account)] {
+        for (known, new) in [
+            (&mut known.subject, claim.subject),
+            (&mut known.account, claim.account),
+            (&mut known.heir, claim.heir),
+            (&mut known.former, claim.former),
+        ] {
             ensure!(
                 new.is_none_or(|new| *known.get_or_insert(new) == new),
                 "two accounts claim the key {key}"
@@ -144,7 +174,18 @@ impl Claims {
     }
 
     pub fn lines(&self) -> impl Iterator<Item = Line> {
-        self.by_key.iter().map(|(&key, &claim)| Line { key, claim })
+        let word = self.has_sole_issuer.then(|| Line { sole_issuer: true, ..Line::default() });
+        let line = |(&key, &claim)| Line { key: Some(key), claim: Some(claim), sole_issuer: false };
+        self.by_key.iter().map(line).chain(word)
+    }
+
+    fn add_line(&mut self, line: Line) -> Result<()> {
+        match line {
+            Line { key: Some(key), claim: Some(claim), sole_issuer: false } => self.add(key, claim)?,
+            Line { key: None, claim: None, sole_issuer: true } => self.has_sole_issuer = true,
+            _ => bail!("a line needs a `key` and a `claim`, or else only `sole_issuer`"),
+        }
+        Ok(())
     }
 
     /// Notes the keys that an exported row names, for `add_beside`.
@@ -160,7 +201,7 @@ impl Claims {
         let mut add_all = || {
             let bytes = std::fs::read(path)?;
             let mut lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<Line>();
-            lines.try_for_each(|line| line.map(|Line { key, claim }| claims.add(key, claim))?)
+            lines.try_for_each(|line| claims.add_line(line?))
         };
         add_all().with_context(|| format!("cannot read {}", path.display()))?;
         Ok(claims)
@@ -174,11 +215,13 @@ impl Claims {
         }
         // Any hashed key may be a second key, and nothing says of which first. A subject's claim keeps no issuer out.
         let has_hashed = self.by_key.keys().chain(&self.named).any(|key| HASHED_KEYS.contains(&key.0));
-        for (key, claim) in Self::of_file(&path)?.by_key {
+        let all = Self::of_file(&path)?;
+        self.has_sole_issuer = all.has_sole_issuer;
+        for (key, claim) in all.by_key {
             if self.named.contains(&key) {
                 self.add(key, claim)?;
             } else if has_hashed && claim.subject.is_some() {
-                self.add(key, Claim { account: None, ..claim })?;
+                self.add(key, claim.without_accounts())?;
             }
         }
         Ok(())
@@ -186,8 +229,9 @@ impl Claims {
 
     /// Fails if another account has one of the keys in this world, or if `accounts` must be given. It changes nothing there.
     pub async fn check(&mut self, operator: &Operator, accounts: Option<Accounts>) -> Result<()> {
+        self.accounts = accounts;
         if accounts == Some(Accounts::Drop) {
-            self.by_key.values_mut().for_each(|claim| claim.account = None);
+            self.by_key.values_mut().for_each(|claim| *claim = claim.without_accounts());
             self.by_key.retain(|_, claim| claim.subject.is_some());
         }
         let unknown = self.ask_all(operator, |_, _| RegistryAction::Read).await?;
@@ -203,9 +247,12 @@ impl Claims {
     /// Gives up the accounts' keys that are only reserved. Returns how many of their keys are then nobody's, and of how many.
     pub async fn release(&self, operator: &Operator) -> Result<(usize, usize)> {
         let map = &operator.map().await?;
-        let each =
-            Vec::from_iter(self.by_key.iter().filter_map(|(&key, claim)| Some((key, claim.account?.0))));
-        let release = async |(key, owner)| {
+        let each = self.by_key.iter().filter_map(|(&key, claim)| Some((key, claim.account?.0, *claim)));
+        let each = Vec::from_iter(each);
+        let release = async |(key, owner, claim): (Key, Fingerprint, Claim)| {
+            if let Some(Hex(heir)) = claim.heir.or(claim.former.and(claim.account)) {
+                operator.ask_registry(map, key, ClaimKind::Heir, RegistryAction::Release(heir)).await?;
+            }
             let found =
                 operator.ask_registry(map, key, ClaimKind::Account, RegistryAction::Release(owner)).await?;
             Ok(usize::from(found.is_none()))
@@ -216,10 +263,32 @@ impl Claims {
     /// Makes them, after `check`, and may be repeated.
     pub async fn make(&self, operator: &Operator) -> Result<()> {
         let claim = |kind, owner| match kind {
-            ClaimKind::Account => RegistryAction::Reserve(owner),
+            ClaimKind::Account | ClaimKind::Heir => RegistryAction::Reserve(owner),
             ClaimKind::Subject => RegistryAction::Claim(owner),
         };
-        self.ask_all(operator, claim).await.map(drop).context(ONLY_CLAIMED)
+        self.ask_all(operator, claim).await.context(ONLY_CLAIMED)?;
+        self.pass_on_sole_issuer(operator).await.context(ONLY_CLAIMED)
+    }
+
+    /// That word opens every unclaimed key, so only a move carries it. A world in play may have other issuers' players.
+    async fn pass_on_sole_issuer(&self, operator: &Operator) -> Result<()> {
+        if !self.has_sole_issuer {
+            return Ok(());
+        }
+        let map = &operator.latest_map().await?;
+        if self.accounts == Some(Accounts::Keep) && zonedb_script::phase_of(&map.game) == Phase::Moving {
+            operator.declare_sole_issuer(map).await?;
+        } else if operator
+            .ask_registry(map, SOLE_ISSUER, ClaimKind::Subject, RegistryAction::Read)
+            .await?
+            .is_none()
+        {
+            eprintln!(
+                "`zonedb sole-issuer` had been run in the exported world, and has not been run in this one. A provider's \
+                 users who had not signed in there are refused until you say whose their keys are: see its --help."
+            );
+        }
+        Ok(())
     }
 
     /// Asks each claim's home, and fails if the key is another's. Returns how many of the accounts' keys are nobody's.
@@ -230,11 +299,18 @@ impl Claims {
     ) -> Result<usize> {
         let map = &operator.map().await?;
         let each = self.by_key.iter().flat_map(|(&key, claim)| {
-            let kinds = [(ClaimKind::Subject, claim.subject), (ClaimKind::Account, claim.account)];
-            kinds.into_iter().filter_map(move |(kind, owner)| Some((key, kind, owner?.0)))
+            let kinds = [
+                (ClaimKind::Subject, claim.subject),
+                (ClaimKind::Account, claim.account),
+                (ClaimKind::Heir, claim.heir),
+            ];
+            kinds.into_iter().filter_map(move |(kind, owner)| Some((key, kind, owner?.0, claim.former)))
         });
-        let ask = async |(key, kind, owner)| {
-            let found = operator.ask_registry(map, key, kind, action(kind, owner)).await?;
+        let ask = async |(key, kind, owner, former): (Key, ClaimKind, Fingerprint, Option<Hex>)| {
+            let mut found = operator.ask_registry(map, key, kind, action(kind, owner)).await?;
+            if found.is_some() && found.map(Hex) == former {
+                found = operator.ask_registry(map, key, ClaimKind::Heir, action(kind, owner)).await?;
+            }
             ensure!(
                 found.is_none_or(|found| found == owner),
                 "another account has signed in to this world under the key {key}, and would get what is not its own. \

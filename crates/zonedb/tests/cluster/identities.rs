@@ -272,6 +272,77 @@ async fn the_players_of_a_gateways_own_key_stay_its_own_when_issuers_are_added()
     }
 }
 
+/// Adds a gateway with these flags, and returns its index.
+async fn add_gateway_with(world: &mut Cluster, flags: &[&str]) -> usize {
+    let gateway = world.add_gateway();
+    gateway.args.extend(flags.iter().map(|flag| flag.to_string()));
+    gateway.set("--guests", "off");
+    gateway.start();
+    gateway.wait_ready().await;
+    world.gateways.len() - 1
+}
+
+/// The bug latch-1.
+#[tokio::test]
+async fn a_key_that_was_claimed_without_an_issuer_passes_to_one_issuer_only() {
+    let mut world = Cluster::start(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    let nameless = add_gateway_with(&mut world, &[]).await;
+    let a = add_gateway_with(&mut world, &["--jwt-issuer", "a"]).await;
+    let b = add_gateway_with(&mut world, &["--jwt-own-issuer", "b"]).await;
+    let [nameless, a, b] = [nameless, a, b].map(|index| &world.gateways[index]);
+    for subject in ["7", "ada"] {
+        let key = sign_in(nameless, &jwt_of("a", subject)).await.unwrap();
+        assert_eq!(sign_in(a, &jwt_of("a", subject)).await, Ok(key));
+        assert_eq!(sign_in(b, &jwt_of("b", subject)).await, Err(ErrorCode::Forbidden));
+    }
+    sign_in(nameless, &jwt_of("a", "8")).await.unwrap();
+    let jwts = ["a", "b"].map(|issuer| jwt_of(issuer, "8"));
+    let at_once = tokio::join!(sign_in(a, &jwts[0]), sign_in(b, &jwts[1]));
+    assert!(at_once.0.is_ok() != at_once.1.is_ok(), "{at_once:?}");
+    // A gateway that has yet to be told its issuer's name still lets its players in.
+    restart(&mut world.gateways[1]).await;
+    assert_eq!(sign_in(&world.gateways[1], &jwt_of("a", "7")).await, Ok(Key(7)));
+}
+
+/// The bug latch-2. 7 signs in under the issuer's name, 8 is listed, and nothing says whose 9 is. The world is then moved.
+#[tokio::test]
+async fn an_heir_keeps_its_key_among_several_issuers_and_in_an_export() {
+    let _turn = crate::harness::take_turn().await;
+    let (mut old, mut new) = tokio::join!(with_two_issuers(), with_two_issuers());
+    let nameless = add_gateway_with(&mut old, &[]).await;
+    let named = add_gateway_with(&mut old, &["--jwt-issuer", "a"]).await;
+    for subject in ["7", "8", "9"] {
+        sign_in(&old.gateways[nameless], &jwt_of("a", subject)).await.unwrap();
+    }
+    sign_in(&old.gateways[named], &jwt_of("a", "7")).await.unwrap();
+    assert_eq!(sign_in(&old.gateways[0], &jwt_of("a", "7")).await, Ok(Key(7)));
+    std::fs::write(old.folder().join("subjects"), "7\n8\n").unwrap();
+    for (issuer, is_taken) in [("b", false), ("a", true)] {
+        let listed = old.cli(&["load", "--subjects", "subjects", "--issuer", issuer]).await;
+        assert_eq!(listed.status.success(), is_taken, "{listed:?}");
+    }
+    assert!(old.cli(&["export", "rows"]).await.status.success());
+    let claims = old.folder().join("rows/claims.ndjson").display().to_string();
+    assert!(new.cli(&["load", &claims, "--accounts", "keep"]).await.status.success());
+    for world in [&old, &new] {
+        for (issuer, id, is_its) in
+            [("b", 7, false), ("b", 8, false), ("a", 7, true), ("a", 8, true), ("a", 9, false)]
+        {
+            let verdict = sign_in(&world.gateways[0], &jwt_of(issuer, &id.to_string())).await;
+            assert_eq!(
+                verdict,
+                if is_its { Ok(Key(id)) } else { Err(ErrorCode::Forbidden) },
+                "{issuer} {id}"
+            );
+        }
+    }
+    // An heir's sign-in ends the reservation.
+    let released = new.cli(&["load", &claims, "--accounts", "release"]).await;
+    assert!(released.stdout.starts_with(b"1 of 3 keys are free"), "{released:?}");
+    restart(&mut new.gateways[0]).await;
+    assert_eq!(sign_in(&new.gateways[0], &jwt_of("a", "7")).await, Ok(Key(7)));
+}
+
 /// The bug leads-8.
 #[tokio::test]
 async fn a_loaded_player_goes_to_no_issuers_user_until_the_operator_has_said_whose_it_is() {
@@ -281,6 +352,50 @@ async fn a_loaded_player_goes_to_no_issuers_user_until_the_operator_has_said_who
     assert_eq!(sign_in(&world.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
     assert!(world.cli(&["sole-issuer"]).await.status.success());
     assert_eq!(sign_in(&world.gateways[0], &jwt_of("a", "7")).await, Ok(Key(7)));
+}
+
+/// The bug latch-6. A backend makes the rows of newcomers, one before the operator's word and one after it.
+#[tokio::test]
+async fn a_newcomer_whose_row_an_operators_token_has_made_needs_the_word_that_there_is_one_issuer() {
+    let _turn = crate::harness::take_turn().await;
+    let world = with_two_issuers().await;
+    for (subject, verdict) in [("7", Err(ErrorCode::Forbidden)), ("8", Ok(Key(8)))] {
+        let joined = world.cli(&["call", "join", "--as", subject, "--jwt-issuer", "a"]).await;
+        assert!(joined.status.success(), "{joined:?}");
+        assert_eq!(sign_in(&world.gateways[0], &jwt_of("a", subject)).await, verdict);
+        assert!(world.cli(&["sole-issuer"]).await.status.success());
+    }
+}
+
+/// The bug latch-5. The player 7 has not signed in. A world in play is only told of the exported world's word.
+#[tokio::test]
+async fn the_word_that_there_is_one_issuer_moves_with_its_world() {
+    let _turn = crate::harness::take_turn().await;
+    let bare = Cluster::start_out_of_turn(Shape {
+        game: None,
+        gateways: 0,
+        nodes: 1,
+        replicas: 1,
+        ..Shape::default()
+    });
+    let (old, mut moved, mut live) = tokio::join!(with_two_issuers(), bare, with_two_issuers());
+    load_player(&old, 7).await;
+    sign_in(&old.gateways[0], &jwt_of("a", "8")).await.unwrap();
+    assert!(old.cli(&["sole-issuer"]).await.status.success());
+    assert!(old.cli(&["export", "rows"]).await.status.success());
+    std::fs::write(moved.folder().join("game.ts"), zonedb_script::DRIFTMERE).unwrap();
+    let published = moved.cli(&["publish", "game.ts", "--for-load"]).await;
+    assert!(published.status.success(), "{published:?}");
+    let [claims, players] = ["claims.ndjson", "player.jsonl"]
+        .map(|name| old.folder().join("rows").join(name).display().to_string());
+    for (world, verdict) in [(&mut moved, Ok(Key(7))), (&mut live, Err(ErrorCode::Forbidden))] {
+        assert!(world.cli(&["load", &claims, "--accounts", "keep"]).await.status.success());
+        let loaded = world.cli(&["load", &players]).await;
+        assert!(loaded.status.success(), "{loaded:?}");
+        let gateway = add_gateway_with(world, &["--jwt-issuer", "a", "--jwt-issuer", "b"]).await;
+        assert_eq!(sign_in(&world.gateways[gateway], &jwt_of("a", "7")).await, verdict);
+        assert_eq!(String::from_utf8_lossy(&loaded.stderr).contains("sole-issuer"), verdict.is_err());
+    }
 }
 
 async fn load_player(world: &Cluster, id: u64) {

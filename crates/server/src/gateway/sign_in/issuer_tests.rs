@@ -45,11 +45,11 @@ impl Stage {
             {
                 routes = routes.route(&format!("/says/{name}"), naming(issuer, None));
             }
-            let bare = plainly(key).to_string();
-            tokio::spawn(
-                axum::serve(listener, routes.route("/bare", axum::routing::get(async move || bare)))
-                    .into_future(),
-            );
+            for path in ["/bare", "/.well-known/jwks.json"] {
+                let bare = plainly(key).to_string();
+                routes = routes.route(path, axum::routing::get(async move || bare));
+            }
+            tokio::spawn(axum::serve(listener, routes).into_future());
         }
         stage
     }
@@ -107,7 +107,7 @@ impl Stage {
         let named = named.map(|(letter, issuer)| (letter, account_fingerprint(&self.spell(issuer), "7")));
         let mut all = named.into_iter().chain([('n', nameless_fingerprint("7"))]);
         let (letter, _) = all.find(|(_, fingerprint)| *fingerprint == account.fingerprint).unwrap();
-        assert!(account.former.is_none() || account.title != Title::Unused);
+        assert_eq!(account.former, (letter != 'n').then(|| nameless_fingerprint("7")));
         if account.title == Title::Unused { letter } else { letter.to_ascii_uppercase() }
     }
 }
@@ -157,6 +157,32 @@ async fn each_key_speaks_only_for_its_own_issuers() {
         });
         assert_eq!(groups.join(" "), expected, "{flags}");
     }
+}
+
+/// The bug latch-3. The operator has said that its backend signs for A's players. A's tokens name A, and then B.
+#[tokio::test]
+async fn a_provider_whose_issuer_is_also_the_gateways_own_signs_for_that_issuer_alone() {
+    let stage = Stage::start().await;
+    for provider in [
+        "key-set=@A/.well-known/jwks.json",
+        "provider={ key-set = '@A/bare', audience = 'game', issuer = '@A' }",
+        "provider={ key-set = '@A/says/a', audience = 'game', issuer = '@A' }",
+    ] {
+        let gateway = stage.gateway(&format!("own; own-issuer=@A; {provider}")).await;
+        let letter =
+            |issuer| stage.letter(stage.verify(&gateway, "A", json!({ "iss": stage.spell(issuer) })));
+        assert_eq!(["@A", "@B"].map(letter), ['A', '-'], "{provider}");
+    }
+}
+
+/// The rest of the bug latch-3 is open. The document is on its issuer's host, but not at its address.
+#[tokio::test]
+#[should_panic(expected = "the gateway has started, and refuses its only provider")]
+async fn a_gateway_that_starts_with_its_providers_issuer_as_its_own_lets_that_providers_users_in() {
+    let stage = Stage::start().await;
+    let gateway = stage.gateway("own; own-issuer=@A; key-set=@A/says/a").await;
+    let verified = stage.verify(&gateway, "A", json!({ "iss": stage.spell("@A") }));
+    assert!(verified.is_some(), "the gateway has started, and refuses its only provider");
 }
 
 /// The bugs reports-8 and reports-10. For the tenants one and two: whether the user has its role, or `None` if it is refused.

@@ -74,7 +74,7 @@ impl Signers {
             let provided =
                 stated.filter(|it| is_secret && self.providers.iter().any(|one| one.is_sure_of(it, claims)));
             let account = match provided {
-                Some(issuer) => Some(inheriting(self.account(issuer, subject, Title::Any), subject)),
+                Some(issuer) => Some(self.account(issuer, subject, Title::Any)),
                 // Whoever has the secret can be any player anyway, and a claim would make each bot wait for a zone.
                 None if is_secret && self.is_secret_a_tool => None,
                 None => Some(self.own_account(subject)),
@@ -89,10 +89,8 @@ impl Signers {
                  it should, make it a `jwt-provider` with that `issuer`"
             )));
         }
-        let account = match is_one_of_several {
-            true => self.account(&issuer, subject, Title::Unused),
-            false => inheriting(self.account(&issuer, subject, Title::Unawaited), subject),
-        };
+        let account =
+            self.account(&issuer, subject, if is_one_of_several { Title::Unused } else { Title::Unawaited });
         Ok(Voucher { account: Some(account), is_unnamed_tenant: self.own.is_unnamed_tenant(&issuer, None) })
     }
 
@@ -130,7 +128,7 @@ impl Signers {
             (None, None, None) if self.providers.len() == 1 => {
                 return Ok(Voucher { account: Some(self.own_account(subject)), is_unnamed_tenant: false });
             }
-            (_, None, Some(stated)) if !has_rivals => stated.into(),
+            (_, None, Some(stated)) if !has_rivals || provider.is_at(stated, claims) => stated.into(),
             (_, None, _) => {
                 return Err(unauthorized(
                     "one of this gateway's key sets names no issuer, and so could speak for another provider's users: give \
@@ -172,12 +170,10 @@ impl Signers {
     }
 
     fn account(&self, issuer: &str, subject: &str, title: Title) -> Account {
-        let fingerprint = account_fingerprint(self.unaliased(issuer), subject);
-        let account = Account { fingerprint, former: None, title };
-        if self.is_own(issuer) {
-            inheriting(Account { title: Title::Any, ..account }, subject)
-        } else {
-            account
+        Account {
+            fingerprint: account_fingerprint(self.unaliased(issuer), subject),
+            former: Some(nameless_fingerprint(subject)),
+            title: if self.is_own(issuer) { Title::Any } else { title },
         }
     }
 
@@ -202,11 +198,6 @@ impl Signers {
         let alias = self.aliases.iter().find(|(alias, _)| plain_issuer(alias) == plain_issuer(issuer));
         plain_issuer(alias.map_or(issuer, |(_, issuer)| issuer))
     }
-}
-
-/// The account also has the key that its subject claimed while the issuer had no name.
-fn inheriting(account: Account, subject: &str) -> Account {
-    Account { former: Some(nameless_fingerprint(subject)), ..account }
 }
 
 /// A key that its provider has marked for one issuer signs for no other, whatever the operator lists.

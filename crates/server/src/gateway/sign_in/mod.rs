@@ -23,7 +23,7 @@ mod several_providers_tests;
 mod subjects;
 
 pub use jwt::Validity;
-pub use subjects::{account_fingerprint, is_oversized_number, key_of_subject};
+pub use subjects::{account_fingerprint, is_oversized_number, key_of_subject, nameless_fingerprint};
 pub use zonedb_gateway::OPERATOR_CLAIM;
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
