@@ -10,11 +10,11 @@ In each row, begin with the first entry. Where entries differ, the current desig
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Transactions | [Transactions](shard-transactions.md), [the layers](shard-layers.md), [large transactions](large-transactions.md), [large zones](large-zones.md), [freezing a shard](freezing-a-shard.md), [old values](old-values.md) | |
+| Transactions | [Transactions](shard-transactions.md), [the layers](shard-layers.md), [chores that take turns](rotation-of-chores.md), [large transactions](large-transactions.md), [large zones](large-zones.md), [freezing a shard](freezing-a-shard.md), [old values](old-values.md) | |
 | Moves, keys and rooms | [Moves](moves.md), [keys and homes](keys-and-homes.md), [restless rows](stays.md), [owners of several tables](several-owners.md), [rooms](rooms.md), [seeing over borders](seeing-over-borders.md) | |
 | Calls and messages | [Call records](call-records.md), [requests with replies](requests-and-replies.md), [committed work](committed-work.md), [who pays](who-pays.md), [errors for callers](errors-for-callers.md), [seeing players off](seeing-players-off.md) | |
 | The game | [The game's runtime](game-runtime.md), [imports](imports.md), [ignoring nothing](ignoring-nothing.md), [ticks](ticks.md), [sharing the thread](sharing-the-thread.md), [shared tables](shared-tables.md) | [Stopping scripts](stopping-scripts.md) (its sharing of the thread) |
-| Publishes | [Migrations](migrations.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md) | |
+| Publishes | [Migrations](migrations.md), [the identity of functions](identity-of-functions.md), [a world's phases](phases-of-a-world.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md) | |
 
 ## Nodes
 
@@ -33,16 +33,16 @@ In each row, begin with the first entry. Where entries differ, the current desig
 | Part | The current design | Superseded |
 |---|---|---|
 | Replicas and writers | [Placement](placement.md), [weighing nodes](weighing-nodes.md), [a thousand processes](many-processes.md) | |
-| Regions and standbys | [Placing clients by demand](demand.md), [who moves load](who-moves-load.md), [needless moves](needless-moves.md), [warm standbys](warm-standbys.md) | [Regions](regions.md) (when they are cut, and by what) |
+| Regions and standbys | [Placing clients by demand](demand.md), [who moves load](who-moves-load.md), [needless moves](needless-moves.md), [warm standbys](warm-standbys.md), [recovery without a storm](recovery.md) | [Regions](regions.md) (when they are cut, and by what) |
 
 ## Gateways
 
 | Part | The current design | Superseded |
 |---|---|---|
-| What a frame holds | [The definition of a frame](frame-definition.md), [exact cuts](exact-cuts.md), [partial resets](partial-resets.md), [limits and aiming columns](limits-and-columns.md), [views that depend on the viewer](views-of-the-viewer.md), [rooms in views](rooms-in-views.md) | [One way to make a frame](frames.md) (its pivots and ends), [rare seals](rare-seals.md) (its claims) |
+| What a frame holds | [The definition of a frame](frame-definition.md), [exact cuts](exact-cuts.md), [partial resets](partial-resets.md), [limits and aiming columns](limits-and-columns.md), [views that depend on the viewer](views-of-the-viewer.md), [rooms in views](rooms-in-views.md), [broken views](broken-views.md) | [One way to make a frame](frames.md) (its pivots and ends), [rare seals](rare-seals.md) (its claims) |
 | Making frames | [Groups](groups.md), [what the country costs](country-cost.md), [what a nearest K costs](nearest-cost.md), [steady frames](steady-frames.md), [making frames cheap](frame-cost.md), [late streams](late-streams.md), [catching up](catching-up.md) | [Finding changes](finding-changes.md) (the first engine), [waiting for memory](gateway-cache.md) (its profile) |
 | Ticks and waits | [Waits that follow the room](quiet-worlds.md), [sparse worlds](sparse-worlds.md), [idle channels](idle-channels.md), [batches of calls](batches-of-calls.md) | |
-| Overload | [Overloaded threads](overloaded-threads.md), [marching armies](marching-armies.md), [dense crowds](dense-crowds.md), [late gateways](late-gateways.md), [one scheduler](gateway-scheduler.md), [the queue of logins](queue-of-logins.md) | [The sweep and overload](overload.md) (the first controllers), [sharing a gateway among players](gateway-isolation.md) (its shares and refusals), [floods through an edge](floods.md) (its rations), [ending overload](ending-overload.md) (its shedding, in a world with regions) |
+| Overload | [Overloaded threads](overloaded-threads.md), [marching armies](marching-armies.md), [dense crowds](dense-crowds.md), [late gateways](late-gateways.md), [one scheduler](gateway-scheduler.md), [the queue of logins](queue-of-logins.md), [room for logins](room-for-logins.md) | [The sweep and overload](overload.md) (the first controllers), [sharing a gateway among players](gateway-isolation.md) (its shares and refusals), [floods through an edge](floods.md) (its rations), [ending overload](ending-overload.md) (its shedding, in a world with regions) |
 | Memory and threads | [Budgets for mirrors](gateway-budgets.md), [far zones](far-zones.md), [a client's budgets](client-budgets.md), [several threads](gateway-threads.md) | |
 
 ## Edges
@@ -64,17 +64,17 @@ In each row, begin with the first entry. Where entries differ, the current desig
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Sign-in | [One key for each subject](subject-keys.md), [guests and roles beside a provider](defaults-of-sign-in.md), [real providers](real-providers.md), [several providers, proxies and phones](reach.md) | |
-| Guests | [A world's proof to a guest](proving-a-world.md), [keeping guests](guests-are-kept.md), [the record of signing secrets](signing-record.md) | |
+| Sign-in | [Whose a key is](whose-key.md), [one key for each subject](subject-keys.md), [guests and roles beside a provider](defaults-of-sign-in.md), [real providers](real-providers.md), [several providers, proxies and phones](reach.md) | |
+| Guests | [A guest's homes](homes-of-a-guest.md), [keeping guests](guests-are-kept.md), [the record of signing secrets](signing-record.md) | [A world's proof to a guest](proving-a-world.md) (its default) |
 | Bans, backends and secrets | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md) | |
 
 ## Backups and tools
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Backup | [Backup and restore](backup.md), [who deletes](pruning.md), [gaps](gaps.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md) | [Timelines](timelines.md) (who expires them) |
+| Backup | [Backup and restore](backup.md), [who deletes](pruning.md), [gaps](gaps.md), [keeping logs for the backup](keeping-logs-for-the-backup.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md) | [Timelines](timelines.md) (who expires them) |
 | Restore and files | [Salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md), [moving a world](moving-a-world.md), [resuming a load](resuming-loads.md), [spreadsheets](spreadsheets.md), [commands that destroy](commands-that-destroy.md) | |
-| Looking at a world | [SQL](sql.md), [reading the log](log-from-a-backup.md), [the console](console.md), [functions' counts](top.md) | |
+| Looking at a world | [SQL](sql.md), [reading the log](log-from-a-backup.md), [a warehouse through publishes](a-warehouse-through-publishes.md), [the console](console.md), [functions' counts](top.md) | |
 
 ## Checking
 
@@ -92,7 +92,7 @@ Later runs supersede earlier ones. [reports](reports) has raw reports and charts
 |---|---|---|
 | One machine | [The runs of release 0.5](runs-of-release-0.5.md) | [One machine after the work on scale](runs-after-the-scale-work.md), [the main workload with groups](world-with-groups.md), [what all the fixes since release 0.3 cost](cost-of-all-the-fixes.md), [what the third set of fixes cost](cost-of-the-third-fixes.md), [what the second set of fixes cost](cost-of-the-second-fixes.md), [what exact cuts cost](cost-of-exact-cuts.md), [the final runs of release 0.3](final-runs.md), [figures of earlier commits](earlier-figures.md), [whole runs at capacity](capacity-runs.md), [what a release of fixes cost](cost-of-the-fixes.md), [why edges made gateways slower](gateway-regression.md), [edges' first benchmarks](edge-measurements.md), [ten minutes](ten-minutes.md), [the baseline](baseline.md) |
 | Many machines | [Where the time goes in the whole world](where-the-time-goes.md) | [Why 400,000 players overloaded their gateways](whole-world-limits.md), [weights, budgets and groups](budgets-on-machines.md), [the new placement](placement-on-machines.md), [the whole world over TLS](whole-world.md), [a call's stages and what grows](stages-and-growth.md), [the first runs with edges](scale-with-edges.md), [the largest runs](largest-runs.md), [every run before edges](scale-runs.md), [the climb to 400,000](scale.md) |
-| Faults on many machines | [Real power cuts](real-power-cuts.md) | [Faults on separate machines](faults-on-machines.md) |
+| Faults on many machines | [Recovery on separate machines](recovery-at-scale.md) | [Real power cuts](real-power-cuts.md), [faults on separate machines](faults-on-machines.md) |
 
 ## Bugs
 

@@ -94,6 +94,29 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [seals-5](bugs/seals-5-publish-to-a-copy-drops-a-live-table.md) | `publish --join` with one node of a staging copy drops a table of the live world | fixed |
 | [bolts-4](bugs/bolts-4-copy-leads-a-command-to-a-slow-original.md) | A command for a copy reached live nodes that had yet to answer the copy | fixed |
 | [seals-9](bugs/seals-9-early-agent-lets-a-copy-expire-the-world.md) | A copy at other addresses deletes the world's whole backup if its agent starts with its nodes | fixed |
+| [anvil-1](bugs/anvil-1-move-or-rollback-undoes-a-handlers-rename.md) | A move or a rollback undoes a handler's rename, and its timers become dead letters | fixed |
+| [anvil-3](bugs/anvil-3-publish-loses-ondisconnect.md) | A publish that has lost `onDisconnect` is accepted, and those who leave never get the hook | partly fixed |
+| [desk-2](bugs/desk-2-corrected-move-sees-players-off-early.md) | A paused publish in a move runs `onDisconnect` while tables are missing | fixed |
+| [desk-3](bugs/desk-3-follower-skips-a-new-table.md) | A following feed skipped all changes to a table that was made anew | fixed |
+| [k-backup-stalls](bugs/k-backup-stalls.md) | One zone without a writer stops the moments of the whole backup | open |
+| [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
+| [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | partly fixed |
+| [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
+| [season-12](bugs/season-12-end-of-a-dungeon-deletes-an-accounts-hero.md) | A publish that loses `onEvict` lets a room's end delete the characters of accounts | fixed |
+| [season-16](bugs/season-16-feed-turns-to-another-table.md) | A feed turned to another table that took its name, and skipped its own table's changes | fixed |
+| [season-17](bugs/season-17-imported-migration-is-ignored.md) | A migration that is imported and not exported is ignored | fixed |
+| [season-20](bugs/season-20-shared-row-comes-back-without-its-timer.md) | A shared row comes back from an export without its timer | fixed |
+| [season-3](bugs/season-3-tick-that-throws-loses-its-pay.md) | A tick that throws loses its pay for good | fixed |
+| [season-4](bugs/season-4-disconnect-hook-that-throws-is-lost.md) | An `onDisconnect` that throws is never run again | fixed |
+| [season-7](bugs/season-7-filtered-sheet-deletes-half-a-catalogue.md) | A filtered sheet deletes half of a catalogue | fixed |
+| [season-8](bugs/season-8-restart-leaves-calls-in-no-log.md) | After a restart of every node, confirmed calls were in no log of the backup | fixed |
+| [season-9](bugs/season-9-paused-world-confirms-calls-after-its-export.md) | A paused world confirms calls after its export, and the moved world lacks them | fixed |
+| [sockets-1](bugs/sockets-1-lagging-gateway-replaces-guests.md) | A gateway that lacks the newest signing secret makes guests into new characters | fixed |
+| [sockets-4](bugs/sockets-4-another-world-replaces-a-guest.md) | Another world can put its own guest in front of a player's | fixed |
+| [sockets-7](bugs/sockets-7-two-first-connects-lose-a-guest.md) | Two first connects with an asynchronous store lose a guest | fixed |
+| [sockets-8](bugs/sockets-8-provider-takes-an-own-keys-player.md) | A provider's user takes the character of a player of the studio's own key | partly fixed |
+| [trails-6](bugs/trails-6-load-under-a-disputed-clock-loses-rows.md) | While clocks are disputed, a load takes rows whose room is missing | fixed |
+| [walls-5](bugs/walls-5-paused-load-loses-rows-without-rooms.md) | A paused load takes rows whose room is missing, and the next publish deletes them | fixed |
 
 ## Wrong answers
 
@@ -282,6 +305,40 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-short-pause](bugs/x-short-pause-counts-a-gateway-twice.md) | A node that was paused briefly counted a restarted gateway twice | fixed |
 | [bolts-3](bugs/bolts-3-relatives-share-a-tag.md) | Relatives that gave a name to different columns took each other's rows | fixed |
 | [seals-6](bugs/seals-6-resent-drain-is-refused-and-takes-effect.md) | A drain is still refused although it takes effect, once the command has sent it again | fixed |
+| [anvil-2](bugs/anvil-2-moved-world-forgets-its-jobs.md) | A moved world forgets its jobs, so a finished load makes all its rows again | fixed |
+| [anvil-6](bugs/anvil-6-move-rounds-old-positions.md) | A move shifts the rows that have stood still since their position got a precision | fixed |
+| [brink-1](bugs/brink-1-bench-reports-forged-calls.md) | The bench reports C1 broken for calls that late bots send after its deadline | fixed |
+| [desk-1](bugs/desk-1-corrected-move-pays-a-tick-twice.md) | A move whose game is corrected pays a daily tick twice, and runs a resent call again | fixed |
+| [desk-6](bugs/desk-6-move-runs-a-renamed-tick-twice.md) | A move to a game whose tick has another name pays that period twice | fixed |
+| [desk-7](bugs/desk-7-edited-shared-file-fires-timers-again.md) | Sharing a moved world's file without one row fires the other rows' timers again | fixed |
+| [frames-1](bugs/frames-1-nearest-k-keeps-a-stale-rim.md) | A nearest K shows the wrong row, or stops its gateway, once a neighbour has come and gone | fixed |
+| [frames-2](bugs/frames-2-nearest-k-counts-rows-in-rooms.md) | A nearest K around a point far west of the world counts the rows that go into rooms | fixed |
+| [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | open |
+| [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | open |
+| [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | open |
+| [k-sql-messages](bugs/k-sql-messages.md) | `zonedb sql` leaves out what is in a message, and does not say that any is under way | open |
+| [panel-1](bugs/panel-1-new-writer-forgets-a-failing-tick.md) | The console forgets a failing tick when its zone changes writer | fixed |
+| [panel-2](bugs/panel-2-reads-begin-at-a-hung-node.md) | Beside a hung node, the console showed no rows and called working zones dead | fixed |
+| [reed-1](bugs/reed-1-failed-rust-subscription-reads-as-empty.md) | The Rust client gives a failed subscription as a whole, empty result | fixed |
+| [reed-8](bugs/reed-8-call-under-way-is-rejected-by-a-publish.md) | During a publish, a valid call is recorded as rejected by the game | fixed |
+| [reports-12](bugs/reports-12-feed-lacks-an-added-column.md) | The feed never gave the value of a column that a publish adds | fixed |
+| [reports-4](bugs/reports-4-csv-does-not-come-back.md) | Sharing the CSV of `zonedb sql` again changed the table's text | fixed |
+| [reports-6](bugs/reports-6-table-named-like-a-built-in.md) | `zonedb sql` counted no rows in a table that is called `dbStat` | fixed |
+| [season-1](bugs/season-1-renamed-migration-runs-again.md) | A renamed migration runs again on every row | fixed |
+| [season-13](bugs/season-13-moved-world-forgets-a-migration.md) | A moved world forgets a migration, so an earlier source runs it again | fixed |
+| [season-19](bugs/season-19-retyped-column-has-no-name.md) | A retyped column's last changes reached the warehouse without a name | fixed |
+| [season-2](bugs/season-2-renamed-start-hook-runs-again.md) | A renamed start hook runs again in every zone | fixed |
+| [season-21](bugs/season-21-renamed-timer-loses-its-times.md) | A repeating timer whose handler is renamed keeps one firing's delay for good | fixed |
+| [season-5](bugs/season-5-order-reads-64-bytes.md) | An order reads only a string's first 64 bytes | fixed |
+| [season-6](bugs/season-6-daily-tick-runs-again-after-a-restart.md) | A daily tick takes effect in the middle of the day, after an orderly restart | fixed |
+| [sockets-11](bugs/sockets-11-valid-json-arguments-refused.md) | After a publish, an edge that is behind refuses valid JSON arguments as wrong | fixed |
+| [sockets-13](bugs/sockets-13-purchase-refunded-and-delivered.md) | The guide's purchase answers one payment with `refund` and then with `delivered` | fixed |
+| [sockets-9](bugs/sockets-9-commonjs-build-sends-null.md) | The CommonJS client sends `true` as null | fixed |
+| [tide-2](bugs/tide-2-repeating-timer-fires-twice-for-one-time.md) | A repeating timer fires twice for one of its times | fixed |
+| [trails-3](bugs/trails-3-warehouse-counts-twice.md) | The guide's loader lost one table's changes and doubled another's after `--tables` had grown | fixed |
+| [trails-5](bugs/trails-5-stale-rust-bindings-mistake-an-owner.md) | Older Rust bindings read an item of market 1 as an item of hero 1 | fixed |
+| [walls-1](bugs/walls-1-new-room-begins-with-a-stranger.md) | A room with a generated key can begin with a stranger inside | fixed |
+| [walls-4](bugs/walls-4-tick-that-comes-back-pays-for-its-absence.md) | A tick that is removed and brought back pays for its absence, in quiet zones only | fixed |
 
 ## Security
 
@@ -332,7 +389,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stress-3](bugs/stress-3-uncounted-memory.md) | JSON clients that stop near a frame's end escape the edge's memory limit | fixed |
 | [door-5](bugs/door-5-players-text-in-commands.md) | `zonedb status` prints a player's text raw, with line breaks and terminal escapes | fixed |
 | [apps-3](bugs/apps-3-issuers-share-a-character.md) | Accounts of two issuers share one character | fixed |
-| [lock-1](bugs/lock-1-relay-gets-a-guests-credential.md) | A server that passes a guest's challenge on gets its credential | open |
+| [lock-1](bugs/lock-1-relay-gets-a-guests-credential.md) | A server that passes a guest's challenge on gets its credential | fixed |
 | [lock-2](bugs/lock-2-move-loses-a-ticks-lag.md) | Moving a world can drop time from a tick's `elapsed` | fixed |
 | [siege-4](bugs/siege-4-late-returned-gets-thrown-text.md) | A `.returned()` that is added late gets the thrown text | fixed |
 | [x-token-positions](bugs/x-token-positions-client-alters-its-token.md) | A client can alter its token's positions | fixed |
@@ -342,7 +399,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [door-6](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock is behind commits calls over HTTP with an expired JWT | fixed |
 | [keys-2](bugs/keys-2-stranger-gets-in-during-a-failover.md) | During a failover, another issuer's user gets into a claimed character | fixed |
 | [gates-1](bugs/gates-1-banned-player-commits-after-the-publish.md) | A player whom a publish bans goes on committing calls for seconds | fixed |
-| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | part of apps-3 |
+| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | open |
 | [kits-10](bugs/kits-10-one-player-gets-guests-dropped.md) | One signed-in player gets a gateway's reading guests disconnected | fixed |
 | [kits-4](bugs/kits-4-scenery-drops-a-players-claim.md) | A tree with a player's key makes a load drop that player's claim | fixed |
 | [ops-1](bugs/ops-1-export-omits-claims.md) | An export omits the claims to keys whose rows are not loaded | fixed |
@@ -350,6 +407,23 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-1](bugs/stores-1-release-frees-another-loads-keys.md) | Releasing one file's keys gives away the characters of another file's load | fixed |
 | [stores-8](bugs/stores-8-original-issuer-misses-players.md) | A flag for the issuer of old keys gives away a player who has no row under its own key | fixed |
 | [laps-2](bugs/laps-2-banned-player-calls-other-rows.md) | A player whom a publish bans still commits calls to other rows seconds later | fixed |
+| [brink-2](bugs/brink-2-hidden-updates-cost-watchers.md) | Three clients who change a hidden column get a thousand neighbours refused and reset | partly fixed |
+| [desk-10](bugs/desk-10-moment-before-a-list-has-open-keys.md) | The last moment before `load --subjects` restores with neither its claims nor the wait | fixed |
+| [desk-4](bugs/desk-4-salvage-ends-the-wait-for-issuers.md) | `restore --from-folders` of release 0.4's folders ends the wait for issuers | fixed |
+| [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | open |
+| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | open |
+| [k-open-port](bugs/k-open-port-proxy-header-from-any-peer.md) | `--proxy-protocol` believes any peer | fixed |
+| [k-open-port](bugs/k-open-port.md) | A gateway serves its metrics to players | open |
+| [k-tickets](bugs/k-tickets.md) | TLS tickets keep a secret that has been rotated out | open |
+| [reports-10](bugs/reports-10-strangers-tenant-grants-roles.md) | Another tenant or organization makes its user a game master | fixed |
+| [reports-11](bugs/reports-11-banned-player-returns-as-a-guest.md) | Beside `jwt-secret` alone, a banned player returns as a guest | fixed |
+| [reports-3](bugs/reports-3-name-runs-as-a-formula.md) | A player's name ran as a formula when the CSV was opened with semicolons | fixed |
+| [reports-7](bugs/reports-7-another-projects-role.md) | A role of any other Zitadel project counts in the game | fixed |
+| [reports-8](bugs/reports-8-listed-tenants-ignore-a-keys-mark.md) | Listing Entra's tenants lets a key for consumers sign for them | fixed |
+| [sockets-12](bugs/sockets-12-relay-hands-out-a-guest.md) | A relay gets the credential of a player who visits it first | fixed |
+| [sockets-5](bugs/sockets-5-one-address-takes-edges-out-of-nginx.md) | One address over its limit takes every edge out of nginx | fixed |
+| [sockets-6](bugs/sockets-6-provider-names-anothers-issuer.md) | One provider signs for another's users by naming that issuer in its document | fixed |
+| [trails-7](bugs/trails-7-guest-url-covers-neighbours.md) | A `guest-url` with a path covers its neighbours on that host | fixed |
 
 ## Hangs and slow recovery
 
@@ -468,6 +542,30 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [seals-7](bugs/seals-7-commands-keep-to-a-replaced-process.md) | Commands talk to a replaced node's old process again, so the runbook's check never passes | fixed |
 | [tally-6](bugs/tally-6-waiting-runs-starve-a-slow-sweep.md) | Runs that waited for a slow migration starved its sweep | fixed |
 | [storm-3](bugs/storm-3-stuttering-thread-keeps-its-players.md) | A stuttering thread of a live gateway keeps its players | fixed |
+| [brink-3](bugs/brink-3-one-crowd-shuts-the-queue.md) | One dense crowd keeps everybody from logging in, anywhere in the world | fixed |
+| [brink-6](bugs/brink-6-stutters-shut-the-queue.md) | A few short stutters a second shut the queue of logins on a gateway that has room | fixed |
+| [history-2](bugs/history-2-busy-tick-starves-a-migration.md) | A busy tick keeps its zone from ever migrating its rows | fixed |
+| [k-full-letters](bugs/k-full-letters.md) | One waiting step refuses a whole export, and 64 MiB of dead letters stop their senders | open |
+| [k-large-zone](bugs/k-large-zone.md) | A zone of millions of rows waits for seconds at each change of writer, and one script can hold its node | open |
+| [peak-1](bugs/peak-1-world-does-not-return-from-a-power-cut.md) | After a power cut of nodes and gateways, a busy world does not come back | fixed |
+| [quorum-1](bugs/quorum-1-stop-ends-before-its-demotions.md) | An orderly restart beside a dead machine left part of a large world stopped | fixed |
+| [quorum-3](bugs/quorum-3-restart-during-a-repair.md) | With five replicas, two dead machines and a restart during their repair stop shards for good | open |
+| [quorum-4](bugs/quorum-4-slow-node-prevents-demotion.md) | A distant node kept a dead machine from being demoted, so the next restart stopped zones | fixed |
+| [quorum-5](bugs/quorum-5-move-within-a-machine.md) | A move within a machine, beside a dead machine, leaves the whole world waiting after a power cut | open |
+| [quorum-6](bugs/quorum-6-power-cut-during-a-move.md) | A power cut during a move, with one machine lost, stops the healthy machines' zones too | open |
+| [reports-2](bugs/reports-2-full-bucket-cannot-be-pruned.md) | A bucket that reaches its quota can never be pruned | open |
+| [reports-9](bugs/reports-9-unanswered-upload-stops-the-backup.md) | One unanswered upload stopped the backup's moments for minutes | fixed |
+| [season-11](bugs/season-11-world-waits-after-a-weekend.md) | A world that was off for a weekend does not start | open |
+| [sockets-2](bugs/sockets-2-failed-fetch-waits-ten-minutes.md) | A gateway whose first request to its provider fails stays unready for ten minutes | fixed |
+| [sockets-3](bugs/sockets-3-queued-guest-blocks-other-connects.md) | A new guest in the queue of logins blocks every other `connect` of its device | fixed |
+| [trails-10](bugs/trails-10-waiting-replies-block-the-way-round.md) | Replies that wait for a fix keep other players' messages from going round a stopped home | open |
+| [trails-12](bugs/trails-12-evictions-starve-the-other-chores.md) | While a zone has a backlog of evictions, it runs no tick, timer or message | fixed |
+| [trails-13](bugs/trails-13-stopped-directory-blocks-the-way-round.md) | While the directory is stopped too, messages do not go round a stopped home | open |
+| [trails-4](bugs/trails-4-tick-of-zero.md) | A gateway panics if both of its ticks are 0 | fixed |
+| [trails-9](bugs/trails-9-messages-starve-a-migration.md) | A steady backlog of messages keeps a zone from migrating its rows | fixed |
+| [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | open |
+| [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | open |
+| [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | open |
 
 ## Other broken promises
 
@@ -661,6 +759,43 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [seals-4](bugs/seals-4-staging-export-claims-the-live-worlds-keys.md) | A staging export claims keys that the live world has minted since, which then refuses the rows | fixed |
 | [seals-8](bugs/seals-8-restored-world-refuses-the-rest-of-its-move.md) | A restored world refuses the job that it had taken before the restore | fixed |
 | [tally-5](bugs/tally-5-call-is-told-that-a-sound-migration-fails.md) | A call was told that a sound migration fails | fixed |
+| [anvil-4](bugs/anvil-4-moved-world-drops-its-guests-secret.md) | The gateway of a moved world drops the guests' signing secret unasked | fixed |
+| [anvil-5](bugs/anvil-5-timer-of-a-request-blocks-exports.md) | Once a repeating timer's handler has become a request, no whole export succeeds | fixed |
+| [brink-4](bugs/brink-4-party-frames-cost-empty-commits.md) | Following three friends makes nodes commit nine empty transactions for each call | open |
+| [brink-5](bugs/brink-5-hand-overs-gather-a-crowd.md) | Hand-overs gather a crowd on one gateway, which refuses its calls while the others have room | partly fixed |
+| [brink-7](bugs/brink-7-closings-spread-over-an-idle-world.md) | Twenty calls a second in one corner cost an idle world 2,700 commits and 9,500 empty frames a second | open |
+| [desk-5](bugs/desk-5-timers-set-aside-fire-after-publish-pause.md) | Timers that a zone has set aside go on firing after `publish --pause` | fixed |
+| [desk-8](bugs/desk-8-default-export-cannot-be-paused.md) | A game with a default export cannot be paused | fixed |
+| [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |
+| [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | open |
+| [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | open |
+| [panel-3](bugs/panel-3-expelled-member-stays-in-the-lair.md) | In Wolfmarch, a member who is expelled stays in the guild's lair | fixed |
+| [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | open |
+| [peak-2](bugs/peak-2-rolling-restart-piles-players-up.md) | The documented rolling restart piles players on a few gateways, and calls fail | fixed |
+| [reed-2](bugs/reed-2-query-fails-over-an-argument-never-given.md) | `useQuery` fails for good over an argument that the page never gave | fixed |
+| [reed-3](bugs/reed-3-returning-player-queues-twice.md) | A returning player waits its turn, and is redirected to the back of another queue | open |
+| [reed-4](bugs/reed-4-players-queue-twice-after-a-restore.md) | After a restore, every returning player goes through the queue of logins twice | open |
+| [reed-5](bugs/reed-5-retyped-parameter-fails-a-react-query.md) | A publish that retypes a parameter fails a React query whose arguments still fit | fixed |
+| [reed-6](bugs/reed-6-generate-overwrites-a-component.md) | `generate --out` overwrites a hand-written file that mentions the bindings' mark | fixed |
+| [reed-7](bugs/reed-7-old-token-skips-the-queue.md) | An old token skips the queue at a gateway that has mirrored nothing lately | open |
+| [reports-1](bugs/reports-1-image-cannot-reach-s3.md) | The container image could not back up to S3, or restore from it | fixed |
+| [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | partly fixed |
+| [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |
+| [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | open |
+| [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | open |
+| [season-18](bugs/season-18-two-calls-of-one-name-both-vanish.md) | Two files export calls of one name, and the game has neither | fixed |
+| [sockets-10](bugs/sockets-10-jwt-expires-twice-in-the-queue.md) | A newcomer whose JWT expires twice in the queue of logins is refused for good | fixed |
+| [sockets-14](bugs/sockets-14-q-row-filter-and-rust-clients-of-0-4.md) | A filter with `q.row()` locks out Rust clients of 0.4, which the changelog does not say | fixed |
+| [sockets-15](bugs/sockets-15-resuming-guest-waits-behind-newcomers.md) | A guest who resumes at a full world waits behind the newcomers' hellos | fixed |
+| [tide-1](bugs/tide-1-emptied-node-keeps-its-weight.md) | A node that was emptied while it was slow is given no busy zone again | open |
+| [tide-3](bugs/tide-3-check-misses-gateways-that-are-back.md) | `status --check` misses gateways that are back | open |
+| [trails-1](bugs/trails-1-emptied-gateway-keeps-its-walking-players.md) | A lagging gateway that the directory has emptied keeps its walking players for good | fixed |
+| [trails-11](bugs/trails-11-queued-calls-get-players-refused.md) | The calls of clients in the queue of logins get a player's calls refused | fixed |
+| [trails-2](bugs/trails-2-one-crossing-doubles-every-later-call.md) | After one border crossing, every later call of a player takes over twice as long | fixed |
+| [trails-8](bugs/trails-8-rebalancing-stops-guests.md) | Rebalancing stops guests for good if `guest-url` has only the public address | fixed |
+| [walls-2](bugs/walls-2-timers-set-aside-fire-in-a-pause.md) | Timers that were set aside go on firing while the game is paused | fixed |
+| [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | open |
+| [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
 
 ## The project's own checks
 

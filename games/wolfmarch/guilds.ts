@@ -6,6 +6,7 @@
 import { call, handler, keyOf, query, request, t, table } from "zonedb";
 import type { Context, Key } from "zonedb";
 import { makeRoom, me, myName } from "./common.js";
+import { returnToTown } from "./lairs.js";
 import { player } from "./tables.js";
 
 const MEMBERS_MAX = 50;
@@ -55,10 +56,11 @@ export const disband = handler({}, (ctx) => {
 
 // These must keep their order. If an expulsion overtook the admission, the player would read on for good.
 export const membership = handler({ isMember: t.bool() }, (ctx, { isMember }) => {
-  const old = me(ctx).guild;
+  const { guild: old, at } = me(ctx);
   if (isMember) ctx.update(player, ctx.key, { guild: ctx.sender });
   else if (old === ctx.sender) ctx.update(player, ctx.key, { guild: null });
   if (isMember && old !== null && old !== ctx.sender) ctx.send(guild, old, resign);
+  if (at.in === old && me(ctx).guild !== old) returnToTown(ctx);
 }).ordered();
 
 export const found = call(player, { name: t.string() }, (ctx, { name }) => {

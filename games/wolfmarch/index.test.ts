@@ -30,6 +30,18 @@ async function neighbours(world: World) {
   return [ada, bob];
 }
 
+type Player = Awaited<ReturnType<typeof enter>>;
+
+async function foundGuild(world: World, leader: Player, member: Player) {
+  const guild = (await leader.db.call("found", { name: "Night Watch" })).value as number;
+  const hall = member.db.subscribe("hall");
+  await leader.db.call("invite", { guild, who: member.db.me });
+  const invitation = await world.until(() => [...hall.rows("invitation").keys()][0]);
+  await member.db.call("enrol", { invitation });
+  await world.until(() => leader.row().guild && member.row().guild);
+  return guild;
+}
+
 test("a name has one holder in the world, until that player takes another", MARCH, async (world) => {
   const [ada, bob] = await neighbours(world);
   const outcomes = await Promise.allSettled([ada, bob].map(({ db }) => db.call("rename", { name: "Wren" })));
@@ -60,12 +72,7 @@ test("a wolf smells a player over a border, and crosses it to bite", MARCH, asyn
 test("each party has its own lair, which falls once its wolves are slain", MARCH, async (world) => {
   const [ada, bob] = await neighbours(world);
   const eve = await enter(world, "Eve");
-  const guild = (await ada.db.call("found", { name: "Night Watch" })).value as number;
-  const hall = bob.db.subscribe("hall");
-  await ada.db.call("invite", { guild, who: bob.db.me });
-  const invitation = await world.until(() => [...hall.rows("invitation").keys()][0]);
-  await bob.db.call("enrol", { invitation });
-  await world.until(() => ada.row().guild && bob.row().guild);
+  const guild = await foundGuild(world, ada, bob);
 
   const view = ada.db.subscribe("view");
   await Promise.all([ada, bob, eve].map(({ db }) => db.call("delve")));
@@ -93,6 +100,17 @@ test("each party has its own lair, which falls once its wolves are slain", MARCH
   assert.equal([pack(guild), ada.row().kills + bob.row().kills, eve.row().at.in], [[], 4, eve.db.me]);
   await eve.db.call("climb");
   await world.until(() => view.rows("player").size === 3);
+});
+
+test("a member who is expelled leaves the guild's lair", MARCH, async (world) => {
+  const [ada, bob] = await neighbours(world);
+  const guild = await foundGuild(world, ada, bob);
+  await bob.db.call("delve");
+  await world.until(() => bob.row().at.in === guild);
+  await ada.db.call("expel", { guild, who: bob.db.me });
+  await world.until(() => bob.row().guild === null);
+  await world.advance(500);
+  assert.equal(bob.row().at.in, undefined);
 });
 
 test("a wolf robs whom it bites, and its killer gets the gold and some loot", MARCH, async (world) => {

@@ -29,6 +29,7 @@ export const open = request({}, (ctx) => {
   ctx.setTimer(lair, ctx.key, collapse, STANDS_FOR);
   return ctx.key;
 }).replied((ctx, _, key) => {
+  if (key !== (me(ctx).guild ?? ctx.key)) ctx.reject("you have left that party");
   ctx.update(player, ctx.key, { at: { in: key, x: 3, y: LAIR.height / 2 }, goal: null });
 });
 
@@ -41,7 +42,9 @@ export function collapseIfCleared(ctx: Context, key: number): void {
 // Its wolves are deleted with it, and its players are evicted.
 export const collapse = handler({}, (ctx) => ctx.delete(lair, ctx.key));
 
-const returnToTown = (ctx: Context) => ctx.update(player, ctx.key, { at: ctx.world.centre, goal: null });
+export function returnToTown(ctx: Context): void {
+  ctx.update(player, ctx.key, { at: ctx.world.centre, goal: null });
+}
 
 export const evicted = onEvict(player, returnToTown);
 

@@ -31,3 +31,6 @@ A hash for each distinct start of a group, and for each frame of a stream that h
 `quiet::a_nearest_k_stays_true_through_quiet_spells_while_neighbours_come_and_go`, in the oracle. With the old rule planted, 7 of its first 120 seeds fail, of which the usual 40 have two. The finder's script holds.
 
 Three earlier versions of that run never met the bug. In the oracle's dense crowd a rim is hardly wider than its span, and other narrow clients widen the window as well as wide ones do. It takes few rows, far apart, and one narrow client at a time.
+
+The check of rims showed two more things. A selection without a centre kept the rim of an empty search, which nothing trusted, and now keeps none (the simulator's seed 9000 of `moves`).
+And the gateway's test of catching up after an overload had been using stale rims: see [x-slow-catch-up](x-slow-catch-up.md).

@@ -1,6 +1,6 @@
-# k-open-port: `--proxy-protocol` believes any peer, and a gateway's port serves `/metrics`
+# k-open-port: `--proxy-protocol` believes any peer
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Class:** security hole
 
@@ -14,7 +14,7 @@ The header was read from every peer.
 
 ## Fix
 
-The header is taken only from a `--trusted-proxy`, and other peers' connections are closed. Only a server that listens on loopback may go without that list. A gateway that players reach directly still serves them `/metrics`.
+The header is taken only from a `--trusted-proxy`, and other peers' connections are closed. Only a server that listens on loopback may go without that list. A gateway that players reach directly [still serves them `/metrics`](k-open-port.md).
 
 ## Cost
 

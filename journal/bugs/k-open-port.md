@@ -1,19 +1,19 @@
-# k-open-port: A gateway serves its metrics to players, and `--proxy-protocol` believes any peer
+# k-open-port: A gateway serves its metrics to players
 
 **Status:** open
 **Class:** security hole
 
 ## How it showed
 
-A reviewer of the documents and the code (a model) listed it. Whoever reaches a gateway's port for players can read `/metrics`. Whoever reaches an edge past its balancer can claim any address.
+A reviewer of the documents and the code (a model) listed it. Whoever reaches a gateway's port for players can read `/metrics`. [The other half of this bug](k-open-port-proxy-header-from-any-peer.md) is fixed.
 
 ## Cause
 
-Only edges have a port of their own for metrics, and the PROXY header is not tied to `--trusted-proxy`.
+Only edges have a port of their own for metrics.
 
 ## A fix to try
 
-Give gateways `--metrics`, and take the header only from trusted proxies.
+Give gateways `--metrics`.
 
 ## Test
 

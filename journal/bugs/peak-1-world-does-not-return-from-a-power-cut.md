@@ -30,3 +30,4 @@ These tests were not seen to fail without the fix.
 A copy of the tester's script also reads `zonedb_gateway_pictures_begun_total`. With the first rules it held, with 1.34 snapshots begun for each mirror that was kept, against about 30 before. The host's 32 cores had a load of 160.
 **With the final rules it has not been seen to hold.** It failed at loads of 190 and 685, with 6.5 and 4.4 snapshots for each mirror, and could not set its scene at 765. Hundreds of feeds a second were reopened, and in the run whose logs were read the nodes kept losing each other.
 So the host may be the cause, but that was not shown. A node that seems silent still costs its snapshots under way.
+On [separate machines](../recovery-at-scale.md), 200,000 players were back 25 s after the power.

@@ -102,7 +102,13 @@ These ran to their end on `554173a7`, and hold. They took 47 minutes of processo
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Millions of states | 41.6 | 8.2 | 15.8 | 2.0 | 7.3 | 0.4 | 7.5 | 12.0 | 28.6 | 12.4 | 40.5 | 21.3 | 33.3 | 12.3 | 12.0 | 46.8 | 29.5 |
 
-**19 of the 65 places have not run to their end with this rule:** 9, 20, 21, 26, 29, 30, 31, 33, 38, 40, 41, 45, 46, 47, 50, 53, 59, 60 and 65. By their earlier counts, those that have one need over three hours of a core together. The size of the others is unknown.
+These ran to their end on `5362233a`, and hold. They took about two and a half hours of processor time. The rule has not changed since.
+
+| Place | 9 | 20 | 21 | 26 | 29 | 30 | 31 | 33 | 40 | 45 | 46 | 47 | 50 | 53 | 59 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Millions of states | 85.4 | 50.3 | 112.3 | 43.1 | 37.4 | 43.7 | 22.8 | 166.8 | 122.9 | 7.9 | 25.6 | 86.2 | 24.5 | 77.5 | 55.8 |
+
+**4 of the 65 places have not run to their end with this rule:** 38, 41, 60 and 65.
 
 ## Test
 

@@ -732,7 +732,7 @@ class Aim:
         column, direction = self.select["order"]
         value, sign = id[1] if column == "id" else cell(row, column), 1 if direction == "asc" else -1
         value = (
-            [sign * byte for byte in [*value.encode()[:64], -1]] if isinstance(value, str) else value and sign * value
+            [sign * byte for byte in [*value.encode(), -1]] if isinstance(value, str) else value and sign * value
         )
         return value is None, value or 0, id[1], TABLES.index(id[0])
 

@@ -74,12 +74,25 @@ fn an_idle_world_is_not_waited_for() {
     }
 }
 
-#[test]
-fn a_gateway_that_is_emptied_or_taken_away_on_purpose_is_not_waited_for() {
+/// A gateway has been restarted, and its successor is slow.
+fn with_a_slow_successor() -> Stage {
     let mut stage = busy(12);
     stage.client_work /= 2;
     stage.waits.insert(GatewayId(11), Duration::from_millis(300));
     restart(&mut stage, 1, 11);
+    stage
+}
+
+/// x-check-waits-for-a-slow-gateway, which is open.
+#[test]
+#[should_panic(expected = "the check waits too long")]
+fn a_slow_successor_holds_up_the_check_for_under_15_seconds() {
+    assert!(seconds_until_it_passes(&mut with_a_slow_successor()) < 15, "the check waits too long");
+}
+
+#[test]
+fn a_gateway_that_is_emptied_or_taken_away_on_purpose_is_not_waited_for() {
+    let mut stage = with_a_slow_successor();
     assert!(seconds_until_it_passes(&mut stage) < 20);
     stage.run(200);
     assert!(passes(&mut stage) && !stage.gateway_of_each_client().contains(&GatewayId(11)));
