@@ -16,11 +16,11 @@ A stored guest had no note of who had given it.
 
 ## Fix
 
-A guest is kept with [its homes](../homes-of-a-guest.md). A world with `guest-url` disowns one that has no listed home, and one without does not vouch for it.
+A guest is kept with [its homes](../homes-of-a-guest.md). A world whose `guest-url` is [complete](latch-4-stopped-gateway-disowns-its-guests.md) disowns one that has no listed home, and any other does not vouch for it.
 
 ## Cost
 
-Without `guest-url`, such a player is refused at the world's own URL until the operator sets that, or the game's `mayReplaceGuest` agrees.
+Without a complete `guest-url`, such a player is refused at the world's own URL until the operator sets one, or the game's `mayReplaceGuest` agrees.
 
 ## Test
 

@@ -83,7 +83,7 @@ namespace ZoneDb
         {
             // A key alone ties no two credentials together, since a stranger's server learns it and can issue it too.
             Func<Guest, bool> isKin = other => offered?.Unsigned == other.Unsigned
-                && (other.Homes.Length > 0 ? other.Homes.Intersect(guest.Homes).Any() : offered.Homes.Length == 0);
+                && (other.Homes.Length > 0 ? other.Homes.Intersect(guest.Homes).Any(home => home != Guest.EarlierHomes) : offered.Homes.Length == 0);
             var stored = Parse(text).Select(other => isKin(other) ? other.WithHomes(guest.Homes) : other).ToList();
             int place = stored.FindIndex(other => other.Credential == offered?.Credential), kin = 0;
             stored.Insert(place < 0 ? stored.Count : place, guest);

@@ -236,12 +236,13 @@ namespace ZoneDb.Tests
             // Releases 0.4 and 0.5 have stored this.
             storedGuests = first.Credential.Split('@')[0];
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this }).Me);
-            Check.Equal(Stored(first), storedGuests);
+            string stored = Stored(first).Replace("@", "@earlier,");
+            Check.Equal(stored, storedGuests);
 
             Refusal refusal = null;
             Add(new Options { GuestStorage = this, Servers = away }).Stopped += why => refusal = why;
             Until("the client has stopped", () => refusal != null);
-            Check.That(refusal.Code == ErrorCode.Forbidden && Stored(first) == storedGuests, "the guest is neither sent nor replaced");
+            Check.That(refusal.Code == ErrorCode.Forbidden && stored == storedGuests, "the guest is neither sent nor replaced");
             Check.That(Connect(new Options { GuestStorage = this, Servers = away, MayReplaceGuest = _ => true }).Me != first.Me, "the application may replace it");
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this, Servers = away.Concat(cluster.Edges).ToArray() }).Me);
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this, Servers = away }).Me);
@@ -268,19 +269,28 @@ namespace ZoneDb.Tests
             Check.That(Connect(new Options { GuestStorage = null }).Me != me, "a client without a storage is a new guest");
         }
 
-        void FirstStarts()
+        void StartTogether(string stored, Action<Exception> onError)
         {
-            storedGuests = "guest.3.foreign@elsewhere";
+            storedGuests = stored;
             var players = new List<long>();
             for (int i = 0; i < 3; i++)
             {
-                var client = Add(new Options { GuestStorage = this });
+                var client = Add(new Options { GuestStorage = this }, onError);
                 client.Welcomed += _ => players.Add(client.Me);
                 client.CallerChanged += players.Add;
                 client.Stopped += errors.Add;
             }
             Until("all are welcomed", () => players.Count >= 3);
             Check.Equal(Enumerable.Repeat(Connect(new Options { GuestStorage = this }).Me, 3).ToArray(), players);
+        }
+
+        void FirstStarts()
+        {
+            StartTogether("guest.3.foreign@elsewhere", errors.Add);
+            // Release 0.5 has stored this guest without homes, so it may be this world's, and its replacement is reported.
+            var heard = new List<Exception>();
+            StartTogether("guest.3.foreign", heard.Add);
+            Check.That(heard.Any() && heard.All(it => it.Message.StartsWith("the player begins again")), "only the new guest is reported");
 
             var start = new ProcessStartInfo("mono", $"\"{typeof(Play).Assembly.Location}\" {cluster.Edges.First()}")
             {

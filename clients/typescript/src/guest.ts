@@ -5,6 +5,8 @@ import type { Key } from "./values.js";
 
 /** A guest forgets its oldest homes beyond this many. */
 const HOMES_MAX = 128;
+/** Stands for the homes that a guest had before its client kept any. Each world that has its secret takes this for its own. */
+export const EARLIER_HOMES = "earlier";
 
 export class Guest {
   constructor(
@@ -40,7 +42,9 @@ export class Guest {
   }
 
   withHomes(homes: string[]): Guest {
-    return new Guest(this.credential, [...new Set([...this.homes, ...homes])].slice(-HOMES_MAX));
+    const all = [...new Set([...this.homes, ...homes])];
+    const isKept = (home: string, place: number) => home === EARLIER_HOMES || place >= all.length - HOMES_MAX;
+    return new Guest(this.credential, all.filter(isKept));
   }
 
   toString(): string {

@@ -1,6 +1,6 @@
 // A player's stored guests, one for each world that was visited. The C# client stores the same text: see clients/guests.json.
 
-import { Guest } from "./guest.js";
+import { EARLIER_HOMES, Guest } from "./guest.js";
 import {
   cannotKeep,
   defaultStorage,
@@ -108,9 +108,9 @@ function format(guests: Guest[]): string {
  */
 export function withGuest(text: string, guest: Guest, offered: Guest | undefined): string {
   // A key alone ties no two credentials together, since a stranger's server learns it and can issue it too.
+  const isShared = (home: string) => home !== EARLIER_HOMES && guest.homes.includes(home);
   const isKin = (it: Guest) =>
-    offered?.unsigned === it.unsigned &&
-    (it.homes.length ? it.homes.some((home) => guest.homes.includes(home)) : !offered.homes.length);
+    offered?.unsigned === it.unsigned && (it.homes.length ? it.homes.some(isShared) : !offered.homes.length);
   const stored = parse(text).map((it) => (isKin(it) ? it.withHomes(guest.homes) : it));
   const place = stored.findIndex((it) => it.credential === offered?.credential);
   stored.splice(place < 0 ? stored.length : place, 0, guest);

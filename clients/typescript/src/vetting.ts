@@ -1,6 +1,6 @@
 // Keeps a guest's credential from every server but those of the world that has issued it. See "Credentials" in docs/protocol.md.
 
-import { address, Guest } from "./guest.js";
+import { address, EARLIER_HOMES, Guest } from "./guest.js";
 import { type ClientMessage, type Hello, Refusal } from "./messages.js";
 import { sha256 } from "./sha256.js";
 import type { Key } from "./values.js";
@@ -87,8 +87,9 @@ export function accepted(
   urls: string[],
 ): string | undefined {
   const guest = Guest.parse(offered);
-  const kept = issued === undefined ? guest : new Guest(issued, guest?.homes);
-  if (!kept) return offered;
+  const credential = issued ?? guest?.credential;
+  if (credential === undefined) return offered;
+  const kept = new Guest(credential, guest?.homes.length === 0 ? [EARLIER_HOMES] : guest?.homes);
   const isSamePlayer = guest ? guest.isOf(caller) : !offered;
   return isSamePlayer && kept.isOf(caller) ? String(kept.withHomes(urls.map(address))) : undefined;
 }

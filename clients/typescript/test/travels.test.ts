@@ -49,6 +49,13 @@ const WAYS: Way[] = [
   ["any address, if an earlier client stored it", "earlier", "new", "same", "same"],
   ["a relay, if an earlier client stored it", "earlier", "relay", "same", "forbidden"],
   ["a redirect, if an earlier client stored it", "earlier", "front", "same", "same"],
+  [
+    "an address that shares its secret, once that guest has been proved",
+    "earlier, realm",
+    "gateway",
+    "same",
+    "same",
+  ],
   ["a relay, once that guest has been proved", "earlier, home", "relay", "forbidden", "forbidden"],
 ];
 
@@ -65,9 +72,12 @@ function memory(delayMs?: number): GuestStorage & { items: Map<string, string> }
   };
 }
 
+const addressAt = (dev: Dev, offset: number) => `127.0.0.1:${Number(new URL(dev.links.open).port) + offset}`;
+const listing = (urls: string[]) => urls.flatMap((url) => ["--guest-url", url]);
+
 /** Adds a gateway that sends no client elsewhere, on one of the last two of the cluster's ten ports. */
-async function addGateway(t: TestContext, dev: Dev, offset: number, flags: string[]): Promise<string> {
-  const address = `127.0.0.1:${Number(new URL(dev.links.open).port) + offset}`;
+async function addGateway(t: TestContext, dev: Dev, offset: number, flags: string[]) {
+  const address = addressAt(dev, offset);
   const own = [
     "gateway",
     "--config",
@@ -85,13 +95,15 @@ async function addGateway(t: TestContext, dev: Dev, offset: number, flags: strin
     "the gateway is ready",
     async () => (await fetch(`http://${address}/ready`).catch(() => {}))?.ok,
   );
-  return `ws://${address}`;
+  return { url: `ws://${address}`, process: gateway };
 }
 
 test("a guest's credential", async (t) => {
   const [dev, other] = await Promise.all([new Dev(t).start(), new Dev(t).start()]);
-  const listing = LISTED.flatMap((url) => ["--guest-url", url]);
-  const gateways = await Promise.all([addGateway(t, dev, 8, []), addGateway(t, dev, 9, listing)]);
+  // Only a list that has the gateway's own URL counts as complete, and disowns guests.
+  const complete = listing([...LISTED, `ws://${addressAt(dev, 9)}`]);
+  const added = await Promise.all([addGateway(t, dev, 8, []), addGateway(t, dev, 9, complete)]);
+  const gateways = added.map(({ url }) => url);
   const redirector = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", (socket, { url }) =>
     socket.once("message", () => socket.send(new Writer().varint(7).text(url!.slice(2)).finish())),
   );
@@ -134,7 +146,8 @@ test("a guest's credential", async (t) => {
     const first = await visit(gateway, "home", { storage: null });
     first.credential = first.credential!.split("@")[0];
     storage.items.set("zonedb.guests", `guest.3.of-another-world ${first.credential}`);
-    return hosts ? visit(gateway, hosts, { storage }) : first;
+    // The gateway without a list stands for another realm, whose URL the other does not know.
+    return hosts ? visit(hosts === "realm" ? gateways[0] : gateway, hosts, { storage }) : first;
   }
 
   for (const [name, from, to, ...outcomes] of WAYS)
@@ -217,6 +230,41 @@ test("a guest's credential", async (t) => {
     storage.setItem = () => assert.fail("the storage is full");
     assert.equal((await visit(gateways[0], "home", { storage })).me, me);
   });
+});
+
+// The bug latch-4.
+test("a gateway that has gone costs none of its guests", async (t) => {
+  const dev = await new Dev(t).start();
+  const flags = listing(["ws://public"]);
+  const gone = await addGateway(t, dev, 8, flags);
+  const isOnMap = () =>
+    JSON.parse(dev.run("status", "--json")).gateways.some(({ url }: { url: string }) => url === gone.url);
+  await until("the first gateway is on the map", isOnMap);
+  const other = await addGateway(t, dev, 9, flags);
+  class Routed extends WebSocket {
+    constructor(url: string, protocols: string[]) {
+      super(url === "ws://public" ? other.url : url, protocols);
+    }
+  }
+  const visit = async (url: string, storage: GuestStorage) => {
+    const db = await dev.player({ gateways: [url], storage, WebSocket: Routed });
+    db.close();
+    return db.me;
+  };
+  const [early, late] = [memory(), memory()];
+  const players = [await visit(gone.url, early), await visit(gone.url, late)];
+  const stop = ({ process }: typeof gone) => (process.kill("SIGTERM"), once(process, "exit"));
+  await stop(gone);
+  await until("the first gateway has left the map", () => !isOnMap());
+  assert.equal(await visit("ws://public", early), players[0]);
+
+  // A gateway that has started since cannot tell that home from a stranger's.
+  await stop(other);
+  await addGateway(t, dev, 9, flags);
+  await assert.rejects(visit("ws://public", late), { code: "forbidden" });
+  await addGateway(t, dev, 8, flags);
+  const welcomed = () => visit("ws://public", late).catch((why) => assert.equal(why.code, "forbidden"));
+  assert.equal(await until("the guest's home is known again", welcomed), players[1]);
 });
 
 for (const { name, before, offered, welcomed, after } of JSON.parse(readFileSync("../guests.json", "utf8")))

@@ -47,7 +47,7 @@ test("a credential that the first welcome replaces is told to a listener that is
   const heard: string[] = [];
   db.on("credential", (credential) => heard.push(credential));
   await setTimeout(1);
-  assert.deepEqual(heard, [`guest.1.renewed@${address("ws://fake")}`]);
+  assert.deepEqual(heard, [`guest.1.renewed@earlier,${address("ws://fake")}`]);
 });
 
 test("arguments in a Map or a FormData are refused", async (t) => {

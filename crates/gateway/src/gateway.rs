@@ -291,6 +291,11 @@ impl Gateway {
         self.signing_record.recorded
     }
 
+    /// Whether the world had no such secret on record at some time since this gateway started.
+    pub fn has_found_no_signing_secret(&self) -> bool {
+        self.signing_record.has_found_none
+    }
+
     /// For tests: while this is set, it grants no openings.
     pub fn pretend_to_be_full(&mut self, is_full: bool) {
         self.door.is_shut = is_full;

@@ -50,6 +50,8 @@ pub struct SigningRecord {
     has_guests: bool,
     /// The id that the record had when it was last heard of.
     pub recorded: Option<u32>,
+    /// Shard 0 has once answered that there is no record.
+    pub has_found_none: bool,
     /// The id that this gateway's signer has succeeded on record. A gateway that was a step behind may have put it back.
     predecessor: Option<u32>,
     next: Option<RegistryAction>,
@@ -162,6 +164,7 @@ impl SigningRecord {
     /// Takes shard 0's answer to the request of this number.
     fn on_record(&mut self, number: u32, recorded: Option<u32>) {
         let earlier = std::mem::replace(&mut self.recorded, recorded);
+        self.has_found_none |= recorded.is_none();
         let retired = self.predecessor.take_if(|id| !self.secrets.contains(id));
         let (lacks_secret, may_sign) = (self.lacks(recorded) && recorded != retired, self.may_sign());
         if may_sign && earlier != recorded {

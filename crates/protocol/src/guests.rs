@@ -11,8 +11,10 @@ use zonedb_model::{Key, SessionId};
 
 /// Every guest's credential begins with this.
 pub const GUEST_PREFIX: &str = "guest.";
-/// Stands among the proofs of a world that lists its URLs, if none of those is a home of the guest.
+/// Stands among the proofs of a world that lists all its URLs, if none of those is a home of the guest.
 pub const DISOWNED: &str = "disowned";
+/// Stands for the homes that a guest had before its client kept any. Each world that has its secret takes this for its own.
+pub const EARLIER_HOMES: &str = "earlier";
 /// A guest forgets its oldest homes beyond this many.
 const HOMES_MAX: usize = 128;
 
@@ -83,7 +85,7 @@ impl<'a> Guest<'a> {
 
     /// Whether it has homes, and none is among these URLs.
     pub fn is_away(self, urls: &[String]) -> bool {
-        !self.homes.is_empty() && !has_home_among(self.homes, urls.iter().map(String::as_str))
+        !self.homes.is_empty() && !urls.iter().any(|url| self.homes.contains(&address(url)))
     }
 
     /// The text to keep, once these URLs have become its homes too.
@@ -92,7 +94,9 @@ impl<'a> Guest<'a> {
         for home in urls.iter().map(|url| address(url)) {
             homes.extend((!homes.contains(&home)).then_some(home));
         }
-        format!("{}@{}", self.credential, homes[homes.len().saturating_sub(HOMES_MAX)..].join(","))
+        let forgotten = homes.len().saturating_sub(HOMES_MAX);
+        homes.extract_if(..forgotten, |home| home != EARLIER_HOMES).for_each(drop);
+        format!("{}@{}", self.credential, homes.join(","))
     }
 }
 
@@ -107,10 +111,6 @@ pub fn address(url: &str) -> String {
     let origin = origin.to_ascii_lowercase();
     let default_port = if origin.starts_with("wss:") { ":443" } else { ":80" };
     sha256(&format!("{}{path}", origin.strip_suffix(default_port).unwrap_or(&origin)))[..32].into()
-}
-
-fn has_home_among<'a>(homes: &str, urls: impl IntoIterator<Item = &'a str>) -> bool {
-    urls.into_iter().map(address).any(|address| homes.contains(&address))
 }
 
 fn sha256(text: &str) -> String {
@@ -144,11 +144,6 @@ impl Challenge<'_> {
     /// The further answer of such a world, if both the URL and one of the homes are its own.
     pub fn proof_of_move(self, session: SessionId, credential: &str) -> String {
         sha256(&format!("moved {} {self} {credential}", session.0))
-    }
-
-    /// Whether one of these URLs is a home of the guest.
-    pub fn has_home_among<'u>(self, urls: impl IntoIterator<Item = &'u str>) -> bool {
-        has_home_among(self.homes, urls)
     }
 }
 

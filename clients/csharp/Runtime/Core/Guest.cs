@@ -12,6 +12,8 @@ namespace ZoneDb
     {
         /// <summary>A guest forgets its oldest homes beyond this many.</summary>
         const int HomesMax = 128;
+        /// <summary>Stands for the homes that a guest had before its client kept any. Each world that has its secret takes this for its own.</summary>
+        public const string EarlierHomes = "earlier";
 
         /// <summary>What its world has issued.</summary>
         public readonly string Credential;
@@ -22,7 +24,7 @@ namespace ZoneDb
         {
             Credential = credential;
             var all = (homes ?? new string[0]).Distinct().ToArray();
-            Homes = all.Skip(all.Length - HomesMax).ToArray();
+            Homes = all.Where((home, place) => home == EarlierHomes || place >= all.Length - HomesMax).ToArray();
         }
 
         /// <summary>Returns null for any other kind of credential.</summary>

@@ -68,8 +68,9 @@ namespace ZoneDb
         public static string Accepted(string offered, Welcome welcome, string[] urls)
         {
             var guest = Guest.Parse(offered);
-            var kept = welcome.Credential == null ? guest : new Guest(welcome.Credential, guest?.Homes);
-            if (kept == null) return offered;
+            string credential = welcome.Credential ?? guest?.Credential;
+            if (credential == null) return offered;
+            var kept = new Guest(credential, guest?.Homes.Length == 0 ? new[] { Guest.EarlierHomes } : guest?.Homes);
             bool isSamePlayer = guest?.IsOf(welcome.Caller) ?? offered == "";
             return isSamePlayer && kept.IsOf(welcome.Caller) ? kept.WithHomes(urls.Select(Guest.Address)).ToString() : null;
         }

@@ -1,7 +1,7 @@
 //! Keeps a guest's credential from every server but those of the world that has issued it. See [`zonedb_protocol::guests`].
 
 use zonedb_model::{Frontier, Key};
-use zonedb_protocol::guests::{Challenge, DISOWNED, Guest};
+use zonedb_protocol::guests::{Challenge, DISOWNED, EARLIER_HOMES, Guest};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Features, Hello};
 
 const NOT_VOUCHED_FOR: &str = "this guest has played in this world at another address, so this server may only be forwarding to it. \
@@ -79,7 +79,8 @@ impl Vetting {
 pub(super) fn accepted(offered: &str, issued: Option<&str>, caller: Key, urls: &[String]) -> Option<String> {
     let guest = Guest::parse(offered);
     let Some(credential) = issued.or(guest.map(|it| it.credential)) else { return Some(offered.into()) };
-    let kept = Guest { credential, homes: guest.map_or("", |it| it.homes) };
+    let homes = guest.map_or("", |it| if it.homes.is_empty() { EARLIER_HOMES } else { it.homes });
+    let kept = Guest { credential, homes };
     let is_same_player = guest.map_or(offered.is_empty(), |it| it.is_of(caller));
     (is_same_player && kept.is_of(caller)).then(|| kept.at_home_in(urls))
 }

@@ -3,7 +3,7 @@
 use crate::recorder::{Scene, hex_of};
 use serde_json::json;
 use zonedb_model::Key;
-use zonedb_protocol::guests::{Challenge, DISOWNED, address};
+use zonedb_protocol::guests::{Challenge, DISOWNED, EARLIER_HOMES, address};
 use zonedb_protocol::{Error, ErrorCode, ServerMessage};
 
 const CREDENTIAL: &str = "guest.7.the-signature";
@@ -105,7 +105,34 @@ fn without_homes() -> Scene {
     let mut scene = returning("a guest that has no homes gets them at its first proof", CREDENTIAL);
     assert!(has_sent_secret(scene.receive(proofs(&scene, "ws://first"))));
     assert_eq!(scene.welcome(7).last_step()["events"], json!([["credential"], ["connected"]]));
-    scene.keeps(&kept(CREDENTIAL, &["ws://first"]));
+    scene.keeps(&format!("{CREDENTIAL}@{EARLIER_HOMES},{}", address("ws://first")));
+    scene
+}
+
+fn guest_renewed_at_once() -> Scene {
+    // This guest is at home, so only its renewal can cause the event.
+    let stored = kept(CREDENTIAL, &["ws://first"]);
+    let mut scene = returning("a credential that the first welcome replaces is reported", &stored);
+    scene.receive(proofs(&scene, "ws://first")).welcome_with("guest.7.renewed");
+    assert_eq!(scene.last_step()["events"], json!([["credential"], ["connected"]]));
+    scene.keeps(&kept("guest.7.renewed", &["ws://first"]));
+    scene
+}
+
+/// The bug latch-7.
+fn earlier_homes() -> Scene {
+    let mut homes = vec![EARLIER_HOMES.to_owned()];
+    homes.extend((0..128).map(|number| number.to_string()));
+    let listed = homes.join(",");
+    let mut scene =
+        returning("a guest never forgets that it had earlier homes", &format!("{CREDENTIAL}@{listed}"));
+    let (challenge, session) =
+        (Challenge { unsigned: "guest.7.", homes: &listed, url: "ws://first" }, scene.session());
+    assert!(sent(&scene)[0].contains(&hex_of(challenge.to_string().as_bytes())));
+    let words = [challenge.proof(session, CREDENTIAL), challenge.proof_of_move(session, CREDENTIAL)];
+    assert!(has_sent_secret(scene.receive(goodbye(ErrorCode::Proof, &words.join(" ")))));
+    homes.remove(1);
+    scene.welcome(7).keeps(&format!("{CREDENTIAL}@{},{}", homes.join(","), address("ws://first")));
     scene
 }
 
@@ -187,6 +214,8 @@ pub fn scenes() -> Vec<Scene> {
         earlier_release,
         renewed,
         without_homes,
+        guest_renewed_at_once,
+        earlier_homes,
         redirected,
         away,
         spellings,

@@ -13,7 +13,7 @@ use super::http_calls;
 use super::links::{Down, Links, Up};
 use super::metrics::Figures;
 use super::recorder::Recorder;
-use super::sign_in::SignIn;
+use super::sign_in::{GatewayUrls, SignIn};
 use crate::clock::Clock;
 use crate::edge::clients::Clients;
 use crate::edge::network::{self, Request};
@@ -58,6 +58,7 @@ pub struct Driver {
     /// Whether this turn has written its calls.
     has_written: bool,
     sign_in: SignIn,
+    gateway_urls: GatewayUrls,
     http_calls: http_calls::Pending,
     figures: Figures,
     recorder: Recorder,
@@ -73,7 +74,7 @@ impl Driver {
         edges: EdgeLinks,
         own_edge: Clients,
         (hub, next_write): (Port<Links>, NextWrite),
-        sign_in: SignIn,
+        (sign_in, gateway_urls): (SignIn, GatewayUrls),
         recorder: Recorder,
         clock: Clock,
     ) -> Self {
@@ -89,6 +90,7 @@ impl Driver {
             packets_due: None,
             has_written: false,
             sign_in,
+            gateway_urls,
             clock,
             http_calls,
             figures,
@@ -121,7 +123,8 @@ impl Driver {
             self.core.prefetch_replies(events.as_slice().iter().take(PREFETCH_BATCH).filter_map(Down::reply));
             events.by_ref().take(PREFETCH_BATCH).for_each(|event| self.on_event(start, wall, event));
         }
-        self.sign_in.take_record(self.core.recorded_signing_secret())?;
+        self.sign_in
+            .take_record(self.core.recorded_signing_secret(), self.core.has_found_no_signing_secret())?;
         // After a step of the nodes' time, the core would only ask these clients to connect again.
         while let Some(id) = self.sign_in.next_expired(start, self.core.time(start).unwrap_or_default()) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
@@ -281,11 +284,17 @@ impl Driver {
 
     /// A gateway that lacks the world's secret can still prove earlier guests, so its proofs serve if no other gateway takes over.
     fn on_challenge(&mut self, id: ConnectionId, challenge: Challenge, session: SessionId) {
-        let gateways = self.core.map().into_iter().flat_map(|map| map.gateways.values());
-        let proofs = self.sign_in.answer(challenge, session, gateways.map(|it| it.url.as_str()));
+        self.note_gateway_urls();
+        let proofs = self.sign_in.answer(challenge, session, &self.gateway_urls);
         match proofs.map(|proofs| Error::new(ErrorCode::Proof, proofs)) {
             Ok(proofs) if self.sign_in.lacks_recorded_secret() => self.core.hand_on(id, proofs),
             Ok(goodbye) | Err(goodbye) => self.core.on_refused_hello(id, goodbye),
+        }
+    }
+
+    fn note_gateway_urls(&mut self) {
+        if let Some(map) = self.core.map() {
+            self.gateway_urls.update(map.version, map.gateways.values().map(|it| it.url.as_str()));
         }
     }
 
@@ -316,6 +325,7 @@ impl Driver {
             self.hub.send(Up::Diverged(shard));
         }
         self.log_starvation(now);
+        self.note_gateway_urls();
         crate::marks::write_gateways(self.core.marks(), self.id.thread_index(), self.clock);
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());

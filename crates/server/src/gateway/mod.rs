@@ -316,6 +316,7 @@ impl Worker {
             limits,
         };
         let own_edge = Clients::new(Edge::new(edge, now), Sockets::new(inlet)?);
+        let sign_in = (sign_in, sign_in::GatewayUrls::new(&config.url));
         let (core, edges) = (Gateway::new(config, now), EdgeLinks::new(id, entry, limits));
         Driver::new((id, core), edges, own_edge, (hub, next_write), sign_in, recorder, clock).run().await
     }

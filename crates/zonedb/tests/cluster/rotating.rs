@@ -235,10 +235,7 @@ async fn a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_wo
     let connect = async |urls: &[String], credential: String| {
         Client::builder(urls).credential(credential).patience(PATIENCE).connect().await
     };
-    // A gateway that had never seen the old secret on record would stop, and not fall behind.
-    for gateway in &rotation.cluster.gateways {
-        eventually("a first guest", async || Wire::greet(gateway, hello("")).await.ok()).await;
-    }
+    connect(&urls, String::new()).await.unwrap();
     rotation.change(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]);
     rotation.write_file(&rotation.cluster.gateways[0]);
     rotation.wait_for(&rotation.cluster.gateways[0]).await;
@@ -257,6 +254,37 @@ async fn a_gateway_that_has_missed_a_rotation_makes_no_guest_pass_for_another_wo
             matches!(refusal, Some(zonedb_client::Error::Refused(it)) if it.code == ErrorCode::Unauthorized)
         );
     }
+}
+
+/// The bug latch-9.
+#[tokio::test]
+async fn a_gateway_that_has_had_no_guest_runs_on_when_it_misses_a_rotation() {
+    let mut rotation = Rotation::start().await;
+    rotation.change(&[("signing-secret", &[NEW_SIGNING_SECRET, SECRET])]);
+    // Only a gateway that has read the record says that a guest is another world's.
+    eventually("the record to be read", async || {
+        let refusal =
+            Wire::greet(&rotation.cluster.gateways[1], hello("guest.7.of-another-world")).await.err()?;
+        (refusal == ErrorCode::Unauthorized).then_some(())
+    })
+    .await;
+    // After a restart, even the world's first guest has the new secret.
+    rotation.write_file(&rotation.cluster.gateways[0]);
+    rotation.cluster.gateways[0].kill();
+    rotation.cluster.gateways[0].start();
+    rotation.cluster.wait_ready().await;
+    let [ahead, behind] = &rotation.cluster.gateways[..] else { panic!("there are two gateways") };
+    let (_, guest) = eventually("a new guest", async || Wire::greet(ahead, hello("")).await.ok()).await;
+    let credential = guest.credential.unwrap();
+    // The guest is handed over if the other gateway can be reached.
+    let caller = Wire::greet(behind, hello(credential.clone())).await.map(|(_, welcome)| welcome.caller);
+    assert!([Ok(guest.caller), Err(ErrorCode::Unavailable)].contains(&caller), "{caller:?}");
+    behind.wait_for_log("a secret that this gateway lacks").await;
+
+    rotation.write_file(behind);
+    rotation.wait_for(behind).await;
+    let greeted = async || Wire::greet(behind, hello(credential.clone())).await.ok();
+    assert_eq!(eventually("the guest to be welcomed", greeted).await.1.caller, guest.caller);
 }
 
 #[tokio::test]

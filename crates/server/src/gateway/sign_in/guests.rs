@@ -4,9 +4,10 @@ use super::keys::Keys;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use ring::hmac;
+use std::collections::BTreeSet;
 use zonedb_format::registry::GUEST_KEYS;
 use zonedb_model::{Key, SessionId};
-use zonedb_protocol::guests::{Challenge, DISOWNED, GUEST_PREFIX, Prover, address};
+use zonedb_protocol::guests::{Challenge, DISOWNED, EARLIER_HOMES, GUEST_PREFIX, Prover, address};
 use zonedb_protocol::{Error, ErrorCode};
 
 /// Anybody may send a challenge, and its URL and its homes are hashed for each signing secret.
@@ -34,30 +35,60 @@ pub fn prover(keys: &Keys) -> Prover {
     Prover(keys.signing_ids.iter().fold(0, |sum, id| sum.wrapping_add(*id)))
 }
 
+/// The [`address`] of each gateway's own URL, as far as one gateway knows. The map drops a gateway that is down.
+pub struct GatewayUrls {
+    /// This gateway may serve before it is on the map.
+    own: String,
+    present: BTreeSet<String>,
+    /// Those that have been on the map since this gateway started. A stranger may answer at one that has left it.
+    seen: BTreeSet<String>,
+    map_version: u64,
+}
+
+impl GatewayUrls {
+    pub fn new(own_url: &str) -> Self {
+        let own = address(own_url);
+        let present = BTreeSet::from([own.clone()]);
+        Self { own, seen: present.clone(), present, map_version: 0 }
+    }
+
+    /// Takes the URLs that are on the map.
+    pub fn update<'a>(&mut self, map_version: u64, urls: impl Iterator<Item = &'a str>) {
+        if std::mem::replace(&mut self.map_version, map_version) != map_version {
+            // The threads of a gateway share one URL, which is hashed once.
+            self.present = BTreeSet::from_iter(urls).into_iter().map(address).collect();
+            self.present.insert(self.own.clone());
+            self.seen.extend(self.present.iter().cloned());
+        }
+    }
+}
+
 /// Gives a proof for each signing secret, since only the client knows which has signed its credential.
 ///
 /// The world's own URLs are those that its operator has `listed`, and those of its `gateways`.
-pub fn answer<'a>(
+pub fn answer(
     challenge: Challenge,
     session: SessionId,
-    (listed, gateways): (&'a [String], impl Iterator<Item = &'a str> + Clone),
+    (listed, gateways): (&[String], &GatewayUrls),
     keys: &Keys,
 ) -> Result<String, Error> {
     if challenge.url.len().max(challenge.homes.len()) > URL_BYTES_MAX {
         let why = format!("a guest's URL and its homes may each have at most {URL_BYTES_MAX} bytes");
         return Err(Error::new(ErrorCode::Protocol, why));
     }
-    let dialled = address(challenge.url);
-    let is_dialled = |url: &str| address(url) == dialled;
-    if !listed.is_empty() && !listed.iter().any(|url| is_dialled(url)) {
+    let (dialled, listed) =
+        (address(challenge.url), BTreeSet::from_iter(listed.iter().map(|url| address(url))));
+    if !listed.is_empty() && !listed.contains(&dialled) {
         return Err(Error::new(ErrorCode::Forbidden, "this URL is not among the world's --guest-url"));
     }
-    let (mut own, is_away) = (listed.iter().map(String::as_str).chain(gateways), !challenge.homes.is_empty());
-    let has_own_home = is_away && challenge.has_home_among(own.clone());
-    let has_moved = has_own_home && own.any(is_dialled);
+    let is_own = |home: &str| home == EARLIER_HOMES || listed.contains(home) || gateways.seen.contains(home);
+    let (is_away, has_own_home) = (!challenge.homes.is_empty(), challenge.homes.split(',').any(is_own));
+    let has_moved = has_own_home && (listed.contains(&dialled) || gateways.present.contains(&dialled));
     let mut words = vec![prover(keys).to_string()];
-    // Without a list, the home may be a load balancer of which the gateways know nothing.
-    words.extend((is_away && !has_own_home && !listed.is_empty()).then(|| DISOWNED.into()));
+    // The player would begin again, so the list must be complete. Unless it names the gateways too, the home may be one that is
+    // down or retired. Without any list, the home may also be a load balancer.
+    let is_complete = listed.contains(&gateways.own);
+    words.extend((is_away && !has_own_home && is_complete).then(|| DISOWNED.into()));
     if let Some((guest, _)) = parse(challenge.unsigned) {
         for credential in keys.guests.iter().map(|(_, key)| credential(guest, key)) {
             words.push(challenge.proof(session, &credential));
@@ -95,7 +126,7 @@ fn a_world_that_knows_its_urls_proves_itself_only_at_those() {
         ("ws://host/ours\\..\\theirs", false),
     ] {
         let challenge = Challenge { unsigned: &format!("guest.{guest}."), homes: "", url };
-        let answer = answer(challenge, SessionId(1), (&own, [url].into_iter()), &keys);
+        let answer = answer(challenge, SessionId(1), (&own, &tests::after(&[&[url]])), &keys);
         assert_eq!(
             answer.as_ref().err().map(|it| it.code),
             (!is_own).then_some(ErrorCode::Forbidden),
@@ -105,5 +136,69 @@ fn a_world_that_knows_its_urls_proves_itself_only_at_those() {
             let proof = challenge.proof(SessionId(1), &credential(guest, key));
             assert_eq!(answer.as_ref().is_ok_and(|it| it.contains(&proof)), is_own);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a gateway knows after these maps. Its own URL is `ws://a`.
+    pub fn after(maps: &[&[&str]]) -> GatewayUrls {
+        let mut gateways = GatewayUrls::new("ws://a");
+        for (version, urls) in (1..).zip(maps) {
+            gateways.update(version, urls.iter().copied());
+        }
+        gateways
+    }
+
+    fn verdict(homes: &str, url: &str, listed: &[&str], maps: &[&[&str]]) -> &'static str {
+        let (keys, guest) = (Keys::new(&["key".into()], &[], &[], &[]).unwrap(), Key(GUEST_KEYS.start));
+        let challenge = Challenge { unsigned: &format!("guest.{guest}."), homes, url };
+        let listed = Vec::from_iter(listed.iter().map(|url| url.to_string()));
+        let words = answer(challenge, SessionId(1), (&listed, &after(maps)), &keys).unwrap();
+        match words.contains(&challenge.proof_of_move(SessionId(1), &credential(guest, &keys.guests[0].1))) {
+            true => "moved",
+            false if words.contains(DISOWNED) => "disowned",
+            false => "refused",
+        }
+    }
+
+    /// The bug latch-4.
+    #[test]
+    fn a_gateway_that_is_down_costs_none_of_its_guests() {
+        let (home, public) = (&address("ws://b"), "ws://public");
+        let one_has_left: &[&[&str]] = &[&["ws://a", "ws://b"], &["ws://a"]];
+        assert_eq!(verdict(home, public, &[public], one_has_left), "moved");
+        assert_eq!(verdict(home, "ws://a", &[], one_has_left), "moved");
+        assert_eq!(verdict(&address("ws://a"), "ws://b", &[], one_has_left), "refused");
+        assert_eq!(verdict(home, public, &[public], &[&["ws://a"]]), "refused");
+        assert_eq!(verdict(home, public, &[public], &[]), "refused");
+        assert_eq!(verdict(&address("ws://relay"), public, &[public, "ws://a"], &[]), "disowned");
+    }
+
+    /// What is left of the bug latch-4.
+    #[test]
+    #[should_panic(expected = "disowned")]
+    fn a_list_of_only_some_gateways_disowns_no_guest_of_the_others() {
+        let verdict = |map| verdict(&address("ws://b"), "ws://a", &["ws://a"], &[map]);
+        assert_eq!(verdict(&["ws://a"]), verdict(&["ws://a", "ws://b"]));
+    }
+
+    /// What is left of the bug latch-7. The guest that the second realm has given meanwhile is then out of reach.
+    #[test]
+    #[should_panic(expected = "disowned")]
+    fn a_realm_disowns_no_guest_that_it_will_take_once_the_lists_are_joined() {
+        let verdict = |listed| verdict(&address("ws://first"), "ws://a", listed, &[&["ws://a"]]);
+        assert_eq!(verdict(&["ws://a"]), verdict(&["ws://first", "ws://a"]));
+    }
+
+    /// The bug latch-7.
+    #[test]
+    fn a_guest_with_earlier_homes_may_go_to_any_url_of_the_world_and_to_no_other() {
+        let homes = &format!("{EARLIER_HOMES},{}", address("ws://another-realm"));
+        assert_eq!(verdict(homes, "ws://a", &["ws://a"], &[&["ws://a"]]), "moved");
+        assert_eq!(verdict(homes, "ws://a", &[], &[&["ws://a"]]), "moved");
+        assert_eq!(verdict(homes, "ws://relay", &[], &[&["ws://a"]]), "refused");
     }
 }

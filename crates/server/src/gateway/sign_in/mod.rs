@@ -22,6 +22,7 @@ mod rules;
 mod several_providers_tests;
 mod subjects;
 
+pub use guests::GatewayUrls;
 pub use jwt::Validity;
 pub use subjects::{account_fingerprint, is_oversized_number, key_of_subject, nameless_fingerprint};
 pub use zonedb_gateway::OPERATOR_CLAIM;
@@ -453,11 +454,11 @@ impl SignIn {
     }
 
     /// The proofs that answer a guest's challenge, given the URLs of the world's gateways.
-    pub fn answer<'a>(
-        &'a self,
+    pub fn answer(
+        &self,
         challenge: Challenge,
         session: SessionId,
-        gateways: impl Iterator<Item = &'a str> + Clone,
+        gateways: &GatewayUrls,
     ) -> Result<String, Error> {
         guests::answer(challenge, session, (&self.shared.args.guest_url, gateways), &self.shared.keys())
     }
@@ -520,8 +521,9 @@ impl SignIn {
         ids.filter(|_| self.shared.takes_guests).collect()
     }
 
-    /// Takes the id that the world has on record. On `Err` the gateway must stop, since it has never had the guests' secret.
-    pub fn take_record(&mut self, recorded: Option<u32>) -> Result<()> {
+    /// Takes the id that the world has on record. On `Err` the gateway must stop, since it has lacked the guests' secret
+    /// from its start. One that has `found_none` earlier may only have missed a rotation.
+    pub fn take_record(&mut self, recorded: Option<u32>, found_none: bool) -> Result<()> {
         let Some(id) = recorded.filter(|_| recorded != self.recorded) else { return Ok(()) };
         let (place, mut known) =
             (self.signing_ids().iter().position(|own| *own == id), self.shared.recorded());
@@ -529,7 +531,7 @@ impl SignIn {
         match place {
             Some(0) => tracing::info!(id, "the world has recorded which secret signs its guests"),
             Some(_) => {}
-            None if known.is_some() => tracing::warn!(
+            None if known.is_some() || found_none => tracing::warn!(
                 id,
                 "the world has recorded a secret that this gateway lacks, and guests are sent elsewhere while that lasts: \
                  list that secret under `signing-secret`"
@@ -678,7 +680,7 @@ mod tests {
         let mut later = start("signing-secret = 'new'\nleaked-signing-secret = 'old'").unwrap();
         let credential = guest.credential.unwrap();
         assert_eq!(admit(&mut later, &credential).credential, None, "the new secret is not on record yet");
-        later.take_record(Some(later.signing_ids()[0])).unwrap();
+        later.take_record(Some(later.signing_ids()[0]), false).unwrap();
         let again = admit(&mut later, &credential);
         let mut last = start("signing-secret = 'new'").unwrap();
         assert_eq!(admit(&mut last, &again.credential.unwrap()).caller, guest.caller);
@@ -726,7 +728,7 @@ mod tests {
         ] {
             let mut sign_in =
                 SignIn::new(Flags::parse_from([""]).args, &file(before), vec!["key".into()]).unwrap();
-            sign_in.take_record(Some(sign_in.signing_ids()[recorded])).unwrap();
+            sign_in.take_record(Some(sign_in.signing_ids()[recorded]), false).unwrap();
             let change = sign_in.authenticator().replace_keys(&file(after), vec!["key".into()]);
             assert_eq!(change.is_ok(), is_taken, "from {before} to {after}");
         }
