@@ -30,7 +30,7 @@ A game that bounds `elapsed` applies its bound to each part. T4's text said that
 
 ## Test
 
-`a_tick_that_fails_in_any_way_after_an_outage_catches_up_by_itself` and the three tests after it in `crates/shard/tests/shard/elapsed.rs`. The first replaces `a_tick_that_runs_away_after_an_outage_catches_up_by_itself`, has its endless loop among five faults, and checks the total after every period. The finder's script failed before the fix, and holds with it.
+`a_tick_that_fails_in_any_way_after_an_outage_catches_up_by_itself` and the three tests after it in `crates/shard/tests/shard/elapsed.rs`. The first replaces `a_tick_that_runs_away_after_an_outage_catches_up_by_itself`, has its endless loop among five faults, and checks the total after every period. All four were seen to fail without the fix. The finder's script failed before the fix, and holds with it.
 
 The simulator never made a tick catch up. Its new tick `water` throws in three early runs of ten and goes beyond a limit with more than two intervals. No part may come early, and all must add up exactly.
 The simulator's `feed` and the audit's `pulse` hold each run against the time since the last, which a part would break. Their checks are unchanged, and they now throw only in runs of one interval.

@@ -22,4 +22,4 @@ Until `finalize`, a zone keeps 4 MiB of these failures, as release 0.5 does.
 
 ## Test
 
-`failed_requests_leave_a_writer_of_release_0_5_its_room_until_the_upgrade_is_finalized` in `crates/shard/tests/shard/every_limit.rs`. It has the bound of under ten letters that the test of logics-3 had lost, and a tighter one on their bytes. The finder's script failed before the fix, and holds with it.
+`failed_requests_leave_a_writer_of_release_0_5_its_room_until_the_upgrade_is_finalized` in `crates/shard/tests/shard/every_limit.rs`. It has the bound of under ten letters that the test of logics-3 had lost, and a tighter one on their bytes. It was seen to fail without the fix. The finder's script failed before the fix, and holds with it.

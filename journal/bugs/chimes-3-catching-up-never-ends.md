@@ -22,4 +22,4 @@ A tick that can never stand for two intervals runs in every period, but keeps it
 
 ## Test
 
-`a_tick_that_can_stand_for_only_one_interval_runs_in_every_period_and_rarely_tries_more` in `crates/shard/tests/shard/elapsed.rs`. The finder's script failed before the fix, and holds with it.
+`a_tick_that_can_stand_for_only_one_interval_runs_in_every_period_and_rarely_tries_more` in `crates/shard/tests/shard/elapsed.rs`. It was seen to fail without the fix. The finder's script failed before the fix, and holds with it.

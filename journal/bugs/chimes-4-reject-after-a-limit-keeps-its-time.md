@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_run_that_the_game_rejects_after_it_has_caught_a_limit_uses_up_its_time` in `crates/shard/tests/shard/elapsed.rs`, with one limit of the sandbox and one of the shard. The finder's script failed before the fix, and holds with it.
+`a_run_that_the_game_rejects_after_it_has_caught_a_limit_uses_up_its_time` in `crates/shard/tests/shard/elapsed.rs`, with one limit of the sandbox and one of the shard. It was seen to fail without the fix. The finder's script failed before the fix, and holds with it.

@@ -23,5 +23,5 @@ One more pass over a failing tick's table at each publish.
 
 ## Test
 
-`a_publish_runs_a_failing_tick_again_in_its_period_and_repeats_no_run_that_took_effect` in `crates/shard/tests/shard/ticks.rs`. The finder's script failed before the fix, and holds with it.
+`a_publish_runs_a_failing_tick_again_in_its_period_and_repeats_no_run_that_took_effect` in `crates/shard/tests/shard/ticks.rs`. It was seen to fail without the fix. The finder's script failed before the fix, and holds with it.
 `a_publish_forgets_the_rows_on_which_a_tick_ran_away` in `crates/node/tests/node/slow_scripts.rs` expected exactly one turn of a mended row in the 30 s after a publish. It now expects exactly two, since the row also has the one that it had missed.

@@ -24,4 +24,4 @@ None.
 
 `a_repeating_timer_keeps_its_times_if_it_is_late_when_it_takes_a_new_name` in `crates/shard/tests/shard/ticks.rs`. It fails without the fix. The finder's script failed before the fix, and holds with it.
 
-The checker takes three requests for a renaming only if all are for the timer's row and their names agree, and the interval must stay the same. `c9_lets_a_repeating_timer_keep_its_times_only_if_it_is_renamed_and_nothing_else` in `testing/sim/tests/checks.rs` shows that.
+The checker takes three requests for a renaming only if all are for the timer's row and their names agree, and the interval must stay the same. `c9_lets_a_repeating_timer_keep_its_times_only_if_it_is_renamed_and_nothing_else` in `testing/sim/tests/checks.rs` shows that. It fails with the looser checker.
