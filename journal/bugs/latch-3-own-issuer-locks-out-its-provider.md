@@ -24,5 +24,5 @@ None.
 
 ## Test
 
-`a_provider_whose_issuer_is_also_the_gateways_own_signs_for_that_issuer_alone` in `sign_in/issuer_tests.rs`. The finder's script holds for the bare key set. For the document it holds only in a copy that takes the corrected step.
+`a_provider_whose_issuer_is_also_the_gateways_own_signs_for_that_issuer_alone` in `sign_in/issuer_tests.rs`. The test was seen to fail without the fix. The finder's script holds for the bare key set. For the document it holds only in a copy that takes the corrected step.
 `a_gateway_that_starts_with_its_providers_issuer_as_its_own_lets_that_providers_users_in`, beside it, is expected to fail.

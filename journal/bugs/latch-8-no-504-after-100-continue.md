@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_trusted_proxy_gets_a_final_status_after_an_interim_one` in `sockets/opening.rs`. The finder's script holds.
+`a_trusted_proxy_gets_a_final_status_after_an_interim_one` in `sockets/opening.rs`. The test was seen to fail without the fix, and the finder's script holds.
