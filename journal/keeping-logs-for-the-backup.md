@@ -12,7 +12,7 @@ If it has another, or all have trimmed what follows, that shard's log begins at 
 | Question | Chosen | What lost |
 |---|---|---|
 | How much is stored? | Each survey already says how old the newest stored moment is, and all that was committed before it is in the store. A replica keeps one sample of its commit index with a time | Positions for each shard need a new message of a size that grows with the world. The tips that the agent asks for are read, not stored, and only one replica hears them |
-| Is there a backup, after a restart? | The directory already has agents' receipts. Its replicas read them, and tell the nodes that report no agent | Keeping logs after every start would cost worlds without a backup. A field in the map or a file on the node is a new stored format, and a node that joins would lack the file |
+| Is there a backup, after a restart? | The directory already has agents' receipts. Its writer tells the nodes that report no agent whether it has one, and they keep their logs until then | A yes alone came too late for nodes that start before the directory ([vault-2](bugs/vault-2-early-nodes-trim-the-history.md)). Keeping logs after every start would cost worlds without a backup. A field in the map or a file on the node is a new stored format, and a node that joins would lack the file |
 | What happens at the bound? | The node lets go of everything, until the next stored moment | A sliding window never closes the gap, and a backup that was given up would hold the memory for ever |
 
 The bound is for the node, since logs are in memory. It is a quarter of one log's limit, because a restarted node cannot tell kept entries from recent ones for one retention, and they then count against that limit.

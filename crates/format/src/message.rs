@@ -111,9 +111,9 @@ pub enum Message {
         gateway: GatewayId,
         game_version: u64,
     },
-    /// From the directory's writer to a node that has heard no backup agent since it started: the world has a backup, for
-    /// which the node is to keep its logs. It takes cluster version 4.
-    BackedUp,
+    /// From the directory's writer to a node that has heard no backup agent since it started: whether the world has a backup,
+    /// for which the node is to keep its logs. It takes cluster version 4.
+    BackedUp(bool),
     /// Goes the same way, before a `GatewayReport` whose thread has lately been fetching many of its zones' mirrors. That
     /// report says nothing of its speed. It takes cluster version 4.
     GatewayLoading(GatewayId),

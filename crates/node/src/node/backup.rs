@@ -3,12 +3,15 @@
 //! Each survey says how old the newest stored moment is, so the node knows until when its commits are in the store. Replicas
 //! keep what came later, beyond the retention. Once that is more than the node can spare, it lets go of all of it, and keeps
 //! logs again from the next moment that is stored. So a backup that has been given up costs nothing for long.
+//!
+//! A node that has started keeps its logs likewise, until an agent speaks or the directory says that there is no backup.
 
 use super::Node;
 use super::routing::group_of;
 use crate::api::BACKUP_HISTORY_DIVISOR;
 use crate::context::NodeContext;
 use crate::machine::Machine;
+use crate::replica::Replica;
 use crate::replicas::Replicas;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +24,7 @@ use zonedb_format::memory::Memory;
 use zonedb_format::operator::Response;
 use zonedb_format::record::Payload;
 use zonedb_format::replica::GroupId;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_model::{Moment, codec, rare};
 
@@ -56,8 +60,11 @@ impl Heard {
 pub struct Backup {
     /// One for each location, the latest first.
     heard: Vec<Heard>,
-    /// The directory has an agent's receipt, so there is a backup although no agent may have spoken since this node started.
-    pub has_receipt: bool,
+    /// Whether the directory has an agent's receipt, so that there is a backup although no agent may have spoken since this
+    /// node started. The value is `None` until the node has learnt which.
+    has_receipt: Option<bool>,
+    /// The node wrote the directory at the last review. Another replica may lack a receipt because it is behind.
+    is_directory_writer: bool,
     /// When it last let go of the logs that it had kept.
     gave_up: Option<Moment>,
     review_at: Moment,
@@ -70,8 +77,14 @@ impl Backup {
             return;
         }
         self.review_at = node.now + REVIEW_EVERY;
-        self.has_receipt =
-            self.has_receipt || replicas.commands().iter().any(|it| it.name == Command::BACKUP);
+        self.is_directory_writer =
+            replicas.get(GroupId::DIRECTORY).and_then(Replica::planning_term).is_some();
+        if self.has_receipt != Some(true) {
+            let is_found = replicas.commands().iter().any(|it| it.name == Command::BACKUP);
+            if is_found || self.is_directory_writer {
+                self.learn(is_found);
+            }
+        }
         let kept: usize = replicas.iter().map(|it| it.checkpoints.bytes_for_backup(it.log())).sum();
         let spare = node.writes.spare_room.into_iter().chain(memory.is_known().then_some(memory.available));
         let most = (node.config.limits.log_bytes / BACKUP_HISTORY_DIVISOR) as u64;
@@ -85,9 +98,20 @@ impl Backup {
             );
             self.gave_up = Some(node.now);
         }
-        let unheard = (self.has_receipt && self.heard.is_empty()).then_some(Moment(0));
+        let may_exist = self.has_receipt.unwrap_or_else(|| directory_answers(node));
+        let unheard = (may_exist && self.heard.is_empty()).then_some(Moment(0));
         let times = self.heard.iter().map(Heard::stored_until).chain(unheard);
         node.backed_up_until = times.filter(|time| self.gave_up < Some(*time)).min();
+    }
+
+    /// Takes the directory's word on whether there is a backup. A no that has been overtaken by a yes changes nothing.
+    pub fn learn(&mut self, has_receipt: bool) {
+        self.has_receipt = self.has_receipt.max(Some(has_receipt));
+    }
+
+    /// What to tell a node that reports no agent, if this node can tell.
+    pub fn answer(&self, node: &NodeContext) -> Option<bool> {
+        self.has_receipt.filter(|exists| (*exists || self.is_directory_writer) && directory_answers(node))
     }
 
     fn hear(&mut self, at: Moment, status: BackupStatus) {
@@ -99,7 +123,17 @@ impl Backup {
     }
 }
 
+/// Whether the cluster's version lets the directory tell nodes if there is a backup.
+fn directory_answers(node: &NodeContext) -> bool {
+    node.atlas.map().is_some_and(|map| map.cluster_version >= ClusterVersion::FOURTH)
+}
+
 impl Node {
+    /// Whether the node has let go of logs that it kept for a backup, since it started.
+    pub fn has_given_up_logs(&self) -> bool {
+        self.backup.gave_up.is_some()
+    }
+
     /// What this node last heard of the backup, if an agent has spoken to it since it started.
     pub fn backup_report(&self) -> Option<BackupReport> {
         let (Heard { at, status, .. }, others) = self.backup.heard.split_first()?;

@@ -13,7 +13,6 @@ use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request, RowsSent};
-use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
 use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
@@ -75,13 +74,12 @@ impl Node {
                 self.cluster.on_response(&mut self.context, from, response)
             }
             (Message::NodeReport(report), Peer::Node(from)) => {
-                let may_tell = self.map().is_some_and(|it| it.cluster_version >= ClusterVersion::FOURTH);
-                if may_tell && self.backup.has_receipt && report.backup.is_none() {
-                    self.context.send(Peer::Node(from), Message::BackedUp);
+                if let Some(exists) = self.backup.answer(&self.context).filter(|_| report.backup.is_none()) {
+                    self.context.send(Peer::Node(from), Message::BackedUp(exists));
                 }
                 self.report_taker().on_node_report(from, *report)
             }
-            (Message::BackedUp, Peer::Node(_)) => self.backup.has_receipt = true,
+            (Message::BackedUp(exists), Peer::Node(_)) => self.backup.learn(exists),
             (Message::GatewayReport(report), _) => {
                 self.cluster.gateway_roster.hear_gateway(self.context.now, report.id);
                 self.report_taker().on_gateway_report(from, report);

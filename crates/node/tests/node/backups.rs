@@ -23,14 +23,18 @@ fn run_with_agent(rig: &mut Rig, seconds: u64) {
     }
 }
 
-/// For each replica of a shard: the last transaction that it has committed, and the last that it has trimmed.
 fn logs(rig: &mut Rig) -> Vec<(Position, Position)> {
+    logs_of(rig, &[0, 1, 2, 3, 4])
+}
+
+/// For each replica of a shard: the last transaction that it has committed, and the last that it has trimmed.
+fn logs_of(rig: &mut Rig, nodes: &[usize]) -> Vec<(Position, Position)> {
     let of_node = |node| {
         let Response::Report(report) = rig.order(node, Order::Status) else { panic!("a node reports") };
         let position = |shard| report.replicas.iter().find(|it| it.group == shard).unwrap().position;
         Vec::from_iter(report.trimmed.iter().map(|(shard, trimmed)| (position((*shard).into()), *trimmed)))
     };
-    (0..5).flat_map(of_node).collect()
+    nodes.iter().copied().flat_map(of_node).collect()
 }
 
 /// How many replicas have trimmed something that they had not committed at the time of `earlier`.
@@ -53,6 +57,35 @@ fn logs_are_kept_through_an_agents_absence_and_a_restart_of_every_node() {
     run_with_agent(&mut rig, 8);
     assert!(count_trimmed_since(&mut rig, &stored) > stored.len() / 2);
     rig.finish();
+}
+
+/// Bug vault-2. The nodes without the directory start first, and no agent runs.
+#[test]
+fn logs_are_kept_until_the_directory_has_said_whether_there_is_a_backup() {
+    for has_backup in [true, false] {
+        let mut rig = Rig::new(Shape { nodes: 7, columns: 14, retention: ms(500), ..Shape::default() });
+        let directory = rig.hosts[0].node.as_ref().unwrap().map().unwrap().directory.clone();
+        let (late, early): (Vec<_>, Vec<_>) =
+            (0..7).partition(|node| directory.nodes().any(|id| id.0 as usize == *node));
+        if has_backup {
+            let receipt = Order::Directory(DirectoryOrder::Record(Command::new(7, Command::BACKUP, "")));
+            rig.order(directory.writer.0 as usize, receipt);
+            run_with_agent(&mut rig, 2);
+        }
+        let stored = logs_of(&mut rig, &early);
+        let has_trimmed = |rig: &mut Rig| {
+            logs_of(rig, &early).iter().zip(&stored).any(|((_, trimmed), (committed, _))| trimmed > committed)
+        };
+        rig.run(ms(if has_backup { 3000 } else { 0 }));
+        rig.hosts.iter_mut().for_each(|host| host.crash());
+        early.iter().for_each(|node| rig.restart(*node));
+        rig.run(ms(12_000));
+        assert!(!has_trimmed(&mut rig));
+        late.iter().for_each(|node| rig.restart(*node));
+        rig.run(ms(8000));
+        assert_eq!(has_trimmed(&mut rig), !has_backup);
+        rig.finish();
+    }
 }
 
 #[test]

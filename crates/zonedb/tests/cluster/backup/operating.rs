@@ -122,12 +122,14 @@ async fn small_disks_give_up_an_absent_agents_logs_before_they_fill_and_the_gap_
     assert!(cluster.nodes.iter().all(|node| !node.log().contains("nearly full")));
 
     let gaps = store.verify().await["gaps"].clone();
-    let last = gaps.as_array().unwrap().last().unwrap();
-    assert!((last_before..in_gap).contains(&parse_time(&last["from"])) && parse_time(&last["to"]) > in_gap);
-    assert!(status_text(&cluster).await.contains(&format!("GAP: from {}", last["from"].as_str().unwrap())));
+    let [gap] = &gaps.as_array().unwrap()[..] else { panic!("not exactly one gap: {gaps}") };
+    assert!((last_before..in_gap).contains(&parse_time(&gap["from"])) && parse_time(&gap["to"]) > in_gap);
+    let from = gap["from"].as_str().unwrap();
+    assert!(status_text(&cluster).await.contains(&format!("GAP: from {from}")));
+    eventually("the metric", async || agent.metric("backup_gaps_total").await.filter(|it| *it == 1.0)).await;
     let empty = Cluster::unfounded(Shape::default());
     let refusal = stderr_of_failure(store.cli(Some(&empty), &["restore", "--at", &show_time(in_gap)]).await);
-    assert!(refusal.contains("is in a gap"), "{refusal}");
+    assert!(refusal.contains("is in a gap") && refusal.contains(from), "{refusal}");
     assert!(stderr_of_failure(store.cli(None, &["log", "--row", "page:1"]).await).contains("has a gap"));
 }
 
