@@ -230,7 +230,7 @@ async fn every_format_keeps_text_as_text_and_no_file_is_replaced_unasked() {
             "a\\u{1b}[2J\\u{9b}\\u{202e}\\u{d}\nforged",
             "'=1+1",
             "' @SUM(A1)",
-            "x'); drop table hero;' --\",\\u{0}y",
+            "x\\u{27}); drop table hero;' --\",\\u{0}y",
             "007"
         ]
     );

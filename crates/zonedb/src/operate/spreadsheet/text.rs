@@ -4,7 +4,7 @@
 //! apostrophe, goes to each place where a cell could begin with a formula. Control characters become *escapes*, such as `\u{d}`.
 //!
 //! Designers write cells too, and mean their apostrophes and backslashes. So a cell is decoded only if it is exactly what
-//! [`to_cell`] gives for some text.
+//! [`to_cell`] gives for some text. A cell with a guard has no other apostrophe, so a quotation such as `'+5'` is never one.
 
 use super::{as_declared, numbers};
 use std::borrow::Cow;
@@ -57,7 +57,10 @@ impl Blanks {
 }
 
 pub fn to_cell(text: &str) -> String {
-    let escaped = escape(text);
+    let mut escaped = escape(text);
+    if escaped.contains(GUARD) && !places_to_guard(&escaped).is_empty() {
+        escaped = escaped.replace(GUARD, &GUARD.escape_unicode().to_string());
+    }
     let (mut cell, mut copied) = (String::with_capacity(escaped.len()), 0);
     for place in places_to_guard(&escaped) {
         cell.push_str(&escaped[std::mem::replace(&mut copied, place)..place]);
@@ -90,7 +93,9 @@ fn places_to_guard(text: &str) -> Vec<usize> {
             _ if SEPARATORS.contains(&character) => ahead.starts_with(SIGNS),
             // Any other mark can be chosen as the separator. Only what no sentence or comparison has is guarded then.
             GUARD | '=' | '<' | '>' | '!' => false,
-            _ => !character.is_alphanumeric() && ahead.strip_prefix('=').is_some_and(begins_with_word),
+            ' ' if ahead.starts_with("= ") && text[..text.len() - ahead.len()].ends_with(' ') => false,
+            // Base64 may end with one such sign or two.
+            _ => !character.is_alphanumeric() && ahead.starts_with('=') && ahead != "=" && ahead != "==",
         };
         places.extend(could_run.then_some(offset + character.len_utf8()));
         if !character.is_whitespace() && character != GUARD && character != '"' {
@@ -100,11 +105,6 @@ fn places_to_guard(text: &str) -> Vec<usize> {
     places.extend(ahead.starts_with(SIGNS).then_some(0));
     places.reverse();
     places
-}
-
-fn begins_with_word(text: &str) -> bool {
-    // Base64 may end with two such signs.
-    text.starts_with(|it: char| !it.is_whitespace()) && text != "="
 }
 
 /// Whether the text begins with a negative number in a list of JSON, which computes nothing.
@@ -122,8 +122,6 @@ fn escape(text: &str) -> String {
             // A reader refuses a cell whose lines look like rows.
             '\n' => text[offset + 1..].split('\n').next().is_some_and(looks_like_row),
             '\\' => read_escape(&text[offset..]).is_some() || text == NULL || text == EMPTY,
-            // So a designer's `'+' to zoom` is no cell that this module writes, and keeps its first apostrophe.
-            GUARD => text[..offset].ends_with(SIGNS),
             _ => is_acted_on(character),
         };
         if is_escaped { escaped.extend(character.escape_unicode()) } else { escaped.push(character) }
@@ -187,6 +185,34 @@ mod tests {
             ["'Tis", "'", "''twas''", "'+' to zoom", "press '=' now", r"C:\new\table\u{41}", "+5", "a;=b;'=c"]
         {
             assert_eq!(from_cell(cell), cell);
+        }
+    }
+
+    /// Bug vault-6.
+    #[test]
+    fn a_designers_quotation_that_begins_with_a_sign_keeps_both_its_marks() {
+        for cell in [
+            "'+5' is the bonus",
+            "'@all' calls the guild",
+            "'-and then he left' she said",
+            "He sighed.\n'- Go now.'",
+            "Type '=help' in chat",
+        ] {
+            assert_eq!(from_cell(cell), cell);
+        }
+    }
+
+    /// Bug vault-7.
+    #[test]
+    fn white_space_after_an_equals_sign_does_not_turn_the_guard_off() {
+        for (text, cell) in [
+            ("Ada =\u{a0}6*7 x", "Ada '=\u{a0}6*7 x"),
+            ("Bo:= 8*9:", "Bo:'= 8*9:"),
+            ("Bo: = 8*9:", "Bo:' = 8*9:"),
+            ("Cy =\n8*9", "Cy '=\n8*9"),
+        ] {
+            assert_eq!(to_cell(text), cell);
+            assert_eq!(from_cell(cell), text);
         }
     }
 
