@@ -11,7 +11,7 @@ Five bugs had one cause: the feed's lines and its cursor knew tables and columns
 | A flag that adds such lines | The default would stay wrong |
 | An update for every row when a column is added | The reader would need the whole world in memory |
 | An empty transaction at each publish | It changes the shards' cores, and helps no backup that exists |
-| **A member of a transaction's line** | Old readers ignore it. The cursor holds which games have been described, so a repeated line is the same line. A world that commits nothing after a publish tells of it late |
+| **A member of a transaction's line** | Old readers ignore it. The cursor holds which games have been described, so a repeated line is the same line. It forgets them when a run reaches the end, for [a new reader](bugs/vault-4-new-loader-misses-the-game.md). A world that commits nothing after a publish tells of it late |
 
 A line also describes the game that was current before, since a copy from a snapshot needs both sides of a rename.
 

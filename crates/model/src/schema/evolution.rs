@@ -187,6 +187,16 @@ impl Schema {
         fields.find(|field| field.id == column).and_then(|field| field.default.clone()).unwrap_or_default()
     }
 
+    /// The ids whose cells an update between two versions of a row carries: those that differ, in value or in meaning.
+    #[inline]
+    pub fn changed_columns(&self, table: TableId, old: &Cells, new: &Cells) -> ColumnSet {
+        let differing = old.view().differences(new.view());
+        match self.evolution(table).filter(|evolution| differing.contains(evolution.carrier)) {
+            Some(evolution) => differing | evolution.reset_between(old, new),
+            None => differing,
+        }
+    }
+
     /// The id that a column had before any migration retyped it.
     pub fn first_id(&self, table: TableId, column: ColumnId) -> ColumnId {
         let revisions = self.evolution(table).into_iter().flat_map(|it| &it.revisions);
@@ -302,6 +312,12 @@ impl Evolution {
     #[inline]
     pub fn due(&self, cells: &Cells) -> &[Revision] {
         self.revisions.get(cells.view().mark(self.carrier)..).unwrap_or_default()
+    }
+
+    /// The ids that the revisions between two versions of a row reset. Equal cells there do not mean the same.
+    fn reset_between(&self, old: &Cells, new: &Cells) -> ColumnSet {
+        let passed = self.revisions.get(old.view().mark(self.carrier)..new.view().mark(self.carrier));
+        passed.unwrap_or_default().iter().fold(ColumnSet::NONE, |all, it| all | it.resets.view().columns())
     }
 
     /// Whether a stored row has yet to be migrated or deleted.

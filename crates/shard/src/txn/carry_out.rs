@@ -34,7 +34,7 @@ impl Transaction<'_> {
         let mut tombstones = BTreeMap::<_, Vec<_>>::new();
         for (id, cells) in writes {
             match cells {
-                Some(cells) => self.write(id, cells),
+                Some(cells) => self.write(id, cells, schema),
                 None => self.delete(id, schema, &mut tombstones),
             }
         }
@@ -55,12 +55,12 @@ impl Transaction<'_> {
         }
     }
 
-    fn write(&mut self, id: RowId, new: Cells) {
+    fn write(&mut self, id: RowId, new: Cells, schema: &Schema) {
         let Some(old) = self.put_row(id, Some(new.clone())) else {
             self.writer.begin_turns(self.state, id, self.wall);
             return self.txn.changes.push(Change::Insert(Row { id, cells: new }));
         };
-        let columns = old.view().differences(new.view());
+        let columns = schema.changed_columns(id.table(), &old, &new);
         if !columns.is_empty() {
             self.txn.changes.push(Change::Update {
                 id,

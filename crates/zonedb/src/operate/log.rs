@@ -60,12 +60,14 @@ a line has only the changes that were asked for, and a transaction without any i
 change is among all of its transaction's, from 0. If transactions are missing from the backup, it prints those before
 them and fails. With --cursor, lines may be repeated after a restart.
 
-Except with --row, each game is described once, in the `games` of its first line or an earlier one. If a publish changes
-the tables that were asked for, the next transaction is printed for that, whatever it changes. A game has its `version`
-and its `tables`, each with an `id`, a `name` and `columns`. A column has:
+Except with --row, each game is described once, in the `games` of its first line or an earlier one. With --cursor, that
+begins again after each run that reaches the end. If a publish changes the tables that were asked for, or renames those
+of their owners or rooms, the next transaction is printed for that, whatever it changes. A game has its `version` and
+its `tables`, each with an `id`, a `name`, `columns` and the `revision` that its migrated rows have. A column has:
   id          It lasts through renames and retypes, and is never another column's. The same goes for a table's.
   name        Its name in this game.
   default     Its value in a row from before it was added.
+  retyped_at  The revision at which it was last retyped, or 0. A row with a lower `$revision` has an earlier type there.
   fields      For a struct or a list of them: each field's `name` and `default`, and its own `fields` or `variants`.
   variants    For an enum with fields or a list of them: the fields of each variant, by its name.
   place       It is true for the column whose values may name the `table` of an owner or a room.";

@@ -184,6 +184,10 @@ impl Printer<'_> {
             let pages = location.read_log(&self.cursor, follow)?;
             if pages.is_empty() {
                 self.progress.finish_and_clear();
+                // The next run may have another reader. It repeats no line of this one, so it can describe its games again.
+                if !follow {
+                    self.described.clear();
+                }
                 self.save()?;
                 if !follow || last_read.elapsed() > REOPEN_AFTER {
                     return Ok(());
@@ -247,7 +251,7 @@ impl Printer<'_> {
 
     /// Whether the `latest` game has yet to be described, and the selected tables were different in the one `before`.
     fn changes_tables(&self, before: u64, latest: u64) -> bool {
-        let tables = |version| self.games.get(version).describe_tables(&self.selection.tables);
+        let tables = |version| self.games.get(version).describe_for(&self.selection.tables);
         (1..latest).contains(&before)
             && !self.selection.follows_a_row()
             && !self.described.contains(&self.games.get(latest).version)

@@ -17,7 +17,7 @@ pub struct Bookmark {
     #[serde(flatten)]
     pub cursor: Cursor,
     pub tables: Option<NamedTables>,
-    /// The versions of the games that some line before the cursor has described.
+    /// The versions of the games that the lines before the cursor have described, since the last run that reached the end.
     #[serde(default)]
     pub described: BTreeSet<u64>,
 }

@@ -28,7 +28,15 @@ impl Names {
         json!({ "version": self.version, "tables": self.describe_tables(&NamedTables::default()) })
     }
 
-    pub fn describe_tables(&self, wanted: &NamedTables) -> Json {
+    /// All that the lines of the `wanted` tables take from the game. Their places name the tables of owners and rooms.
+    pub fn describe_for(&self, wanted: &NamedTables) -> (Json, Vec<&str>) {
+        let schema = &self.schema;
+        let tables = schema.declared_tables().filter(|table| wanted.has(table.id));
+        let named = tables.flat_map(|table| schema.owners(table).iter().chain(schema.rooms_for(table.id)));
+        (self.describe_tables(wanted), named.filter_map(|id| Some(&*schema.table(*id)?.name)).collect())
+    }
+
+    fn describe_tables(&self, wanted: &NamedTables) -> Json {
         let tables = self.schema.declared_tables().filter(|table| wanted.has(table.id));
         tables.map(|table| log_tables::describe(&self.schema, table)).collect()
     }

@@ -108,6 +108,8 @@ fn update(schema: &Schema, named_by: NamedBy, id: RowId, old: &Cells, new: &Cell
         (Some(table), Some((carrier, mark))) => {
             let revisions = revisions(schema, table);
             let passed = revisions.get(old.view().mark(carrier)..mark).unwrap_or_default();
+            let changed = schema.changed_columns(table.id, old, new);
+            let (old, new) = (&old.view().only(changed), &new.view().only(changed));
             migrated_columns(schema, (id, table), (old, new), passed, mark >= revisions.len())
         }
         (Some(table), None) => updated_columns(schema, named_by, table, old, new),
@@ -163,8 +165,10 @@ fn migrated_columns(
         (columns(schema, id, &with_defaults(schema, id, old, had)), columns(schema, id, new));
     for column in table.columns.iter().filter(|_| are_last) {
         let Some(former) = Past::of(column, passed).forms.pop() else { continue };
+        // A migration sets every column that it retypes, but release 0.5 logged no cell that already held that value.
+        let Some(value) = new.get(column.id) else { continue };
         was[&column.name] = shown(schema, Some(former), &former.read(old));
-        is[&column.name] = shown(schema, Some(column), &column.read(new));
+        is[&column.name] = shown(schema, Some(column), &value);
         for members in [&mut was, &mut is].into_iter().filter_map(Json::as_object_mut) {
             members.remove(&former.id.to_string());
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::log::{Change, Txn};
 use zonedb_model::schema::{Schema, Table};
-use zonedb_model::{ColumnId, Key, Place, RowId, ShardId, TableId};
+use zonedb_model::{ColumnId, ColumnSet, Key, Place, RowId, ShardId, TableId};
 use zonedb_server::printing::one_line;
 use zonedb_shard::Shard;
 
@@ -166,7 +166,8 @@ fn without_moves(change: Change) -> Option<Change> {
         Change::Depart { transit, old: None } => Some(Change::Insert(transit.row)),
         Change::Depart { transit, old: Some(old) } => {
             let (id, old, new) = (transit.row.id, old.view(), transit.row.cells.view());
-            let columns = old.differences(new);
+            // Which cells a migration has changed depends on the game, so whoever prints them chooses.
+            let columns = if old.marks().eq(new.marks()) { old.differences(new) } else { !ColumnSet::NONE };
             (!columns.is_empty()).then(|| Change::Update {
                 id,
                 old: old.only(columns),

@@ -17,6 +17,8 @@ pub fn revisions<'a>(schema: &'a Schema, table: &Table) -> &'a [Revision] {
 pub struct Past<'a> {
     /// The column as it was before each migration that retyped it, the latest first.
     pub forms: Vec<&'a Field>,
+    /// How many of the revisions a row has been through once the column has its present type, or 0 if it has had no other.
+    retyped_at: usize,
     /// How many of the revisions are from before the column had its first id to itself.
     earlier_revisions: usize,
 }
@@ -24,7 +26,7 @@ pub struct Past<'a> {
 impl<'a> Past<'a> {
     /// The past of a column that a table has after these revisions.
     pub fn of(column: &Field, revisions: &'a [Revision]) -> Self {
-        let (mut id, mut forms) = (column.id, Vec::new());
+        let (mut id, mut forms, mut retyped_at) = (column.id, Vec::new(), 0);
         for (index, revision) in revisions.iter().enumerate().rev() {
             let former =
                 revision.migration.as_ref().filter(|it| it.retyped.contains(id)).and_then(|migration| {
@@ -34,29 +36,32 @@ impl<'a> Past<'a> {
             if let Some(former) = former {
                 id = former.id;
                 forms.push(former);
+                retyped_at = retyped_at.max(index + 1);
             } else if revision.resets.view().columns().contains(id) {
-                return Self { forms, earlier_revisions: index + 1 };
+                return Self { forms, retyped_at, earlier_revisions: index + 1 };
             }
         }
-        Self { forms, earlier_revisions: 0 }
+        Self { forms, retyped_at, earlier_revisions: 0 }
     }
 }
 
 /// A number that the column has in every game, and that no other column of its table ever has.
-fn lasting_id(column: &Field, revisions: &[Revision]) -> usize {
-    let past = Past::of(column, revisions);
+fn lasting_id(column: &Field, past: &Past) -> usize {
     let ColumnId(first) = past.forms.last().map_or(column.id, |it| it.id);
     past.earlier_revisions * 100 + usize::from(first)
 }
 
 /// A table or an event, as `zonedb log --help` describes it.
 pub fn describe(schema: &Schema, table: &Table) -> Json {
+    let revisions = revisions(schema, table);
     let column = |column: &Field| {
-        let mut described = describe_field(schema, column);
-        described["id"] = json!(lasting_id(column, revisions(schema, table)));
+        let (mut described, past) = (describe_field(schema, column), Past::of(column, revisions));
+        (described["id"], described["retyped_at"]) =
+            (json!(lasting_id(column, &past)), json!(past.retyped_at));
         described
     };
-    json!({ "id": table.id, "name": table.name, "columns": Json::from_iter(table.columns.iter().map(column)) })
+    let columns = Json::from_iter(table.columns.iter().map(column));
+    json!({ "id": table.id, "name": table.name, "revision": revisions.len(), "columns": columns })
 }
 
 fn describe_field(schema: &Schema, field: &Field) -> Json {

@@ -18,6 +18,7 @@ mod relatives;
 mod rooms;
 mod undoing;
 mod warehouse;
+mod warehouse_publishes;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};
 use serde_json::Value as Json;

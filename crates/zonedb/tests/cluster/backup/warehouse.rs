@@ -10,7 +10,7 @@ use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 use zonedb_script::Sources;
 
@@ -23,14 +23,22 @@ fn block(language: &str, index: usize) -> &'static str {
 
 /// Runs the guide's script for these tables, and opens its warehouse.
 pub fn feed(store: &Store, tables: &str) -> rusqlite::Connection {
+    stdout(run_script(store, tables));
+    open_warehouse(store)
+}
+
+pub fn open_warehouse(store: &Store) -> rusqlite::Connection {
+    rusqlite::Connection::open(store.folder.path().join("warehouse.sqlite")).unwrap()
+}
+
+pub fn run_script(store: &Store, tables: &str) -> Output {
     let folder = store.folder.path();
     std::fs::write(folder.join("load.py"), block("python", 0)).unwrap();
     let binaries = Path::new(env!("CARGO_BIN_EXE_zonedb")).parent().unwrap();
     let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
     let mut script = Command::new("sh");
     script.args(["-c", &block("sh", 0).replace("--tables player", &format!("--tables {tables}"))]);
-    stdout(script.env("PATH", &path).env("BACKUP", &store.location).current_dir(folder).output().unwrap());
-    rusqlite::Connection::open(folder.join("warehouse.sqlite")).unwrap()
+    script.env("PATH", &path).env("BACKUP", &store.location).current_dir(folder).output().unwrap()
 }
 
 /// By key: how much a column has gained, by the guide's first query.
@@ -49,11 +57,12 @@ fn parsed(text: &str) -> Json {
 }
 
 /// By the guide's second query.
-fn warehouse_cells(warehouse: &rusqlite::Connection, table: &str) -> Cells {
+pub fn warehouse_cells(warehouse: &rusqlite::Connection, table: &str) -> Cells {
     let mut query = warehouse.prepare(&block("sql", 1).replace("'player'", &format!("'{table}'"))).unwrap();
     let cell = |row: &rusqlite::Row| {
         let value = match row.get(2)? {
             Sql::Integer(int) => json!(int),
+            Sql::Null => Json::Null,
             Sql::Text(text) => parsed(&text),
             other => panic!("{other:?}"),
         };
@@ -62,7 +71,7 @@ fn warehouse_cells(warehouse: &rusqlite::Connection, table: &str) -> Cells {
     query.query_map([], cell).unwrap().map(Result::unwrap).collect()
 }
 
-async fn world_cells(cluster: &Cluster, table: &str) -> Cells {
+pub async fn world_cells(cluster: &Cluster, table: &str) -> Cells {
     let rows = stdout(cluster.cli(&["sql", "--format", "json", &format!("select * from {table}")]).await);
     let mut cells = Cells::new();
     for line in rows.lines() {
