@@ -107,6 +107,8 @@ pub struct Metrics {
     pub backfills: u64,
     /// Most of its peers find it slow.
     pub is_slow: bool,
+    /// Since it started, the node has let go of logs that it had kept for a backup.
+    pub has_given_up_logs: bool,
     /// Its share of the load, as the directory last told it.
     pub weight: Weight,
     /// The servers that it reaches only through another node.

@@ -6,16 +6,18 @@ use crate::agenda::{Event, Host};
 use crate::dice::millis;
 use crate::network::node_index;
 use crate::sim::{EPOCH, NEVER, Sim, trace};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_backup::{
-    Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Resumption, Settings, Upload,
+    Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Restored, Resumption, Settings,
+    StoredBatch, Upload,
 };
 use zonedb_checker::ShardLog;
 use zonedb_format::backup::{BackupOrder, BackupResponse, LogPage, Survey};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::{Message, Peer};
-use zonedb_model::{Moment, TimelineId, Timestamp};
+use zonedb_model::{Moment, Position, ShardId, TimelineId, Timestamp};
+use zonedb_node::Node;
 
 pub const AGENT: Peer = Peer::Operator(3);
 /// The chance of each of the agent's own faults in each round of a storm.
@@ -38,8 +40,10 @@ pub struct SimBackup {
     cut_off: (Moment, usize),
     keep: Duration,
     inspection: Inspection,
-    /// A replica has told an agent that it had trimmed a log, so the history may have a gap.
-    has_met_a_trimmed_log: bool,
+    /// The nodes that have reached their bound on kept logs, or have taken a snapshot in place of a log.
+    excused: BTreeSet<usize>,
+    /// One of those has told an agent that it lacks a log.
+    may_have_a_gap: bool,
     /// When each survey began.
     surveys: Vec<Timestamp>,
 }
@@ -54,27 +58,53 @@ impl SimBackup {
         location.prune(&cuts)
     }
 
-    /// Reads the stored history as a feed does. It has just what the shards committed, and no gap unless a log was trimmed.
-    pub fn check_history(&self, location: &Location, logs: &[ShardLog]) -> Result<(), String> {
-        let (mut cursor, ..) = location.start_log(None, |_| ()).map_err(|why| why.to_string())?;
+    /// Reads the stored history as a feed does. It has just what the shards committed, as far as each shard's position in the
+    /// `newest` moment at least, and no gap unless a node could not keep a log. `committed` is how far the replicas are.
+    pub fn check_history(
+        &self,
+        location: &Location,
+        logs: &[ShardLog],
+        newest: &Restored,
+        committed: impl Fn(ShardId) -> Option<Position>,
+    ) -> Result<(), String> {
+        let start = location.start_log(None, |shard| (shard.id(), shard.position()));
+        let (mut cursor, _, reached) = start.map_err(|why| why.to_string())?;
+        let mut reached = BTreeMap::from_iter(reached);
         loop {
             let pages = match location.read_log(&cursor, false) {
-                Err(why) if self.has_met_a_trimmed_log && why.to_string().contains("has a gap") => {
-                    return Ok(());
-                }
+                Err(why) if self.may_have_a_gap && why.to_string().contains("has a gap") => return Ok(()),
                 other => other.map_err(|why| why.to_string())?,
             };
-            for stored in pages.iter().flat_map(|page| &page.batches) {
-                let log = &logs[usize::from(stored.shard.0)].batches;
-                let committed = log.get(log.partition_point(|it| it.first < stored.batch.first));
-                if committed
-                    .is_some_and(|it| (it.first, &it.txns) != (stored.batch.first, &stored.batch.txns))
-                {
-                    return Err(format!("it has another batch at {}@{}", stored.shard, stored.batch.first));
+            for StoredBatch { shard, batch, .. } in pages.iter().flat_map(|page| &page.batches) {
+                let log = &logs[usize::from(shard.0)].batches;
+                // The auditor's log may be a few batches behind the replicas.
+                let is_committed = match log.get(log.partition_point(|it| it.first < batch.first)) {
+                    Some(it) => (it.first, &it.txns) == (batch.first, &batch.txns),
+                    None => Some(batch.last()) <= committed(*shard),
+                };
+                if !is_committed {
+                    return Err(format!("it has another batch at {shard}@{}", batch.first));
                 }
+                reached.insert(*shard, batch.last());
             }
-            let Some(last) = pages.into_iter().next_back() else { return Ok(()) };
+            let Some(last) = pages.into_iter().next_back() else { break };
             cursor = last.cursor;
+        }
+        match newest
+            .shards
+            .iter()
+            .find(|it| reached.get(&it.id()).copied().unwrap_or_default() < it.position())
+        {
+            Some(shard) => Err(format!("it ends before {}@{}", shard.id(), shard.position())),
+            None => Ok(()),
+        }
+    }
+
+    /// Notes whether a node that has had its turn may lack logs that the store lacks too.
+    pub fn watch(&mut self, index: usize, node: &Node) {
+        let metrics = node.metrics();
+        if metrics.has_given_up_logs || metrics.snapshots_installed > 0 {
+            self.excused.insert(index);
         }
     }
 
@@ -157,7 +187,8 @@ impl Sim {
     pub fn tell_agent(&mut self, from: Peer, message: Message) {
         let is_lost = self.is_cut_off_from(from);
         if let Message::Response { response: Response::Backup(BackupResponse::Logs(pages)), .. } = &message {
-            self.backup.has_met_a_trimmed_log |= pages.iter().any(|(_, page)| *page == LogPage::Lost);
+            let is_excused = matches!(from, Peer::Node(id) if self.backup.excused.contains(&node_index(id)));
+            self.backup.may_have_a_gap |= is_excused && pages.iter().any(|(_, page)| *page == LogPage::Lost);
         }
         if let Some(agent) = self.backup.agent.as_mut().filter(|_| !is_lost) {
             agent.on_message(self.now, from, message);

@@ -130,6 +130,9 @@ impl Sim {
             core.set_cramped(node.process.steady(self.now), !core.is_cramped());
         }
         let has_sent = self.take_node_turn(index);
+        if let Some(core) = self.nodes[index].core.as_ref().filter(|_| self.scenario.has_backup) {
+            self.backup.watch(index, core);
+        }
         self.check_finalizing(index);
         let running = self.nodes.iter().filter_map(|node| node.core.as_deref());
         if let Some(Err(why)) =

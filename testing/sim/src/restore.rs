@@ -48,8 +48,13 @@ impl Sim {
         let backup = Location::open(&store, None).map_err(|why| why.to_string())?;
         let Verified { moments, warnings, .. } =
             backup.verify().map_err(|why| format!("the backup is unsound (B1): {why}"))?;
+        let newest = moments.iter().max().ok_or("the backup has no moment (B1)")?;
+        let newest = backup.restore(Target::At(*newest)).map_err(|why| format!("{why} (B1)"))?;
+        let cores = self.nodes.iter().filter_map(|node| node.core.as_ref());
+        let replicas = Vec::from_iter(cores.flat_map(|core| core.survey().replicas));
+        let committed = |shard| replicas.iter().filter(|it| it.shard == shard).map(|it| it.committed).max();
         self.backup
-            .check_history(&backup, logs)
+            .check_history(&backup, logs, &newest, committed)
             .map_err(|why| format!("the history is unsound (HI3): {why}"))?;
         let mut runs = Vec::new();
         for _ in 0..MOMENTS_CHECKED {

@@ -114,6 +114,10 @@ impl Backup {
         self.has_receipt.filter(|exists| (*exists || self.is_directory_writer) && directory_answers(node))
     }
 
+    pub fn has_given_up(&self) -> bool {
+        self.gave_up.is_some()
+    }
+
     fn hear(&mut self, at: Moment, status: BackupStatus) {
         let index = self.heard.iter().position(|it| it.status.location == status.location);
         let is_beside_another =
@@ -129,11 +133,6 @@ fn directory_answers(node: &NodeContext) -> bool {
 }
 
 impl Node {
-    /// Whether the node has let go of logs that it kept for a backup, since it started.
-    pub fn has_given_up_logs(&self) -> bool {
-        self.backup.gave_up.is_some()
-    }
-
     /// What this node last heard of the backup, if an agent has spoken to it since it started.
     pub fn backup_report(&self) -> Option<BackupReport> {
         let (Heard { at, status, .. }, others) = self.backup.heard.split_first()?;

@@ -626,6 +626,7 @@ impl Node {
         (metrics.is_slow, metrics.cut_links) =
             (self.slowness.is_slow, self.context.detours.iter().count() as u64);
         metrics.weight = self.slowness.weight;
+        metrics.has_given_up_logs = self.backup.has_given_up();
         metrics.backfills = self.context.backfills.len() as u64;
         for replica in self.replicas.iter() {
             metrics.replicas += 1;
