@@ -60,7 +60,7 @@ All the tables are of one moment. A line has its row's `timers`, `online` if its
 in which each tick last ran for it. A file's first line has the same for the world, under `ticks`, and under `lags`
 for each zone that is behind the others in an everyZone.
 FOLDER/keys.ndjson lists the keys that the world has generated. FOLDER/spent.ndjson lists its start hooks, its named
-loads, the id of its guests' secret, and the migrations and ticks that its game no longer exports.
+loads, the id of its guests' secret, and its migrations and ticks.
 FOLDER/dead-letters.ndjson has what `zonedb dead-letters` would print.
 An export of a running world that is paused begins a move, unless it has --rows-only or --tables. That world then rejects
 all calls until the next plain `zonedb publish`, also if the export fails.
@@ -237,6 +237,10 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     let game = zonedb_script::code_checksum(&restored.game).filter(|_| schema.has_tags());
     let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored, family, game));
     let (mut shared_source, mut shared_timers) = (minters.plain_source(), Vec::new());
+    // It is written even if it is empty, so that a load can tell an export that does not say what is spent.
+    let spent = Spent::of_world(restored);
+    folder
+        .write(SPENT_FILE, |out| spent.iter().try_for_each(|it| writeln!(out, "{}", json_line(json!(it)))))?;
     let is_whole = names.is_empty() && !args.rows_only;
     let dead = if is_whole { write_past(restored, &minters, &mut folder)? } else { 0 };
     for table in tables {
@@ -280,7 +284,7 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     }
     // Readers take these files for part of the export, whoever has written them.
     let mut outdated = BTreeSet::from([CLAIMS_FILE, UNMIGRATED].map(String::from));
-    outdated.extend([KEYS_FILE, SPENT_FILE].into_iter().filter(|_| is_whole).map(String::from));
+    outdated.extend(is_whole.then(|| KEYS_FILE.into()));
     outdated.extend(folder.own_files().iter().filter(|_| names.is_empty()).cloned());
     if let Some(earlier) = folder.finish(outdated, args.replace)? {
         eprintln!("The files of the earlier export are now in {}. --replace keeps none.", earlier.display());
@@ -301,17 +305,11 @@ fn write_tables(restored: &Restored, holdings: &Holdings, family: Family, args: 
     Ok(count)
 }
 
-/// Writes the keys that the world has generated, its spent functions and its dead letters. Returns how many letters it has.
+/// Writes the keys that the world has generated, and its dead letters. Returns how many letters it has.
 fn write_past(restored: &Restored, minters: &Minters, folder: &mut ExportFolder) -> Result<usize> {
     if minters.minted().next().is_some() {
         folder
             .write(KEYS_FILE, |out| minters.minted().try_for_each(|keys| writeln!(out, "{}", json!(keys))))?;
-    }
-    let spent = Spent::of_world(restored);
-    if !spent.is_empty() {
-        folder.write(SPENT_FILE, |out| {
-            spent.iter().try_for_each(|it| writeln!(out, "{}", json_line(json!(it))))
-        })?;
     }
     let of_shards = restored.shards.iter().map(|it| it.stored_dead_letters().map(|letter| (it.id(), letter)));
     let (letters, signatures) = (Vec::from_iter(of_shards.flatten()), Signatures::of(&restored.game));

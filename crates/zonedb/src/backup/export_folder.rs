@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use zonedb_model::HistoryId;
 
-const RECORD: &str = ".zonedb-export";
+/// Marks the folder of an export, also one of release 0.5.
+pub const RECORD: &str = ".zonedb-export";
 const EARLIER: &str = "earlier";
 
 /// An export that is being written.

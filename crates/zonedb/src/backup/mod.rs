@@ -2,7 +2,7 @@
 
 mod driver;
 pub mod export;
-mod export_folder;
+pub(crate) mod export_folder;
 mod export_holdings;
 mod prune;
 pub mod restore;

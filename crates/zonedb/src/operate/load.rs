@@ -7,6 +7,7 @@ use super::lags::{Lag, periods_by_zone};
 use super::spent::{self, SPENT_FILE, Spent};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, ExportedTimer, Time};
+use crate::backup::export_folder;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::Value as Json;
@@ -65,6 +66,9 @@ pub struct Args {
     /// Take the rows of players who were online, although the game has no onDisconnect for them.
     #[arg(long)]
     ignore_online: bool,
+    /// In a move: take an export that has no spent.ndjson, as one by release 0.5.
+    #[arg(long)]
+    ignore_spent: bool,
     /// Make no rows, but claim keys: each line is the `sub` of a player whose rows have come without a claim.
     #[arg(long, conflicts_with_all = ["job", "ignore_migrations"])]
     subjects: bool,
@@ -213,6 +217,7 @@ pub async fn run(mut args: Args) -> Result<()> {
             check_ticks(schema, ticks, &args.new_ticks).context(UNCHANGED)?;
             ticks.extend(spent.iter().filter_map(Spent::last_period));
         }
+        spent::check_renamed_ticks(&map.game, &spent, &args.new_ticks).context(UNCHANGED)?;
         if phase == Phase::Playing && !load.online.is_empty() {
             ensure!(
                 !operator.was_moved().await.context(UNCHANGED)?,
@@ -231,6 +236,17 @@ pub async fn run(mut args: Args) -> Result<()> {
             load.turns.clear();
         }
         let is_beside_export = is_export && file_name.is_some() && phase == Phase::Moving;
+        // A move that has begun without the list may be finished without it.
+        let is_beside = |name| args.file.with_file_name(name).exists();
+        ensure!(
+            !(is_beside_export && is_beside(export_folder::RECORD))
+                || is_beside(SPENT_FILE)
+                || args.ignore_spent
+                || operator.has_taken_over(&sources).await.context(UNCHANGED)?,
+            "{UNCHANGED}: this export has no {SPENT_FILE}, so the exported world's start hooks, migrations and \
+             loads could run again here. Export that world with this release's command, which reads release 0.5's clusters \
+             and backups too. To do without that list, give --ignore-spent"
+        );
         let minted = if is_beside_export {
             lines_beside(&args.file, KEYS_FILE).context(UNCHANGED)?
         } else {

@@ -4,7 +4,7 @@
 //! The same file has the world's jobs of loading and the id of its guests' secret.
 
 use super::timers::Time;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -22,12 +22,13 @@ pub const SPENT_FILE: &str = "spent.ndjson";
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Spent {
-    /// A migration that the game no longer exports.
-    Migration { name: String, table: String, code: Option<u32> },
+    /// A migration that a table has had. With `on_lines` the game still exports it and the table has rows, whose load
+    /// asks the operator if the next game lacks it.
+    Migration { name: String, table: String, code: Option<u32>, on_lines: bool },
     /// Any start hook that has run.
     StartHook { name: String, code: Option<u32> },
-    /// A tick that the game no longer exports, with the last period in which it took effect.
-    Tick { name: String, period: Time, code: Option<u32> },
+    /// A tick. One that the game no longer exports has the last period in which it took effect. The rows' lines have the others'.
+    Tick { name: String, period: Option<Time>, code: Option<u32> },
     /// A named load that has made rows. `id` is a hash of its name.
     Job { id: u64 },
     /// The id of the secret that signs guests' credentials.
@@ -44,13 +45,16 @@ impl Spent {
         let is_gone =
             |name: &str, kind| !Function { name: name.into(), kind, code: None }.is_among(&exported);
         let mut spent = Vec::new();
+        let filled =
+            BTreeSet::from_iter(zonedb_shard::rows_at_cut(&restored.shards).map(|row| row.id.table()));
         for table in schema.declared_tables() {
             let kind = FunctionKind::Migration(table.id);
             let had = schema.evolution(table.id).into_iter().flat_map(|evolution| evolution.migrations());
-            spent.extend(had.filter(|name| is_gone(name, kind)).map(|name| Self::Migration {
+            spent.extend(had.map(|name| Self::Migration {
                 name: name.clone(),
                 table: table.name.clone(),
                 code: code(name, kind),
+                on_lines: !is_gone(name, kind) && filled.contains(&table.id),
             }));
         }
         let started = restored.shards.iter().flat_map(|shard| shard.started());
@@ -61,10 +65,12 @@ impl Spent {
         for (name, period) in periods.into_iter().filter(|(name, _)| is_gone(name, FunctionKind::Tick)) {
             spent.push(Self::Tick {
                 name: name.clone(),
-                period: Time(period),
+                period: Some(Time(period)),
                 code: code(name, FunctionKind::Tick),
             });
         }
+        let ticks = exported.iter().filter(|it| it.kind == FunctionKind::Tick);
+        spent.extend(ticks.map(|it| Self::Tick { name: it.name.clone(), period: None, code: it.code }));
         let jobs = zonedb_operator::past_jobs(zonedb_shard::held_jobs(&restored.shards));
         spent.extend(jobs.into_iter().map(|id| Self::Job { id }));
         let registry = restored.shards.first().into_iter().flat_map(Shard::registry);
@@ -85,12 +91,17 @@ impl Spent {
         ignored: &'a [String],
     ) -> impl Iterator<Item = Self> {
         let names = had.iter().filter(|name| ignored.contains(name) && !zonedb_model::schema::is_tag(name));
-        names.map(|name| Self::Migration { name: name.clone(), table: table.into(), code: None })
+        names.map(|name| Self::Migration {
+            name: name.clone(),
+            table: table.into(),
+            code: None,
+            on_lines: false,
+        })
     }
 
     /// A tick's name and last period.
     pub fn last_period(&self) -> Option<(String, Timestamp)> {
-        if let Self::Tick { name, period, .. } = self { Some((name.clone(), period.0)) } else { None }
+        if let Self::Tick { name, period, .. } = self { Some((name.clone(), (*period)?.0)) } else { None }
     }
 }
 
@@ -100,9 +111,11 @@ pub fn with_spent(game: &Game, spent: &[Spent]) -> Game {
     let exported = if spent.is_empty() { Vec::new() } else { zonedb_script::functions_of(game) };
     for line in spent.iter().cloned() {
         let function = match line {
-            Spent::Migration { name, table, code } => {
+            Spent::Migration { name, table, code, on_lines } => {
                 let Some(table) = game.schema.table_named(&table) else { continue };
-                amended.schema.skip_migration(table.id, &name);
+                if !on_lines {
+                    amended.schema.skip_migration(table.id, &name);
+                }
                 Function { name, kind: FunctionKind::Migration(table.id), code }
             }
             Spent::StartHook { name, code } => {
@@ -118,6 +131,29 @@ pub fn with_spent(game: &Game, spent: &[Spent]) -> Game {
     }
     amended.schema.set_function_history(history);
     amended
+}
+
+/// Fails if a tick that the exported world has not had has the text of one that it has had, unless `new_ticks` names it.
+pub fn check_renamed_ticks(game: &Game, spent: &[Spent], new_ticks: &[String]) -> Result<()> {
+    let had = Vec::from_iter(spent.iter().filter_map(|line| match line {
+        Spent::Tick { name, code, .. } => Some((name, *code)),
+        _ => None,
+    }));
+    let functions = if had.is_empty() { Vec::new() } else { zonedb_script::functions_of(game) };
+    let is_kept = |name: &String| functions.iter().any(|it| it.name == *name);
+    for Function { name, code, .. } in functions.iter().filter(|it| it.kind == FunctionKind::Tick) {
+        if !new_ticks.contains(name)
+            && had.iter().all(|it| it.0 != name)
+            && let Some((former, _)) = had.iter().find(|it| code.is_some() && it.1 == *code && !is_kept(it.0))
+        {
+            bail!(
+                "the tick `{name}` has the text of the exported world's `{former}`. If that is a rename, its work could be \
+                 done twice in the current period: publish a game that keeps the name, with --for-load --new-ticks \
+                 {former}. If it is meant to run once the move ends, load with --new-ticks {name}"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Publishes the running game [`with_spent`] these, while the world is being moved.

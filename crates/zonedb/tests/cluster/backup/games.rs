@@ -149,8 +149,8 @@ export { up as "../outside", escaped as "..%2Foutside" };
     assert!(!cluster.folder().join("outside.jsonl").exists());
     assert_eq!(
         std::fs::read_dir(cluster.folder().join("out")).unwrap().count(),
-        3,
-        "two tables and the record"
+        4,
+        "two tables, spent.ndjson and the record"
     );
 }
 

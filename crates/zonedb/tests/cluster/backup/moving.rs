@@ -461,3 +461,61 @@ async fn a_gateway_of_a_moved_world_stops_if_it_lacks_the_guests_secret() {
     gateway.wait_ready().await;
     assert_eq!(Wire::greet(gateway, hello(guest.credential.unwrap())).await.unwrap().1.caller, guest.caller);
 }
+
+/// Bug loom-8.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_that_the_moves_game_leaves_out_stays_spent() {
+    let plain =
+        "export const hero = table({ id: t.key(), n: t.u32() }), offer = table({ id: t.key(), n: t.u32() });";
+    let game = |of_hero: &str| {
+        format!(
+            "{plain} export const {of_hero} = migrate(hero, (old) => ({{ n: old.n * 10 }}));
+            export const toCopper = migrate(offer, (old) => ({{ n: old.n * 100 }}));"
+        )
+    };
+    let row = |table: &str| json!({ "table": table, "row": { "id": 1, "n": 5 } });
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(plain).await;
+    stdout(publish(&old, &game("grow"), &[]).await);
+    stdout(give(&old, &["load", "a.jsonl"], row("hero")).await);
+    exported(&old, "hero.jsonl").await;
+    let file = old.folder().join("out/hero.jsonl");
+    assert!(stderr_of_failure(new.cli(&["load", file.to_str().unwrap()]).await).contains("`grow`"));
+    stdout(new.cli(&["load", file.to_str().unwrap(), "--ignore-migrations", "grow"]).await);
+    stdout(publish(&new, plain, &[]).await);
+    stdout(give(&new, &["load", "b.jsonl"], row("offer")).await);
+    let [renamed, back] =
+        [game("swell").replace("toCopper", "other"), game("other").replace("* 10 ", "* 11 ")];
+    assert!(
+        stderr_of_failure(publish(&new, &renamed, &[]).await).contains("`grow` is gone and `swell` is new")
+    );
+    assert!(stderr_of_failure(publish(&new, &back, &[]).await).contains("has had the migration `toCopper`"));
+    assert_eq!([&rows(&new, "hero").await[0]["n"], &rows(&new, "offer").await[0]["n"]], [5, 5]);
+}
+
+/// Bugs loom-3 and loom-7.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_knows_a_tick_by_its_text_and_needs_the_list_of_what_is_spent() {
+    let none = "export const hero = table({ id: t.key() }), coin = table({ id: t.key() });";
+    let game = |name: &str| {
+        format!("{none} export const {name} = everyZone(864e5, (ctx) => void ctx.insert(coin, {{}}));")
+    };
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(&game("wage")).await;
+    stdout(publish(&old, &game("pay"), &[]).await);
+    stdout(give(&old, &["load", "a.jsonl"], json!({ "table": "hero", "row": { "id": 1 } })).await);
+    eventually("the pay", async || (!rows(&old, "coin").await.is_empty()).then_some(())).await;
+    stdout(old.cli(&["export", "kept"]).await);
+    stdout(publish(&old, none, &[]).await);
+    exported(&old, "hero.jsonl").await;
+    let load =
+        async |new: &Cluster, file: &str| new.cli(&["load", old.folder().join(file).to_str().unwrap()]).await;
+    assert!(stderr_of_failure(load(&new, "out/hero.jsonl").await).contains("--new-ticks wage"));
+
+    let new = Cluster::start_out_of_turn(bare()).await;
+    stdout(publish(&new, none, &["--for-load"]).await);
+    std::fs::remove_file(old.folder().join("out/spent.ndjson")).unwrap();
+    assert!(stderr_of_failure(load(&new, "out/hero.jsonl").await).contains("--ignore-spent"));
+    stdout(load(&new, "kept/hero.jsonl").await);
+    assert!(stderr_of_failure(publish(&new, &game("salary"), &[]).await).contains("`pay` is gone"));
+}
