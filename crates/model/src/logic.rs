@@ -104,6 +104,11 @@ pub trait Logic {
         false
     }
 
+    /// Whether the world's [`Phase`](crate::Phase) is `Exported`.
+    fn is_exported(&self) -> bool {
+        false
+    }
+
     /// The processor time that the last run took, or zero if runs are not timed. This is how a core learns it.
     fn last_run_time(&self) -> Duration {
         Duration::ZERO

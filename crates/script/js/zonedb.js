@@ -263,10 +263,34 @@ function lacksExport(spec) {
   );
 }
 
-/** Refuses a declaration that has led to none of `results`. A game may use just a part of a package. */
+/**
+ * Where the game's own code called the package that made a declaration. That is empty if the package's file made it by
+ * itself, and undefined if no package had a part in it.
+ */
+function packageCallOf(error) {
+  const { packages } = globalThis.__zonedb_census;
+  const frames = error.stack.split("\n").filter((frame) => /:\d+:\d+\)?$/.test(frame));
+  const isPackage = (frame) =>
+    packages.some((name) => frame.includes(`(${name}:`) || frame.includes(`at ${name}:`));
+  const outermost = frames.findLastIndex(isPackage);
+  return outermost < 0 ? undefined : frames.slice(outermost + 1).join();
+}
+
+/**
+ * Refuses a declaration that has led to none of `results`. A game may use just a part of what a package's files declare,
+ * and just a part of what one call of a package's function declares.
+ */
 function needAllExported(results) {
-  for (const result of results) for (let step = result; step; step = step.copiedFrom) census.delete(step);
-  for (const error of census.values()) if (!error.stack.includes("node_modules/")) throw error;
+  const exported = [];
+  for (const result of results) {
+    for (let step = result; step; step = step.copiedFrom) {
+      if (census.has(step)) exported.push(census.get(step));
+      census.delete(step);
+    }
+  }
+  if (census.size === 0) return;
+  const excused = new Set(["", ...exported.map(packageCallOf).filter(Boolean)]);
+  for (const error of census.values()) if (!excused.has(packageCallOf(error))) throw error;
 }
 
 /**

@@ -59,6 +59,8 @@ pub(crate) struct Inspection<'a> {
     pub prelude: &'a str,
     /// Files that the game never runs. Each is run after the game, as far as it can be.
     pub idle_files: &'a [String],
+    /// Whether an error's stack has 64 frames, which is QuickJS's most, and not just the innermost ten.
+    pub has_long_stacks: bool,
 }
 
 /// A run that was left where it stood, because it did not stop when its budget was spent, or overflowed the stack.
@@ -101,6 +103,10 @@ impl Engine {
 
     pub fn is_paused(&self) -> bool {
         self.program.phase() != Phase::Playing
+    }
+
+    pub fn is_exported(&self) -> bool {
+        self.program.phase() == Phase::Exported
     }
 
     pub fn edition(&self) -> Edition {
@@ -195,6 +201,9 @@ impl Engine {
             options.filename = Some("sandbox".into());
             self.cx.eval_with_options::<Function, _>(code, options)?.call::<_, Js>((natives.clone(),))
         };
+        if inspection.is_some_and(|it| it.has_long_stacks) {
+            self.cx.eval::<(), _>("Error.stackTraceLimit = 64")?;
+        }
         set_up(crate::DATES)?;
         if self.edition() >= Edition::Strict {
             set_up(crate::LOCALES)?;

@@ -19,7 +19,9 @@ pub(crate) fn exported(declared: Option<&Declared>, schema: &Schema) -> Vec<Func
 pub(crate) fn history(new: &Declared, previous: &Schema, before: Vec<Function>) -> FunctionHistory {
     let mut history = previous.function_history().clone();
     let aliases = new.handlers.iter().filter(|handler| handler.is_alias());
-    history.handler_aliases = aliases.map(|it| (it.name.clone(), it.export.clone())).collect();
+    // An alias outlasts the games that lack its handler, since a rollback may bring that back.
+    history.handler_aliases.retain(|(former, _)| new.handlers.iter().all(|handler| handler.name != *former));
+    history.handler_aliases.extend(aliases.map(|it| (it.name.clone(), it.export.clone())));
     history.handler_aliases.sort();
     history.retired.extend(before);
     history.retired.retain(|function| !function.is_among(&new.functions));
@@ -44,6 +46,16 @@ pub(crate) fn synonyms(declared: &Declared) -> Vec<(String, String)> {
     aliases.chain(synonyms.map(|(one, other)| (one.name.clone(), other.name.clone()))).collect()
 }
 
+/// The former names of renamed handlers that `new` gives to other handlers, each with a sentence that says so.
+pub(crate) fn reused_aliases(old: &Schema, new: &Declared) -> Vec<(String, String)> {
+    let number = |name: &str| new.handlers.iter().find(|it| it.name == name).map(|it| it.number);
+    let reuse = |(former, present): &(String, String)| {
+        let why = format!("it is a former name of `{present}`, and would now run another handler");
+        (number(former)? != number(present)?).then(|| (former.clone(), why))
+    };
+    old.function_history().handler_aliases.iter().filter_map(reuse).collect()
+}
+
 /// A function that would run afresh, although it may be an earlier one under another name.
 pub(crate) struct Lookalike {
     pub added: Function,
@@ -52,6 +64,7 @@ pub(crate) struct Lookalike {
 }
 
 /// A new function looks like one of its kind that the same publish removes, and like any removed one that had its text.
+/// The latter also counts as removed if its name has passed to other text.
 pub(crate) fn lookalikes(old: &Game, new: &Game) -> Vec<Lookalike> {
     let (before, after, history) = (functions_of(old), functions_of(new), old.schema.function_history());
     let runs_afresh = |function: &&Function| match function.kind {
@@ -67,7 +80,9 @@ pub(crate) fn lookalikes(old: &Game, new: &Game) -> Vec<Lookalike> {
     let lookalike = |added: &Function| {
         let same_text =
             before.iter().chain(&history.retired).filter(|it| it.code.is_some() && it.code == added.code);
-        let former = same_text.chain(&before).find(|it| it.kind == added.kind && !it.is_among(&after))?;
+        let replaced = same_text.filter(|it| !after.contains(it));
+        let removed = before.iter().filter(|it| !it.is_among(&after));
+        let former = replaced.chain(removed).find(|it| it.kind == added.kind && it.name != added.name)?;
         Some(Lookalike { added: added.clone(), former: former.name.clone() })
     };
     after.iter().filter(runs_afresh).filter_map(lookalike).collect()

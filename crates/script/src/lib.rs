@@ -120,7 +120,7 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     evolution::check_spent_migrations(&declared, &previous.schema, &consent.spent, &before)?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
-    unexported::check(&program)?;
+    unexported::check(&program, sources)?;
     rooms::check_lost_hooks(&previous.schema, &declared.schema, &consent.drops)?;
     if let Some(old) = old {
         introduce_handlers(&mut declared, &old);
@@ -134,8 +134,8 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
 
 /// A handler's newest name is the one that was added last, even if some earlier game had it too.
 fn introduce_handlers(declared: &mut declare::Declared, old: &declare::Declared) {
-    for handler in declared.handlers.iter().filter(|new| old.handlers.iter().all(|old| old.name != new.name))
-    {
+    let was_exported = |name: &str| old.handlers.iter().any(|old| old.name == name && !old.is_alias());
+    for handler in declared.handlers.iter().filter(|new| !new.is_alias() && !was_exported(&new.name)) {
         declared.signatures.introduce_handler(&handler.name);
     }
 }
@@ -186,6 +186,7 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
         // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
         (Err(_), _) => return Vec::new(),
     };
+    let reused = functions::reused_aliases(&old.schema, &new);
     let check = |old: declare::Handler| {
         let new = new.handlers.iter().find(|new| new.name == old.name);
         // A former name breaks along with the present one, unless another handler takes it.
@@ -193,7 +194,8 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
         let why = migrate::handler_may_follow(&old, new).err().filter(|_| is_judged)?;
         Some((old.name, why))
     };
-    old.handlers.into_iter().filter_map(check).collect()
+    let changed = old.handlers.into_iter().filter(|old| reused.iter().all(|(name, _)| *name != old.name));
+    reused.iter().cloned().chain(changed.filter_map(check)).collect()
 }
 
 /// The migrations that `old` exports and `new` lacks, each with its table. A row that still needs one could not be read.

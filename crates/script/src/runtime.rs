@@ -250,6 +250,10 @@ impl Logic for Runtime {
         self.engine.is_paused()
     }
 
+    fn is_exported(&self) -> bool {
+        self.engine.is_exported()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.bindings.connect.is_some() || self.bindings.disconnect.is_some()
     }

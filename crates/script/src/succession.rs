@@ -33,12 +33,18 @@ pub fn check_succession(
 ) -> Result<Vec<String>, String> {
     let (broken, mut warnings) = (broken_handlers(old, new), Vec::new());
     let (lookalikes, lost_hook) = (lookalikes(old, new), lost_disconnect_hook(old, new));
+    let unpaired = lost_connect_hook(old, new);
     match waivers {
         Waivers::Named { handlers, ticks, migrations } => {
             check_handlers(&broken, handlers)?;
             if let Some((name, harm)) = lost_hook.filter(|(name, _)| !handlers.contains(name)) {
                 return Err(format!(
                     "the {harm}: keep exporting it, or publish with --break-handlers {name}"
+                ));
+            }
+            if let Some(harm) = unpaired {
+                return Err(format!(
+                    "the {harm}: keep exporting it, with an empty function if it has no work left"
                 ));
             }
             check_lookalikes(&lookalikes, ticks, migrations)?;
@@ -48,6 +54,7 @@ pub fn check_succession(
                 format!("Messages and timers under way may become dead letters at `{name}`: {why}")
             }));
             warnings.extend(lost_hook.map(|(_, harm)| format!("The {harm}")));
+            warnings.extend(unpaired.map(|harm| format!("The {harm}")));
             warnings.extend(lookalikes.iter().map(|Lookalike { added, former }| {
                 format!(
                     "The {} `{}` may repeat what `{former}` has done",
@@ -80,6 +87,14 @@ fn lost_disconnect_hook(old: &Game, new: &Game) -> Option<(String, String)> {
         "players who are online would never get `{name}`, since `{table}` would have no onDisconnect"
     );
     Some((name, harm))
+}
+
+/// A sentence that names an `onConnect` which goes while its table keeps an `onDisconnect`.
+fn lost_connect_hook(old: &Game, new: &Game) -> Option<String> {
+    old.schema.presence.filter(|table| new.schema.presence == Some(*table))?;
+    crate::examine(new).ok().filter(|it| it.connect.is_none())?.disconnect?;
+    let name = crate::examine(old).ok()?.connect?;
+    Some(format!("players who connect would get onDisconnect without the onConnect `{name}`"))
 }
 
 /// Zones and rows record by name what they have had, so a renamed function would do its work again.

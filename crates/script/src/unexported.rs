@@ -6,28 +6,44 @@
 use crate::budget::LOAD_STEPS;
 use crate::engine::{Engine, Inspection};
 use crate::program::Program;
-use crate::sources;
+use crate::sources::{self, Sources};
 use std::collections::BTreeSet;
 
 /// The game has already loaded within `LOAD_STEPS`. The census adds steps, which must not be held against it.
 const STEPS: i64 = 100 * LOAD_STEPS;
 
 /// The error has the file and line of the declaration.
-pub(crate) fn check(program: &Program) -> Result<(), String> {
-    let inspection =
-        Inspection { prelude: "globalThis.__zonedb_census = true", idle_files: &idle_files(program) };
+pub(crate) fn check(program: &Program, sources: &Sources) -> Result<(), String> {
+    let written = |name: &str| imports(program, name, &sources.files[name]);
+    // The path alone does not show a package's file, since `node_modules` may have only a link to it.
+    let own = reached(program, |name| {
+        let is_own = |(import, file): &(String, String)| {
+            import.starts_with(['.', '/', '#']) && !file.contains("node_modules/")
+        };
+        written(name).into_iter().filter(is_own).collect()
+    });
+    let running = reached(program, |name| imports(program, name, &program.modules[name].code));
+    let imported: BTreeSet<_> = own.iter().flat_map(|name| written(name)).map(|(_, file)| file).collect();
+    let idle_files = Vec::from_iter(imported.difference(&running).cloned());
+    let packages = Vec::from_iter(program.modules.keys().filter(|name| !own.contains(*name)));
+    let prelude = format!("globalThis.__zonedb_census = {{ packages: {} }}", serde_json::json!(packages));
+    let inspection = Inspection { prelude: &prelude, idle_files: &idle_files, has_long_stacks: true };
     Engine::start_with(program.clone(), Some(inspection), STEPS).map(drop)
 }
 
-/// The game's own files that no import leads to, once the types are gone.
-fn idle_files(program: &Program) -> Vec<String> {
+/// Each import in a file's text, with the file that it means.
+fn imports(program: &Program, name: &str, text: &str) -> Vec<(String, String)> {
+    let resolve = |import: String| program.resolve(name, &import).map(|file| (import, file));
+    sources::imports_of(name, text).into_iter().filter_map(resolve).collect()
+}
+
+/// The entry file, and the files to which the imports that `follow` returns lead from there.
+fn reached(program: &Program, follow: impl Fn(&str) -> Vec<(String, String)>) -> BTreeSet<String> {
     let (mut reached, mut unread) = (BTreeSet::new(), vec![program.entry.clone()]);
     while let Some(name) = unread.pop() {
-        if let Some(module) = program.modules.get(&name).filter(|_| reached.insert(name.clone())) {
-            let imports = sources::imports_of(&name, &module.code);
-            unread.extend(imports.iter().filter_map(|import| program.resolve(&name, import)));
+        if reached.insert(name.clone()) {
+            unread.extend(follow(&name).into_iter().map(|(_, file)| file));
         }
     }
-    let is_idle = |name: &&String| !reached.contains(*name) && !name.contains("node_modules/");
-    program.modules.keys().filter(is_idle).cloned().collect()
+    reached
 }

@@ -172,6 +172,10 @@ impl Logic for Shared {
         self.0.borrow().is_paused()
     }
 
+    fn is_exported(&self) -> bool {
+        self.0.borrow().is_exported()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.0.borrow().has_presence_hooks()
     }

@@ -264,6 +264,10 @@ impl Logic for Scheduler {
         self.logic.is_paused()
     }
 
+    fn is_exported(&self) -> bool {
+        self.logic.is_exported()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.logic.has_presence_hooks()
     }

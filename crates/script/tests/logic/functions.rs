@@ -120,3 +120,50 @@ fn a_name_that_a_renamed_handler_has_given_up_leads_to_the_present_one() {
     publish(&[&both, &new, ""], &["rent"]).unwrap();
     publish(&[&both, &new, &(new.clone() + "export const upkeep = call(hero, {}, () => {});")], &[]).unwrap();
 }
+
+#[test]
+fn a_renamed_function_must_be_named_although_another_takes_its_name() {
+    for (kind, flag) in KINDS {
+        let export =
+            |name: &str, body: &str| format!("export const {name} = {};", kind.replace("BODY", body));
+        let (old, next) = (export("a", "({})"), export("a", "({ level: 2 })"));
+        let both = export("b", "({})") + &next;
+        assert_says(publish(&[&old, &both], &[]), &[&format!("{flag} b")]);
+        assert_says(publish(&[&old, "", &both], &[]), &[&format!("{flag} b")]);
+        publish(&[&old, &both], &["b"]).unwrap();
+        publish(&[&old, &(export("b", "({ level: 3 })") + &next)], &[]).unwrap();
+    }
+}
+
+const RENAMING: &str = "const pay = handler({}, () => {}); export { pay as upkeep, pay as rent };";
+const RENAMED: &str = "export const rent = handler({}, () => {});";
+
+#[test]
+fn another_handler_takes_a_former_name_only_if_the_publish_names_that() {
+    let reused = format!("{RENAMED} export const upkeep = handler({{}}, () => 1);");
+    let texts = [RENAMING, RENAMED, &reused];
+    assert_says(publish(&texts, &[]), &["former name of `rent`", "--break-handlers upkeep"]);
+    publish(&texts, &["upkeep"]).unwrap();
+}
+
+#[test]
+fn a_former_name_outlasts_a_game_that_lacks_its_handler() {
+    let bad = publish(&[RENAMING, RENAMED, ""], &["rent"]).unwrap();
+    let sources = Sources::single(&format!("{HEAD} export const pet = table({{ id: t.key() }}); {RENAMED}"));
+    let logic = zonedb_script::load(&zonedb_script::compile(&sources, Some(&bad)).unwrap()).unwrap();
+    let found = logic.handler_name("upkeep", &Cells::default());
+    assert!(matches!(found, HandlerName::Replaced(name, _) if name == "rent"));
+}
+
+#[test]
+fn a_table_that_keeps_its_disconnect_hook_keeps_its_connect_hook() {
+    let (greet, save) = (
+        "export const greet = onConnect(hero, () => {});",
+        "export const save = onDisconnect(hero, () => {});",
+    );
+    let both = format!("{greet}{save}");
+    assert_says(publish(&[&both, save], &[]), &["without the onConnect `greet`", "empty function"]);
+    publish(&[&both, &both.replace("greet", "hello")], &[]).unwrap();
+    publish(&[&both, ""], &["save"]).unwrap();
+    publish(&[greet, ""], &[]).unwrap();
+}

@@ -492,3 +492,16 @@ fn a_game_that_an_earlier_release_published_still_catches_them() {
     assert_eq!(crate::World::of(&stored).call("go", []), Ok(Value::Int(7)));
     assert_says(crate::World::of(&game).call("go", []), &["made from text"]);
 }
+
+#[test]
+fn a_game_may_export_a_part_of_a_package_that_is_linked() {
+    let handlers =
+        "import { handler } from 'zonedb'; export const [a, b] = [1, 2].map(() => handler({}, () => {}));";
+    let files = [
+        ("packages/kit/index.js", "export * from './handlers.js';"),
+        ("packages/kit/handlers.js", handlers),
+        ("node_modules/kit", "link to ../packages/kit"),
+    ];
+    compile("export { a } from 'kit';", "1", &files).unwrap();
+    assert_says(compile("export { a } from '../packages/kit';", "1", &files), &["does not export it"]);
+}

@@ -71,3 +71,30 @@ fn a_stored_game_with_an_unexported_call_still_loads() {
     let game = compile("const idle = [hero, {}, () => {}]; Array(...idle); Array(call);", None).unwrap();
     zonedb_script::load(&with_code_changed(game, "Array(...idle)", "call(...idle)")).unwrap();
 }
+
+#[test]
+fn what_the_game_declares_through_a_package_must_be_exported() {
+    let kit = "import { call } from 'zonedb'; \
+        export const action = (on, depth = 12) => depth ? action(on, depth - 1) : call(on, {}, () => {}); \
+        export const shop = (on) => ({ buy: action(on), sell: action(on) });";
+    let file = |text: &str| {
+        format!("{HEAD}import {{ action, shop }} from './node_modules/kit'; export const {text};")
+    };
+    for text in [file("buy = action(hero)"), file("{ buy } = shop(hero)")] {
+        let files = [("node_modules/kit.ts", kit), ("a.ts", &text), ("b.ts", &text)];
+        compile_files("export * from './a';", &files[..2]).unwrap();
+        assert_says(
+            compile_files("export * from './a'; export * from './b';", &files),
+            &["does not export it"],
+        );
+    }
+}
+
+#[test]
+fn a_packages_migration_that_is_imported_must_be_exported() {
+    let kit = "import { migrate } from 'zonedb'; import { hero } from '../tables'; \
+        export const it = migrate(hero, () => ({}));";
+    let files = [("node_modules/kit.ts", kit)];
+    compile_files("export { it } from './node_modules/kit';", &files).unwrap();
+    assert_says(compile_files("import { it } from './node_modules/kit';", &files), &["does not export it"]);
+}

@@ -55,6 +55,10 @@ impl Logic for Stopwatch {
         self.logic.is_paused()
     }
 
+    fn is_exported(&self) -> bool {
+        self.logic.is_exported()
+    }
+
     fn has_presence_hooks(&self) -> bool {
         self.logic.has_presence_hooks()
     }

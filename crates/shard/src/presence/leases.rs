@@ -148,6 +148,10 @@ fn review_leases(mut tx: Transaction, context: &mut Context, row: RowId, review:
         tx.writer.tail.announce_kick(pending.kick.clone());
     }
     let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
+    // The export has marked the player as online, so the hook belongs to the world that takes over.
+    if disconnects && context.logic.is_exported() {
+        return;
+    }
     let is_kept = !held.is_empty() || kick.is_some();
     let hook = match disconnects.then(|| plan_hook(&mut tx, context, Entry::Disconnect, row)).transpose() {
         Ok(hook) => hook,

@@ -120,7 +120,8 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
     if tx.writer.lease_watch.turns_away(row, context.wall, context.game_version) {
         return Err(turned_away);
     }
-    if tx.must_wait(context, Entry::Connect, row.key()) {
+    // An export would lack the hook's effects. A rejected hook would count as having run if this world is resumed.
+    if context.logic.is_exported() || tx.must_wait(context, Entry::Connect, row.key()) {
         return Err(Decline::Early);
     }
     leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {

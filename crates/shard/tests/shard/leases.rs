@@ -201,6 +201,31 @@ fn a_game_that_had_only_on_admit_runs_its_first_on_connect_for_a_player_who_is_c
     assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+-".into())));
 }
 
+/// Bug loom-6.
+#[test]
+fn the_hooks_wait_for_as_long_as_the_world_is_exported() {
+    let (mut world, key) = guarded(HOOKS);
+    let game =
+        zonedb_script::compile(&zonedb_script::Sources::single(&[GUARDED, HOOKS].concat()), None).unwrap();
+    let exported = zonedb_script::with_phase(&game, zonedb_model::Phase::Exported).unwrap();
+    world.logic = zonedb_script::load(&exported).unwrap();
+    let news = Presence { needs_admission: true, ..arrival(key, 1, 1) };
+    assert_eq!(outcome_of(&mut world, news.clone()), Err(Decline::Early));
+    world.logic = zonedb_script::load(&game).unwrap();
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("".into())));
+    assert!(is_admitted(&mut world, news));
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+".into())));
+
+    world.logic = zonedb_script::load(&exported).unwrap();
+    let before = world.rows();
+    tell(&mut world, key, 1, 1, false);
+    world.wait(5);
+    assert_eq!(world.rows(), before);
+    world.logic = zonedb_script::load(&game).unwrap();
+    world.wait(5);
+    assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text("+-".into())));
+}
+
 /// Bug lease-4. The verdict may be a ban.
 #[test]
 fn a_renewal_beside_a_verdict_leaves_on_connect_to_that_verdict() {

@@ -177,8 +177,10 @@ fn timer_after<const N: usize>(versions: [(&str, &str); N]) -> Vec<String> {
     let mut world = World::running(&sources[0]);
     let key = world.join(A, A);
     world.call(key, "arm", &[]).unwrap();
-    for (game, version) in games(sources.each_ref().map(String::as_str)).iter().zip(1..) {
-        world.switch_to(version, game);
+    for (mut game, version) in games(sources.each_ref().map(String::as_str)).into_iter().zip(1..) {
+        // Without aliases, as below cluster version 4, the timer fires only if it has taken the new name.
+        game.schema.set_function_history(Default::default());
+        world.switch_to(version, &game);
         world.zone(A).writer.take_lines();
         world.wait(2);
     }

@@ -233,8 +233,10 @@ fn a_repeating_timer_follows_its_handlers_new_name_and_ends_with_its_handler() {
     for (exports, count) in [("beat", 3), ("beat, beat as pulse", 6), ("beat as pulse", 9), ("", 9)] {
         let beat = if exports.is_empty() { "" } else { BEAT };
         let sources = zonedb_script::Sources::single(&format!("{HEAD}{beat} export {{ {exports} }};"));
-        game = Some(zonedb_script::compile(&sources, game.as_ref()).unwrap());
-        world.logic = zonedb_script::load(game.as_ref().unwrap()).unwrap();
+        let game = game.insert(zonedb_script::compile(&sources, game.as_ref()).unwrap());
+        // Without aliases, as below cluster version 4, the timer fires only if it has taken the new name.
+        game.schema.set_function_history(Default::default());
+        world.logic = zonedb_script::load(game).unwrap();
         world.wait(3);
         assert_eq!(counts(&world, A), [count], "with the exports {exports}");
     }
