@@ -117,6 +117,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-8](bugs/sockets-8-provider-takes-an-own-keys-player.md) | A provider's user takes the character of a player of the studio's own key | partly fixed |
 | [trails-6](bugs/trails-6-load-under-a-disputed-clock-loses-rows.md) | While clocks are disputed, a load takes rows whose room is missing | fixed |
 | [walls-5](bugs/walls-5-paused-load-loses-rows-without-rooms.md) | A paused load takes rows whose room is missing, and the next publish deletes them | fixed |
+| [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | open |
 
 ## Wrong answers
 
@@ -339,6 +340,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-5](bugs/trails-5-stale-rust-bindings-mistake-an-owner.md) | Older Rust bindings read an item of market 1 as an item of hero 1 | fixed |
 | [walls-1](bugs/walls-1-new-room-begins-with-a-stranger.md) | A room with a generated key can begin with a stranger inside | fixed |
 | [walls-4](bugs/walls-4-tick-that-comes-back-pays-for-its-absence.md) | A tick that is removed and brought back pays for its absence, in quiet zones only | fixed |
+| [chimes-4](bugs/chimes-4-reject-after-a-limit-keeps-its-time.md) | `ctx.reject` after a caught limit does not use up its time | fixed |
 
 ## Security
 
@@ -424,6 +426,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-5](bugs/sockets-5-one-address-takes-edges-out-of-nginx.md) | One address over its limit takes every edge out of nginx | fixed |
 | [sockets-6](bugs/sockets-6-provider-names-anothers-issuer.md) | One provider signs for another's users by naming that issuer in its document | fixed |
 | [trails-7](bugs/trails-7-guest-url-covers-neighbours.md) | A `guest-url` with a path covers its neighbours on that host | fixed |
+| [latch-1](bugs/latch-1-second-issuer-takes-an-inherited-key.md) | A second issuer's user gets the character of a player who has signed in under the first | fixed |
 
 ## Hangs and slow recovery
 
@@ -566,6 +569,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | open |
 | [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | open |
 | [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | open |
+| [chimes-1](bugs/chimes-1-outage-ends-a-tick-for-good.md) | One outage ends a correct tick for good | fixed |
+| [chimes-2](bugs/chimes-2-old-writer-stops-senders.md) | The new dead letters make a writer of release 0.5 stop their senders | fixed |
+| [chimes-3](bugs/chimes-3-catching-up-never-ends.md) | Catching up never ends if twice the usual time runs away too | fixed |
+| [ember-3](bugs/ember-3-far-node-leaves-zones-stopped.md) | An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped | open |
+| [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | open |
 
 ## Other broken promises
 
@@ -796,6 +804,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [walls-2](bugs/walls-2-timers-set-aside-fire-in-a-pause.md) | Timers that were set aside go on firing while the game is paused | fixed |
 | [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | open |
 | [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
+| [chimes-5](bugs/chimes-5-publish-forgets-a-failing-tick.md) | A publish forgets a failing tick, and does not run it again | fixed |
+| [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | open |
+| [latch-2](bugs/latch-2-players-of-an-issuer-lose-their-keys.md) | Players who have signed in under their issuer are refused as another issuer's | fixed |
+| [latch-3](bugs/latch-3-own-issuer-locks-out-its-provider.md) | The upgrade step for a backend locks out all of the provider's players | partly fixed |
+| [latch-5](bugs/latch-5-moved-world-forgets-sole-issuer.md) | A moved world forgets `sole-issuer`, and locks out its players who had not signed in yet | fixed |
+| [latch-6](bugs/latch-6-backend-that-enrols-locks-newcomers-out.md) | A backend that makes newcomers' rows locks them out, if it takes the upgrade step `zonedb_operator` | fixed |
+| [latch-8](bugs/latch-8-no-504-after-100-continue.md) | A trusted proxy's request with `Expect: 100-continue` is given up without a 504 | fixed |
 
 ## The project's own checks
 
