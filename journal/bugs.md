@@ -118,6 +118,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-6](bugs/trails-6-load-under-a-disputed-clock-loses-rows.md) | While clocks are disputed, a load takes rows whose room is missing | fixed |
 | [walls-5](bugs/walls-5-paused-load-loses-rows-without-rooms.md) | A paused load takes rows whose room is missing, and the next publish deletes them | fixed |
 | [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | open |
+| [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | partly fixed |
+| [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | partly fixed |
+| [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
 
 ## Wrong answers
 
@@ -341,6 +344,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [walls-1](bugs/walls-1-new-room-begins-with-a-stranger.md) | A room with a generated key can begin with a stranger inside | fixed |
 | [walls-4](bugs/walls-4-tick-that-comes-back-pays-for-its-absence.md) | A tick that is removed and brought back pays for its absence, in quiet zones only | fixed |
 | [chimes-4](bugs/chimes-4-reject-after-a-limit-keeps-its-time.md) | `ctx.reject` after a caught limit does not use up its time | fixed |
+| [vault-1](bugs/vault-1-retype-prints-the-default.md) | A retype made the feed print the column's default as every row's value | fixed |
+| [vault-3](bugs/vault-3-renamed-owner-is-not-told.md) | A feed was not told that an owner's or a room's table had been renamed | fixed |
+| [vault-4](bugs/vault-4-new-loader-misses-the-game.md) | The new loader could not take over a feed, and then silently missed a rename | fixed |
+| [vault-6](bugs/vault-6-share-drops-apostrophes.md) | `share` silently took apostrophes out of a designer's text | fixed |
 
 ## Security
 
@@ -427,6 +434,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-6](bugs/sockets-6-provider-names-anothers-issuer.md) | One provider signs for another's users by naming that issuer in its document | fixed |
 | [trails-7](bugs/trails-7-guest-url-covers-neighbours.md) | A `guest-url` with a path covers its neighbours on that host | fixed |
 | [latch-1](bugs/latch-1-second-issuer-takes-an-inherited-key.md) | A second issuer's user gets the character of a player who has signed in under the first | fixed |
+| [vault-7](bugs/vault-7-formula-after-white-space.md) | A name still ran as a formula if the separator was a space or a colon | fixed |
 
 ## Hangs and slow recovery
 
@@ -574,6 +582,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [chimes-3](bugs/chimes-3-catching-up-never-ends.md) | Catching up never ends if twice the usual time runs away too | fixed |
 | [ember-3](bugs/ember-3-far-node-leaves-zones-stopped.md) | An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped | open |
 | [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | open |
+| [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
 
 ## Other broken promises
 
@@ -811,6 +820,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [latch-5](bugs/latch-5-moved-world-forgets-sole-issuer.md) | A moved world forgets `sole-issuer`, and locks out its players who had not signed in yet | fixed |
 | [latch-6](bugs/latch-6-backend-that-enrols-locks-newcomers-out.md) | A backend that makes newcomers' rows locks them out, if it takes the upgrade step `zonedb_operator` | fixed |
 | [latch-8](bugs/latch-8-no-504-after-100-continue.md) | A trusted proxy's request with `Expect: 100-continue` is given up without a 504 | fixed |
+| [latch-9](bugs/latch-9-running-gateway-exits-after-a-missed-rotation.md) | A running gateway exits when it misses a rotation, if it began before the world's first guest | fixed |
 
 ## The project's own checks
 
