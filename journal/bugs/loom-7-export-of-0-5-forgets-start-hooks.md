@@ -1,6 +1,6 @@
 # loom-7: A move from an export of release 0.5 runs a removed start hook again
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** wrong answer
 

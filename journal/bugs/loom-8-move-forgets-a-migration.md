@@ -1,6 +1,6 @@
 # loom-8: A move forgets a migration that its game leaves out, and it then runs on every row
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** wrong answer
 

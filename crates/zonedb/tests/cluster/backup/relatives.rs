@@ -126,7 +126,8 @@ async fn relatives_that_have_passed_a_name_to_different_columns_refuse_each_othe
     let live = with_a_chest(1).await;
     let column = |name: &str| GOLD.replace("gold", name);
     stdout(publish(&live, &game(&["gold", "gems", "dust"].map(column).join(", ")), &[]).await);
-    let (alike, unlike) = tokio::join!(copy_of(&live), copy_of(&live));
+    // The status names one backup, so two agents at once could not each be awaited.
+    let (alike, unlike) = (copy_of(&live).await, copy_of(&live).await);
     let (left, right) = (["gems", "dust", "gold"], ["dust", "gold", "gems"]);
     for (world, olds) in [(&live, left), (&alike, left), (&unlike, right)] {
         let names = ["gold", "gems", "dust"].into_iter().zip(olds);
