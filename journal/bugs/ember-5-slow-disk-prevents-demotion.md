@@ -17,4 +17,5 @@ Refuse a demotion only beside `Disk::Full` or `Disk::Hung`, as the manual says. 
 
 ## Test
 
-[`ember/5_slow_disk_prevents_demotion.py`](../../testing/known-bugs/ember/5_slow_disk_prevents_demotion.py) is expected to fail.
+[`ember/5_slow_disk_prevents_demotion.py`](../../testing/known-bugs/ember/5_slow_disk_prevents_demotion.py) is expected to fail. It rests on timing: it held in a developer's three runs on a busy machine, of which one was before the fix for [ember-1](ember-1-short-stall-ends-a-stop.md).
+Since that fix a stop waits through a passing block of another node's disk, but the writer's rule is unchanged.

@@ -40,6 +40,8 @@ const DOUBLINGS_MAX: u32 = 3;
 const RETURNS_COUNT_FOR: Duration = Duration::from_secs(600);
 /// A silence that ends sooner than this was a false alarm.
 const FALSE_ALARM_MAX: Duration = Duration::from_secs(2);
+/// A node that is stopping waits for a demoted peer until that has been silent for this long.
+const STALL_MAX: Duration = Duration::from_secs(3);
 /// The grace period is as long as the longest false alarm, up to this. It ends when there has been none for so long.
 const GRACE_MAX: Duration = Duration::from_millis(500);
 const GRACE_LASTS: Duration = Duration::from_secs(30);
@@ -243,6 +245,16 @@ impl Peers {
     /// Whether `node` has long been down. One whose disk has failed still answers, and so is not gone.
     pub fn is_gone(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.gone)
+    }
+
+    /// Whether the silence of `node` is no stall: it has said that it has stopped, its address has refused, or it is gone.
+    pub fn has_left(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.health == Health::Gone || link.is_absent || link.gone)
+    }
+
+    /// Whether `node` answers, or has been silent so briefly that it may only be stalling.
+    pub fn may_be_running(&self, node: NodeId) -> bool {
+        !self.has_left(node) && self.links.get(&node).is_some_and(|link| self.waking - link.heard < STALL_MAX)
     }
 
     /// The process of `node`, which may be this one, is about to stop.

@@ -2,32 +2,36 @@
 //!
 //! A replica that restarts waits for every voter that counts. So the node stays until each of its groups has demoted a voter that
 //! is down. That takes longer in a larger world, and the node therefore gives up only once demotions have ceased.
+//!
+//! A demoted voter that only stalled cannot be promoted without this node. So the node also stays for the end of a short stall.
 
 use crate::context::NodeContext;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_format::members::GroupMember;
 use zonedb_format::replication::{Health, Item};
 use zonedb_model::{Moment, rare};
 
 /// A node that stops stays at least this long, for the votes and readers that count on it.
 const STAY_MIN: Duration = Duration::from_millis(250);
-/// A node gives up after this long without a further demotion.
+/// A node gives up after this long without a further demotion or promotion.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A warning names at most this many groups.
 const NAMED_MAX: usize = 32;
 
 pub struct Stopping {
     since: Moment,
-    /// The most groups that have had a demoted voter, and when that last rose.
-    demotions: usize,
+    /// The most groups that have had a demoted voter, the fewest since then, and when either last changed.
+    most_demotions: usize,
+    fewest_demotions: usize,
     progress_at: Moment,
 }
 
 impl Stopping {
     pub fn new(now: Moment) -> Self {
-        Self { since: now, demotions: 0, progress_at: now }
+        Self { since: now, most_demotions: 0, fewest_demotions: 0, progress_at: now }
     }
 
     pub fn is_overdue(&self, now: Moment) -> bool {
@@ -38,10 +42,11 @@ impl Stopping {
     pub fn tick(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
         announce(node, replicas);
         let demotions = replicas.iter().filter(|it| it.log().settled_members().demoted.is_some()).count();
-        if demotions > self.demotions {
-            (self.demotions, self.progress_at) = (demotions, node.now);
+        if !(self.fewest_demotions..=self.most_demotions).contains(&demotions) {
+            self.most_demotions = self.most_demotions.max(demotions);
+            (self.fewest_demotions, self.progress_at) = (demotions, node.now);
         }
-        let mut awaited = replicas.iter().filter(|it| it.awaits_demotion(node));
+        let mut awaited = replicas.iter().filter(|it| awaits_demotion(it, node));
         if self.is_overdue(node.now) {
             warn_of_waits(awaited);
             return true;
@@ -54,8 +59,32 @@ impl Stopping {
         }
         node.now - self.since >= STAY_MIN
             && node.health() >= Health::Unwell
-            && !replicas.iter().any(Replica::is_handing_over)
+            && !replicas.iter().any(|it| it.is_handing_over() || awaits_promotion(it, node))
     }
+}
+
+/// Whether the group could still demote a voter that is away, so that this replica can restart.
+/// A voter that cannot help at this instant may only be stalling, so the hope ends only when too many have left or are stopping.
+fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
+    let members = replica.log().settled_members();
+    let could_do_without = |absent: GroupMember| {
+        let may_help = |it: GroupMember| it != absent && !node.peers.has_left(it.node);
+        members.has_majority(may_help)
+            && members.counted().any(|it| may_help(it) && !node.peers.is_stopping(it.node))
+    };
+    members.demoted.is_none()
+        && members.can_demote()
+        && members.counted().any(|it| node.peers.is_silent(it.node) && could_do_without(it))
+        && replica.can_store_members(node)
+}
+
+/// Whether a demoted voter may yet be promoted, so that the group can go on without this replica.
+fn awaits_promotion(replica: &Replica, node: &NodeContext) -> bool {
+    let members = replica.log().members();
+    let demoted = members.demoted.or(replica.log().settled_members().demoted);
+    demoted.is_some_and(|it| node.peers.may_be_running(it.node) && !node.peers.is_stopping(it.node))
+        && members.has_majority(|it| !node.peers.has_left(it.node))
+        && replica.can_store_members(node)
 }
 
 /// Tells the writers, who then demote a voter that is down at once. A node whose disk is blocked could store no demotion.

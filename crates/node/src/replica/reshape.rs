@@ -208,15 +208,10 @@ impl Replica {
         true
     }
 
-    /// For a node that is stopping: whether the group could still demote a voter that is away, so that this replica can restart.
-    pub fn awaits_demotion(&self, node: &NodeContext) -> bool {
-        let members = self.log().settled_members();
-        members.demoted.is_none()
-            && members.can_demote()
-            && members.counted().any(|it| node.peers.is_silent(it.node))
-            && can_do_without_absent(node, members)
-            && self.consensus.has_started()
-            && members.is_voter(self.id)
+    /// Whether this replica can help to commit a change of members.
+    pub fn can_store_members(&self, node: &NodeContext) -> bool {
+        self.consensus.has_started()
+            && self.log().settled_members().is_voter(self.id)
             && !node.writes.is_blocked(node.now)
     }
 

@@ -126,6 +126,46 @@ fn a_stop_that_begins_as_a_machine_dies_waits_for_its_demotion() {
     }
 }
 
+/// Stops `stopped` in order, and ends its process as soon as it may. `stalled` stands still for `stall`, from `after` the signal.
+fn stop_beside_a_stall(rig: &mut Rig, stopped: usize, stalled: usize, after: u64, stall: u64) {
+    rig.hosts[stopped].node.as_mut().unwrap().begin_shutdown(rig.now);
+    for elapsed in (0..6000).step_by(10) {
+        rig.hosts[stalled].paused = (after..after + stall).contains(&elapsed);
+        rig.run(ms(10));
+        if rig.hosts[stopped].node.as_ref().is_some_and(|it| it.has_stopped()) {
+            rig.hosts[stopped].crash();
+        }
+    }
+    assert!(rig.hosts[stopped].node.is_none(), "the node has not stopped");
+}
+
+/// Bug ember-1.
+#[test]
+fn a_stop_beside_a_dead_machine_outlasts_a_stall_of_the_third() {
+    for (stopped, dead, stalled) in [(0, 1, 2), (1, 2, 0), (2, 0, 1)] {
+        for stall in [400, 800, 1500] {
+            let mut rig = Rig::new(Shape::default());
+            take_away(&mut rig, dead, Absence::Down);
+            stop_beside_a_stall(&mut rig, stopped, stalled, 0, stall);
+            rig.restart(stopped);
+            rig.finish();
+        }
+    }
+}
+
+/// Bug ember-2.
+#[test]
+fn a_node_that_stalls_during_a_stop_counts_afterwards() {
+    for (stopped, stalled) in [(0, 1), (1, 2), (2, 0)] {
+        for (after, stall) in [(0, 520), (20, 700), (40, 1000), (40, 2500)] {
+            let mut rig = Rig::new(Shape::default());
+            stop_beside_a_stall(&mut rig, stopped, stalled, after, stall);
+            commit_more(&mut rig);
+            rig.finish();
+        }
+    }
+}
+
 /// Bug quorum-4.
 #[test]
 fn a_node_restarts_beside_a_dead_machine_and_a_slow_one() {
