@@ -121,7 +121,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | partly fixed |
 | [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | partly fixed |
 | [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
-| [loom-4](bugs/loom-4-package-hides-what-is-not-exported.md) | A package hides what the game fails to export | fixed |
+| [loom-4](bugs/loom-4-package-hides-what-is-not-exported.md) | A package hides what the game fails to export | partly fixed |
 
 ## Wrong answers
 
@@ -349,12 +349,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [vault-3](bugs/vault-3-renamed-owner-is-not-told.md) | A feed was not told that an owner's or a room's table had been renamed | fixed |
 | [vault-4](bugs/vault-4-new-loader-misses-the-game.md) | The new loader could not take over a feed, and then silently missed a rename | fixed |
 | [vault-6](bugs/vault-6-share-drops-apostrophes.md) | `share` silently took apostrophes out of a designer's text | fixed |
-| [loom-1](bugs/loom-1-former-name-of-a-handler.md) | A renamed handler's timers run another handler, or die in a rollback | fixed |
-| [loom-2](bugs/loom-2-publish-loses-onconnect.md) | A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row | fixed |
+| [loom-1](bugs/loom-1-former-name-of-a-handler.md) | A renamed handler's timers run another handler, or die in a rollback | partly fixed |
+| [loom-2](bugs/loom-2-publish-loses-onconnect.md) | A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row | partly fixed |
 | [loom-3](bugs/loom-3-move-pays-a-renamed-tick-twice.md) | A move pays a renamed daily tick twice | fixed |
 | [loom-7](bugs/loom-7-export-of-0-5-forgets-start-hooks.md) | A move from an export of release 0.5 runs a removed start hook again | partly fixed |
 | [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | partly fixed |
-| [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | fixed |
+| [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | partly fixed |
 
 ## Security
 
@@ -590,6 +590,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ember-3](bugs/ember-3-far-node-leaves-zones-stopped.md) | An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped | open |
 | [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | open |
 | [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
+| [ember-1](bugs/ember-1-short-stall-ends-a-stop.md) | A short stall of the third node ended an orderly stop before its demotions | fixed |
+| [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | partly fixed |
 
 ## Other broken promises
 

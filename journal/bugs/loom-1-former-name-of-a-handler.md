@@ -1,6 +1,6 @@
 # loom-1: A renamed handler's timers run another handler, or die in a rollback
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** wrong answer
 

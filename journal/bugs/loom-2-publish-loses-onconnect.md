@@ -1,6 +1,6 @@
 # loom-2: A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** wrong answer
 

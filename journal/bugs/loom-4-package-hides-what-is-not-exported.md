@@ -1,6 +1,6 @@
 # loom-4: A package hides what the game fails to export
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** lost data
 

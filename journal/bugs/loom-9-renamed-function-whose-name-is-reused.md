@@ -1,6 +1,6 @@
 # loom-9: A renamed migration, start hook or tick runs again if another takes its name
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Class:** wrong answer
 

@@ -150,10 +150,10 @@ test("a guest's credential", async (t) => {
     return hosts ? visit(hosts === "realm" ? gateways[0] : gateway, hosts, { storage }) : first;
   }
 
-  for (const [name, from, to, ...outcomes] of WAYS)
-    for (const [index, gateway] of gateways.entries())
-      await t.test(`${name}, ${index ? "with" : "without"} guest-url: ${outcomes[index]}`, async () => {
-        const [storage, expected] = [memory(), outcomes[index]];
+  async function tryEveryWay(gateway: string, setting: string, outcomeOf: (way: Way) => Outcome) {
+    for (const way of WAYS)
+      await t.test(`${way[0]}, ${setting}: ${outcomeOf(way)}`, async () => {
+        const [[, from, to], storage, expected] = [way, memory(), outcomeOf(way)];
         const given = await giveGuest(gateway, from, storage);
         const secret = given.credential!.split(/[.@]/)[2];
         const isRefused = {
@@ -175,6 +175,22 @@ test("a guest's credential", async (t) => {
         assert.equal((await visit(gateway, to, { storage })).me, me);
         assert.ok(storage.items.get("zonedb.guests")!.includes(secret), "the guest is still stored");
       });
+  }
+
+  await tryEveryWay(gateways[0], "without guest-url", (way) => way[3]);
+  await tryEveryWay(gateways[1], "with guest-url", (way) => way[4]);
+
+  // This gateway takes the place of the second for a while. Its list lacks its own URL, so it disowns nobody.
+  const replaceSecond = async (flags: string[]) => {
+    added[1].process.kill("SIGKILL");
+    await once(added[1].process, "exit");
+    added[1] = await addGateway(t, dev, 9, flags);
+  };
+  await replaceSecond(listing(LISTED));
+  await tryEveryWay(gateways[1], "with only public URLs", ([, from, , , listed]) =>
+    listed === "new" && from !== "elsewhere" ? "forbidden" : listed,
+  );
+  await replaceSecond(complete);
 
   await t.test(
     "an application decides whether a guest is replaced, and the first returns once it may",

@@ -467,6 +467,13 @@ export const pulse = everyZone(400, (ctx, elapsed) => {
   say(ctx, "tick", { id: "pulse", ms: 400, elapsed });
 });
 
+// This one also fails twice in a row, and in its first run after an outage. Only the sum of its time is judged.
+export const throb = everyZone(400, (ctx, elapsed) => {
+  if (ctx.zone.min.x < EAST) return;
+  if (ctx.random() < 0.05) throw new Error("a tick may fail");
+  say(ctx, "throb", { ms: 400, elapsed });
+});
+
 export const graze = everyRow(sheep, 300, (ctx, { id, at }, elapsed) => {
   const count = ctx.random() < 0.1 ? 2 : 0;
   // IF migrations

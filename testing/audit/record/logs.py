@@ -269,6 +269,13 @@ def ticks(history, findings):
                     "T5",
                     f"{id} at {place(other)} was told {other['elapsed']} ms, {period(other) - period(one)} periods after its last run",
                 )
+    throbs = (note for note in history.notes if note["what"] == "throb" and not record.skew)
+    began = min((entry["time"] for entry in record.log), default=0)
+    for line in grouped(throbs, lambda note: note["entry"]["shard"]).values():
+        for note, paid in zip(line, itertools.accumulate(note["elapsed"] for note in line)):
+            age = (period(note) + 1) * note["ms"] - began // (note["ms"] * 1000) * note["ms"]
+            if note["elapsed"] <= 0 or note["elapsed"] % note["ms"] or paid > age:
+                fail("T5", f"throb at {place(note)} was told {note['elapsed']} ms, and {paid} in all of a world's {age}")
     for name in [
         *(("pulse", shard) for shard in range(SHARED) if shard % COLUMNS >= 3),
         *(f"graze {key}" for table, key in history.lives if table == "sheep"),
