@@ -180,15 +180,16 @@ test("a guest's credential", async (t) => {
   await tryEveryWay(gateways[0], "without guest-url", (way) => way[3]);
   await tryEveryWay(gateways[1], "with guest-url", (way) => way[4]);
 
-  // This gateway takes the place of the second for a while. Its list lacks its own URL, so it disowns nobody.
+  // This gateway takes the place of the second for a while. Its list lacks its own URL, so it disowns nobody,
+  // and proves nothing at that URL.
   const replaceSecond = async (flags: string[]) => {
     added[1].process.kill("SIGKILL");
     await once(added[1].process, "exit");
     added[1] = await addGateway(t, dev, 9, flags);
   };
   await replaceSecond(listing(LISTED));
-  await tryEveryWay(gateways[1], "with only public URLs", ([, from, , , listed]) =>
-    listed === "new" && from !== "elsewhere" ? "forbidden" : listed,
+  await tryEveryWay(gateways[1], "with only public URLs", ([, from, to, , listed]) =>
+    to === "gateway" || (listed === "new" && from !== "elsewhere") ? "forbidden" : listed,
   );
   await replaceSecond(complete);
 
