@@ -21,7 +21,7 @@ These were rejected:
 
 - To halve the part after each failure. A week's debt of a tick of 1 s would take 20 failures, each of which may use a whole budget and get the tick throttled.
 - To try the shorter part only in the next period. The parts are in the writer's memory, so a row that moves in every period, or a daily tick whose zone changes writer every day, would never get that far.
-- To make every such run again at once. That was built first. It doubled what an endless loop costs, so a sound row beside 50 endless ones had 1,168 of its 1,500 turns in a test of the node. Now, once a pass has left a row unpaid, the shorter parts of later rows wait for the next period.
+- To make every such run again at once. That was built first. It doubled what an endless loop costs, so a sound row beside 50 endless ones had 1,168 of its 1,500 turns in a test of the node. Now, once a pass has left a row unpaid, the shorter parts of later rows that have run away wait for the next period.
 
 ## Cost
 

@@ -564,7 +564,8 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
     }
     let scene = Scene { row, ..Scene::default() };
     let run = tx.run(context, Entry::Tick(&tick.declared.name), &tick.pass.elapsed.1, scene);
-    tick.runaways.on_ran(row, matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away()));
+    let has_run_away = matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away());
+    tick.runaways.on_ran(row, has_run_away);
     let has_failed = matches!(&run, Err(Failure::Rejected(error)) if error.kind != RunErrorKind::Rejected);
     let result = match Failure::split(run) {
         Ok(result) => result,
@@ -581,8 +582,8 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
         if is_reported { None } else { tx.writer.tick_health.on_ended(name, result, interval, tx.wall) };
     if !has_failed {
         tick.debts.on_paid(row, elapsed, tick.period == Some(pays.end));
-    } else if tick.debts.on_failed(row, elapsed, interval) && !tick.has_failed {
-        // Once a row has gone unpaid in this pass, a bug is the likelier cause, and shorter parts wait for the next period.
+    } else if tick.debts.on_failed(row, elapsed, interval) && !(tick.has_failed && has_run_away) {
+        // Once a row has gone unpaid in this pass, a bug is the likelier cause, and a runaway is too costly to repeat at once.
         rare!("shard: a tick's run is made again for a part of its time");
         return tick.pass.rows.push(row);
     }

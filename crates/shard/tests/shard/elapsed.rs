@@ -346,3 +346,17 @@ fn a_tick_that_comes_back_is_owed_nothing_where_the_game_in_between_was_missed()
     pass(&mut world, 500);
     assert!(paid(&world, leaves) <= before[1] + 1000);
 }
+
+/// Bug sieve-2.
+#[test]
+fn a_row_behind_one_that_always_fails_has_its_shorter_run_in_the_same_period() {
+    let mut world = World::running(&with_fault(TICKS, "if (rests || elapsed > 1000) null.rate;"));
+    let mut keys = [(); 2].map(|()| world.join(A, A));
+    keys.sort();
+    let [odd, sound] = keys;
+    pass(&mut world, 500);
+    world.call(odd, "rest", &[]).unwrap();
+    let before = paid(&world, sound);
+    pass(&mut world, 5000);
+    assert_eq!(paid(&world, sound), before + 500);
+}
