@@ -177,6 +177,12 @@ test("a guest's credential", async (t) => {
       });
   }
 
+  // A gateway may serve before it is on the map, and only the map names it to the others.
+  const { credential: token } = await visit(gateways[0], "gateway", { storage: null });
+  await until(
+    "the gateways know each other",
+    async () => (await visit(gateways[0], "sibling", { token })).me,
+  );
   await tryEveryWay(gateways[0], "without guest-url", (way) => way[3]);
   await tryEveryWay(gateways[1], "with guest-url", (way) => way[4]);
 

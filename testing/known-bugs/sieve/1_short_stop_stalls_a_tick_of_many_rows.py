@@ -21,7 +21,7 @@ export const grow = everyRow(farm, 1000, (ctx, row, elapsed) => {
 def check():
     with Stage() as stage:
         world = found(stage, GAME, zones="1x1")
-        load(world, "farm", [dict(id=key, at=dict(x=5, y=5)) for key in range(1, ROWS + 1)])
+        load(world, "farm", [{"id": key, "at": {"x": 5, "y": 5}} for key in range(1, ROWS + 1)])
         read = lambda: world.rows("farm")
         require(eventually(lambda: all(row["runs"] >= 3 for row in read()), 20), "the tick does not pay")
         if not CONTROL:
