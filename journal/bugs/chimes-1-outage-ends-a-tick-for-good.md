@@ -34,3 +34,6 @@ A game that bounds `elapsed` applies its bound to each part. T4's text said that
 
 The simulator never made a tick catch up. Its new tick `water` throws in three early runs of ten and goes beyond a limit with more than two intervals. No part may come early, and all must add up exactly.
 The simulator's `feed` and the audit's `pulse` hold each run against the time since the last, which a part would break. Their checks are unchanged, and they now throw only in runs of one interval.
+
+The audit's tick `pulse` now throws only in runs of one interval, since its check holds each run against the time since the last. An independent tester of ticks (a model) found that less strict.
+The new tick `throb` throws in any run, and the sum of its time is bounded. It still lacks the checks that a tick runs once in a period and has not stopped, and a planted fault.
