@@ -35,6 +35,35 @@ pub fn with_rooms(source: &str, side_metres: f64) -> String {
     }) + evicted
 }
 
+/// An npc on patrol walks east along one lane and back along the next, a lane's width at each step.
+const LANE_WIDTH_MM: i32 = 500;
+const LANE_LENGTH_MM: i32 = 20_000;
+
+/// Driftmere's source with a tick that takes every npc one step along its patrol.
+pub fn with_patrols(source: &str, interval_ms: u32) -> String {
+    format!(
+        "import {{ everyRow }} from 'zonedb';
+        {source}
+        export const patrol = everyRow(npc, {interval_ms}, (ctx, {{ id, at }}) => {{
+          const [step, length] = [{LANE_WIDTH_MM}, {LANE_LENGTH_MM}];
+          let [x, y] = [Math.round(at.x * 1000), Math.round(at.y * 1000)];
+          const way = y % (2 * step) < step ? step : -step;
+          if (Math.floor((x + way) / length) === Math.floor(x / length)) x += way;
+          else y += way;
+          const to = {{ x: x / 1000, y: y / 1000 }};
+          if (to.x < ctx.world.max.x && to.y < ctx.world.max.y) ctx.update(npc, id, {{ at: to }});
+        }});"
+    )
+}
+
+fn next_on_patrol(Point { x, y }: Point) -> Point {
+    let way = if y % (2 * LANE_WIDTH_MM) < LANE_WIDTH_MM { LANE_WIDTH_MM } else { -LANE_WIDTH_MM };
+    match (x + way).div_euclid(LANE_LENGTH_MM) == x / LANE_LENGTH_MM {
+        true => Point { x: x + way, y },
+        false => Point { x, y: y + way },
+    }
+}
+
 /// The reasons that the game itself gives. It may also be stopped by the runtime's limits.
 pub const REJECTIONS: [&str; 8] = [
     "join the game first",
@@ -130,6 +159,10 @@ impl<'a> Driftmere<'a> {
             Cause::Message { fate: Fate::Forwarded, .. } => Some(Vec::new()),
             Cause::Message { row_message, .. } => self.row_message(row_message, before),
             Cause::Timer { row, handler } => (handler == "fade").then(|| vec![Effect::Delete(*row)]),
+            Cause::Tick(run) if run.name == "patrol" => {
+                let to = next_on_patrol(before(run.row)?.get(AT)?.as_point()?);
+                self.grid.world().contains(to).then(|| vec![Effect::Set(run.row, AT, Value::Point(to))])
+            }
             _ => Some(Vec::new()),
         }
     }

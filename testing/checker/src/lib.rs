@@ -28,7 +28,7 @@ mod unmigrated;
 mod verdict;
 
 pub use deliveries::{Deed, Deeds, Delivery, Owed};
-pub use driftmere::{with_loud_chat, with_rooms};
+pub use driftmere::{with_loud_chat, with_patrols, with_rooms};
 pub use ledger::Stock;
 pub use promises::TIMER_GRACE;
 pub use record::{FeedSnapshot, Outage, Record, Rules, Setting, ShardLog};

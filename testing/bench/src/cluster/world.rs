@@ -31,6 +31,9 @@ pub async fn fill_world(plan: &Plan, operator: &Operator) -> Result<u64> {
     if world.rooms > 0 {
         source = zonedb_checker::with_rooms(&source, world.room_size);
     }
+    if let Some(interval_ms) = world.npc_tick_ms {
+        source = zonedb_checker::with_patrols(&source, interval_ms);
+    }
     let sources = zonedb_script::Sources::single(&source);
     let game = zonedb_script::compile(&sources, None).expect("Driftmere compiles");
     let driftmere = Driftmere::new(game.schema.clone());

@@ -122,6 +122,7 @@ pub struct World {
     pub rooms: u32,
     #[serde(default = "number::<50>")]
     pub room_size: f64,
+    pub npc_tick_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

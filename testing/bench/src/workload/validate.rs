@@ -41,6 +41,7 @@ fn world(world: &World) -> Result<()> {
         "`chat_ttl` must be at most 60, which is as long as Driftmere keeps a line"
     );
     ensure!((1.0..=100_000.0).contains(&world.room_size), "`room_size` must be from 1 to 100,000");
+    ensure!(world.npc_tick_ms.is_none_or(|ms| ms >= 10), "`npc_tick_ms` must be at least 10");
     not_negative("chat_ttl", world.chat_ttl)
 }
 

@@ -14,3 +14,4 @@ mod parts;
 mod replay;
 mod rooms;
 mod support;
+mod ticks;
