@@ -355,7 +355,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [loom-7](bugs/loom-7-export-of-0-5-forgets-start-hooks.md) | A move from an export of release 0.5 runs a removed start hook again | partly fixed |
 | [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | partly fixed |
 | [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | partly fixed |
-| [x-rim-beside-a-narrowed-mirror](bugs/x-rim-beside-a-narrowed-mirror.md) | The check of rims fails in one seed, just after a mirror has been narrowed | open |
+| [x-rim-beside-a-narrowed-mirror](bugs/x-rim-beside-a-narrowed-mirror.md) | The check of rims fails in one seed, just after a mirror has been narrowed | fixed |
 
 ## Security
 

@@ -1,7 +1,7 @@
 # x-rim-beside-a-narrowed-mirror: The check of rims fails in one seed, just after a mirror has been narrowed
 
-**Status:** open
-**Class:** wrong answer
+**Status:** fixed
+**Class:** false alarm
 
 ## How it showed
 
@@ -9,12 +9,13 @@
 
 ## Cause
 
-Not traced. The rim lists a row of zone 0, whose mirror has just been replaced by one of a single other table, while the stream's centre is in transit from that zone. Either the check reads a mirror on which the stream does not rely, or a stream can begin a frame with a mirror that no longer covers its query.
+A draft whose mirrors lack some of what it reads still walks its queries, to find all that it needs, and is then thrown away. Such a probing walk took the stream's kept rim, and the check held that against the incomplete mirror. No frame could come of it.
+With the check left out for probing walks alone, and nothing else changed, the second seed below passed.
 
-## A fix to try
+## Fix
 
-Find out why the gateway narrowed that mirror, and whether the frame goes on with it.
+A probing walk takes no band. The band stays with the stream, and serves the draft that follows.
 
 ## Test
 
-Only that seed, which is not in the suite.
+`a_draft_whose_mirror_was_narrowed_trusts_no_band` in `testing/sim/tests/seeds.rs` runs seed 225 of the same focus, which failed in the same way without the fix. A later change of the schedule may take that seed elsewhere.

@@ -785,6 +785,12 @@ fn a_client_that_was_told_of_an_earlier_zones_stall_counts_as_told() {
     all_pass_with(Some(Focus::SharedOutage), &[82_100_113, 91_000_006]);
 }
 
+/// This seed showed bug x-rim-beside-a-narrowed-mirror.
+#[test]
+fn a_draft_whose_mirror_was_narrowed_trusts_no_band() {
+    all_pass_with(Some(Focus::Moves), &[225]);
+}
+
 /// Bug queries-4.
 #[test]
 fn a_reset_waits_for_the_shared_tables_that_a_settled_zone_needs() {

@@ -118,9 +118,11 @@ impl Part {
                 let cursor = if self.is_snapshot { Time::END } else { cursor };
                 self.walks.extend(std::iter::once_with(|| Walk::new(query.bindings[*next].clone(), cursor)));
                 if !self.is_snapshot {
+                    // A draft that only probes may read mirrors that lack the band's rows.
                     let band = query
                         .bands
                         .get(*next)
+                        .filter(|_| !reader.is_probing())
                         .and_then(|it| it.take().take(FrontierHash::of(reader.start.iter())));
                     self.walks[*next].start(selection, band, reader);
                 }
