@@ -101,7 +101,12 @@ impl Sim {
     }
 
     fn draw_move_to_laggard(&mut self, edge: Host, laggard: Host) -> What {
-        let (lag, nodes) = (self.dice.span(200, 900), Vec::from_iter((0..self.nodes.len()).map(Host::Node)));
+        let (lag, mut nodes) =
+            (self.dice.span(200, 900), Vec::from_iter((0..self.nodes.len()).map(Host::Node)));
+        // A gateway that lags in all zones has passed a client's floors by the time that it reaches its frontier.
+        if self.dice.chance(0.6) {
+            nodes = vec![self.dice.pick(&nodes)];
+        }
         let moves_after = lag + self.dice.up_to(lag);
         for other in self.gateway_hosts().into_iter().filter(|other| ![edge, laggard].contains(other)) {
             self.schedule(moves_after, What::BreakLink(edge, other), Duration::ZERO);

@@ -454,6 +454,11 @@ impl Scenario {
                 self.faults
                     .extend([(Kind::Isolate, all_faults / 8 + 1), (Kind::Restart, all_faults / 8 + 1)]);
                 self.deeds.push((Deed::Resubscribe, 10));
+                if dice.chance(0.3) {
+                    // Floors bind when a client drops its last subscription and makes another.
+                    self.deeds.push((Deed::Resubscribe, self.deeds.iter().map(|(_, weight)| weight).sum()));
+                    self.edge_faults.push((EdgeKind::MoveToLaggard, 100));
+                }
             }
         }
         self
