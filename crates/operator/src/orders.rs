@@ -12,7 +12,7 @@ use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, LogPage, 
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_format::operator::{DirectoryOrder, Disk, GAME_LEASE, Order, Response, Role};
-use zonedb_format::versions::ClusterVersion;
+use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_model::family::Family;
 use zonedb_model::schema::{FunctionHistory, Game};
 use zonedb_model::{FastSet, NodeId, ShardId, TimelineId};
@@ -104,18 +104,26 @@ impl Operator {
         }
     }
 
-    /// Fails if a seed that answers cannot run at the version of this first map.
-    pub(crate) async fn check_founders(&self, map: &Map) -> Result<()> {
+    /// The address and the release of each seed that answers.
+    pub async fn releases_of_seeds(&self) -> Vec<(String, Release)> {
+        let mut releases = Vec::new();
         for (seed, address) in (0..).zip(&self.config.seeds) {
             if let Some(Response::Introduced { release, .. }) =
                 self.hub.order(Peer::Seed(seed), Order::Introduce, ANSWER_WITHIN).await
             {
-                release
-                    .check(map.cluster_version)
-                    .map_err(|why| Error::Failed(format!("on the node at {address}, {why}")))?;
+                releases.push((address.to_string(), release));
             }
         }
-        Ok(())
+        releases
+    }
+
+    /// Fails if a seed that answers cannot run at the version of this first map.
+    pub(crate) async fn check_founders(&self, map: &Map) -> Result<()> {
+        self.releases_of_seeds().await.into_iter().try_for_each(|(address, release)| {
+            release
+                .check(map.cluster_version)
+                .map_err(|why| Error::Failed(format!("on the node at {address}, {why}")))
+        })
     }
 
     /// The directory's own map, so with the game that a publish would replace.

@@ -18,7 +18,11 @@ pub async fn found_world(plan: &Plan, operator: &Operator, gateways: usize) -> R
     let cluster = &plan.workload.cluster;
     let (history, replicas) = (HistoryId(random() % Key::LIMIT), cluster.replicas as u8);
     let world = World { history, grid: plan.grid, replicas, retention: seconds(cluster.retention) };
-    let map = zonedb_directory::found(world, nodes)?;
+    let mut map = zonedb_directory::found(world, nodes)?;
+    // So the same bots can measure the last release too.
+    for (_, release) in operator.releases_of_seeds().await {
+        map.cluster_version = map.cluster_version.min(release.newest);
+    }
     operator.found(map).await.context("founding the cluster")?;
     operator.wait_ready(gateways, READY_LIMIT).await.context("waiting for the cluster to form")?;
     Ok(())
