@@ -792,7 +792,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [anvil-5](bugs/anvil-5-timer-of-a-request-blocks-exports.md) | Once a repeating timer's handler has become a request, no whole export succeeds | fixed |
 | [brink-4](bugs/brink-4-party-frames-cost-empty-commits.md) | Following three friends makes nodes commit nine empty transactions for each call | open |
 | [brink-5](bugs/brink-5-hand-overs-gather-a-crowd.md) | Hand-overs gather a crowd on one gateway, which refuses its calls while the others have room | partly fixed |
-| [brink-7](bugs/brink-7-closings-spread-over-an-idle-world.md) | Twenty calls a second in one corner cost an idle world 2,700 commits and 9,500 empty frames a second | open |
+| [brink-7](bugs/brink-7-closings-spread-over-an-idle-world.md) | Twenty calls a second in one corner cost an idle world 2,700 commits and 9,500 empty frames a second | fixed |
 | [desk-5](bugs/desk-5-timers-set-aside-fire-after-publish-pause.md) | Timers that a zone has set aside go on firing after `publish --pause` | fixed |
 | [desk-8](bugs/desk-8-default-export-cannot-be-paused.md) | A game with a default export cannot be paused | fixed |
 | [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |

@@ -11,9 +11,9 @@ An independent tester of overload (a model) found it on real processes. 1,800 ca
 
 A stream that follows rows is never parked, and `Stream::closing` has it close all its other zones for any change in one, even a change that it cannot see.
 
-## A fix to try
+## What has been done
 
-Let no stream ask for a closing for a change that none of its queries can see.
+No stream asks for [a closing that it does not need](../needless-closings.md). That leaves 6.9 transactions a call.
 
 ## Test
 

@@ -5,6 +5,7 @@
 
 use crate::leg::Leg;
 use crate::request::Outcome;
+use crate::shard::system_change::SystemChange;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -29,7 +30,7 @@ pub struct Batch {
     pub txns: Bytes,
     /// A `Story` for each transaction, for replicas and auditors.
     pub stories: Bytes,
-    /// Whatever else a replica needs, in the shard's own format.
+    /// Whatever else a replica needs, in the shard's own format. A gateway is told only of a [lull](Self::is_in_lull).
     pub system_state: Bytes,
 }
 
@@ -44,6 +45,26 @@ impl Batch {
 
     pub fn stories(&self) -> impl Iterator<Item = Result<Story, Malformed>> {
         codec::each(&self.stories)
+    }
+
+    /// Tells a gateway that all its transactions are part of this lull, if they are. Through a feed filter any transaction
+    /// may look like a closing, and only the node knows which of them the shard will remember as a lull.
+    pub fn with_lull(mut self, lull: Option<Lull>) -> Self {
+        if lull.is_some_and(|lull| self.is_part_of(lull)) {
+            self.system_state = codec::encode(&SystemChange::Lull(lull)).into();
+        }
+        self
+    }
+
+    /// Whether a reader that lacks just its transactions has missed nothing. Release 0.5 never says so.
+    #[inline]
+    pub fn is_in_lull(&self) -> bool {
+        !self.system_state.is_empty()
+            && matches!(codec::decode(&self.system_state), Ok(SystemChange::Lull(Some(it))) if self.is_part_of(it))
+    }
+
+    fn is_part_of(&self, lull: Lull) -> bool {
+        lull.after < self.first && self.last() <= lull.last
     }
 }
 

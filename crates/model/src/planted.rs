@@ -26,6 +26,12 @@ pub enum Bug {
     FramesPassLateZones,
     /// A frame waits only for the zones of the rows that its queries follow, such as one whose column aims a query.
     FramesAwaitOnlyAnchors,
+    /// A stream asks its other zones to close their time so that it can pass a closing.
+    ClosingsCauseClosings,
+    /// A stream asks for no closing to pass a change that it cannot see, however old that is.
+    UnseenChangesStayUnpassed,
+    /// A stream asks for no closing to show that a row has left a result.
+    LeavingRowsGoUnseen,
     /// A writer promises a time without logging it, and its gateway takes the zone for closed up to there.
     CloseTimeWithoutLogging,
     /// A zone that a query comes to is read only from the client's floor.
@@ -221,6 +227,9 @@ impl Bug {
         Self::ResumeOffByOne,
         Self::FramesPassLateZones,
         Self::FramesAwaitOnlyAnchors,
+        Self::ClosingsCauseClosings,
+        Self::UnseenChangesStayUnpassed,
+        Self::LeavingRowsGoUnseen,
         Self::CloseTimeWithoutLogging,
         Self::JoinZoneAtItsFloor,
         Self::GroupWatchesOnlyItsFirst,

@@ -26,6 +26,8 @@ pub struct FeedSnapshot {
     /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
     lulls: VecDeque<Lull>,
+    /// The shard's latest, which may be within its past.
+    last_lull: Option<Lull>,
     outline: Outline,
     parts: u32,
 }
@@ -39,7 +41,7 @@ impl FeedSnapshot {
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
         let lulls = lulls_before(shard, log, past.clone()).unwrap_or_default();
-        Self { detail, rows, condemned, lulls, past, outline, parts: 0 }
+        Self { detail, rows, condemned, lulls, last_lull: shard.lull(), past, outline, parts: 0 }
     }
 
     pub fn has_lull_at(&self, position: Position) -> bool {
@@ -88,10 +90,10 @@ impl FeedSnapshot {
             *work += parcel.add(slot, self.detail, &mut digests);
             digests.clear();
             if parcel.is_full(self.detail) {
-                batches.extend(parcel.take());
+                batches.extend(parcel.take(self.last_lull));
             }
         }
-        batches.extend(parcel.take());
+        batches.extend(parcel.take(self.last_lull));
         (!batches.is_empty()).then_some(Part::Past(batches))
     }
 }

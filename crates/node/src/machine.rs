@@ -81,6 +81,11 @@ impl Machine {
         if let Self::Shard(shard) = self { shard.game_version() } else { 0 }
     }
 
+    /// A shard's latest lull.
+    pub fn lull(&self) -> Option<zonedb_format::log::Lull> {
+        if let Self::Shard(shard) = self { shard.lull() } else { None }
+    }
+
     /// The ticks, repeating timers and start hooks that have lately failed or been late, if it is a shard's writer.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         if let Self::Shard(shard) = self { shard.tick_troubles() } else { Vec::new() }

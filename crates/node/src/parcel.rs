@@ -4,7 +4,7 @@
 
 use zonedb_consensus::Slot;
 use zonedb_format::FeedFilter;
-use zonedb_format::log::Batch;
+use zonedb_format::log::{Batch, Lull};
 use zonedb_format::record::{BatchRef, Payload};
 use zonedb_format::sifting::{Digest, Sifted};
 use zonedb_model::{FastMap, Position, Stamp};
@@ -68,8 +68,10 @@ impl Parcel {
         self.txns.has_news()
     }
 
-    pub fn take(&mut self) -> Option<Batch> {
+    /// `lull` is the shard's latest.
+    pub fn take(&mut self, lull: Option<Lull>) -> Option<Batch> {
         let head = self.head.take()?;
-        Some(Batch { txns: std::mem::take(&mut self.txns).finish().into(), ..head })
+        let lull = lull.filter(|_| head.stories.is_empty());
+        Some(Batch { txns: std::mem::take(&mut self.txns).finish().into(), ..head }.with_lull(lull))
     }
 }

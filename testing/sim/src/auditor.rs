@@ -74,12 +74,13 @@ impl Auditor {
         self.logs[usize::from(shard.0)].batches.last().map_or(Position(0), Batch::last)
     }
 
-    /// Whether all that a shard's log has after a position is upkeep that changes nothing, and was committed after `since`.
+    /// Whether all that a shard's log has after a position is upkeep that changes nothing, and either was committed after
+    /// `since` or is part of a lull. The shard remembers a lull, so a token that lacks one stays good.
     pub fn is_idle_after(&self, shard: ShardId, position: Position, since: Moment) -> bool {
         let log = &self.logs[usize::from(shard.0)];
         let newest_first = log.batches.iter().zip(&log.commit_times).rev();
         newest_first.take_while(|(batch, _)| batch.last() > position).all(|(batch, (_, committed))| {
-            *committed > since
+            (*committed > since || batch.txns().flatten().all(|txn| txn.is_empty()))
                 && batch.txns().flatten().all(|txn| txn.changes.is_empty() && txn.received.is_none())
                 && batch.stories().flatten().all(|story| matches!(story.cause, Cause::Upkeep))
         }) && position <= self.tip(shard)

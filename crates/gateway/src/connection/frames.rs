@@ -25,7 +25,7 @@ pub const UPKEEP_EVERY: Duration = Duration::from_millis(400);
 /// Answers that wait for a frame go on waiting while its edge is full, until this long after the last frame. If they went
 /// alone, the edge would have as many writes as before, and postponing frames would never relieve it.
 pub const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
-/// A stream passes the transactions that mean nothing to its client after this long. With the wait for an empty frame, that
+/// A stream passes the real transactions that mean nothing to its client after this long. With the wait for an empty frame, that
 /// is within `RETENTION_SLACK`.
 const PASSED_AFTER: Duration = Duration::from_millis(1000);
 /// Each closing costs a zone a commit, so a stream of many quiet zones advances less often, but at least this often.
@@ -61,7 +61,7 @@ pub struct Rhythm {
     pub beat: Moment,
     /// Until then it asks for no closings.
     next_closing: Moment,
-    /// The stream has moved on over changes that do not concern the client, and has not said so yet.
+    /// The stream has moved on over real transactions that do not concern the client, and has not said so yet.
     pub is_ahead_of_client: bool,
     /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
     pub answers_wait: bool,
@@ -308,10 +308,14 @@ impl Connection {
         // Only a turn finds out that a wait is over, and the mirror that ends it may have nothing new.
         let is_owed = self.pace.rhythm.is_beat_due(cx.now) && self.pace.rhythm.is_ahead_of_client
             || self.pace.waiting.is_some();
-        if is_owed || !self.stream.is_current(&services.feeds) {
+        if !is_owed && self.stream.is_current(&services.feeds) {
+            self.pace.unclosed.clear();
+        } else if !is_owed && self.pace.is_plain(cx.now) && self.stream.is_held_back(&services.feeds) {
+            self.ask_for_closing(cx, &mut services.feeds);
+        } else {
             // The frames that follow one that was cut short find its rows in the cache, and share its packet.
             let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
-            while self.advance(cx, services, slice, self.pace.rhythm.is_beat_due(cx.now))? {
+            while self.advance(cx, services, slice)? {
                 if services.feeds.work.spent() >= slice / 2 || cx.metrics.frame_bytes >= full_at {
                     break;
                 }
@@ -338,7 +342,6 @@ impl Connection {
         cx: &mut Context,
         services: &mut Services,
         slice: Duration,
-        even_if_empty: bool,
     ) -> Result<bool, Farewell> {
         self.stream.starting.is_unpaid = cx.now < self.pace.snapshots_paid_at;
         if self.stream.is_starting() && !self.stream.starting.is_unpaid {
@@ -350,6 +353,9 @@ impl Connection {
         }
         self.plan_to_rejoin(cx, &services.feeds);
         let oldest = self.stream.oldest_unsent(&services.feeds);
+        let passes_only_closings =
+            oldest.is_none() && !self.pace.rhythm.is_ahead_of_client && !self.stream.is_starting();
+        let even_if_empty = self.pace.rhythm.is_beat_due(cx.now) && !passes_only_closings;
         let request = self.request(cx, &services.feeds, slice, even_if_empty);
         let (waits, progress) = match self.stream.advance(&request, &mut services.workbench) {
             Outcome::Frame(mut progress) => {
@@ -388,14 +394,7 @@ impl Connection {
             self.pace.scouting = None;
             self.pace.awaited_rows_in = None;
         }
-        self.pace.unclosed.clear();
-        if let Some(closing) = self.stream.closing(&services.feeds, passed_before(cx.now)) {
-            if self.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
-                self.want_closing(cx, &mut services.feeds, &closing);
-            } else {
-                self.pace.unclosed = closing.zones;
-            }
-        }
+        self.ask_for_closing(cx, &mut services.feeds);
         let mut waiting_for = None;
         for wait in waits {
             if matches!(wait, Wait::Mirrors(_) | Wait::Past(..)) && self.bounce(cx, &services.router, true)? {
@@ -469,7 +468,8 @@ impl Connection {
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.note_age(age, &services.feeds);
         self.pace.obstructed_since = None;
-        self.pace.rhythm.is_ahead_of_client = frame.is_none();
+        let is_ahead = &mut self.pace.rhythm.is_ahead_of_client;
+        *is_ahead = frame.is_none() && (*is_ahead || oldest.is_some());
         if is_cut_short {
             self.state.want_turn();
         }
@@ -501,6 +501,18 @@ impl Connection {
         cx.metrics.resets += u64::from(frame.reset.is_some());
         self.tell_answers(cx);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
+    }
+
+    /// Asks for the closing that its stream needs, unless it is resting from the last.
+    fn ask_for_closing(&mut self, cx: &mut Context, feeds: &mut Feeds) {
+        self.pace.unclosed.clear();
+        if let Some(closing) = self.stream.closing(feeds, passed_before(cx.now)) {
+            if self.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
+                self.want_closing(cx, feeds, &closing);
+            } else {
+                self.pace.unclosed = closing.zones;
+            }
+        }
     }
 
     /// The connection pays for the requests, so that a query of very many zones is served less often.

@@ -10,7 +10,8 @@ use bytes::BytesMut;
 use std::time::Duration;
 use zonedb_format::feed::{FeedEvent, FeedId};
 use zonedb_format::log::Batch;
-use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_model::{FastMap, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_views::mirror::Arrival;
 use zonedb_views::work::{cost_of_batch, cost_of_feed, time_to_apply};
 
 /// With a shorter tick, a mirror is read about as often as it changes.
@@ -35,13 +36,12 @@ struct Run {
     head: Position,
     stamp: Stamp,
     txns: BytesMut,
-    /// The last position of each, and when it came.
-    came: Vec<(Position, Moment)>,
+    came: Vec<Arrival>,
 }
 
 impl Run {
     fn last(&self) -> Position {
-        self.came.last().map_or(self.head, |(last, _)| *last)
+        self.came.last().map_or(self.head, |came| came.last)
     }
 }
 
@@ -85,7 +85,7 @@ impl Feeds {
             && cx.scheduler.tick.length() >= TICK_MIN
         {
             run.txns.extend_from_slice(&batch.txns);
-            run.came.push((batch.last(), cx.now));
+            run.came.push(Arrival::of(batch, cx.now));
             (run.stamp, self.version) = (batch.stamp, self.version + 1);
             return;
         }

@@ -13,7 +13,7 @@ use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedId, FeedRequest, Part, Sinc
 use zonedb_format::log::{Batch, Lull};
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
-use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
+use zonedb_views::mirror::{Arrival, FeedSnapshot, Mirror, Replay};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The pause after a failure grows with the trouble, to this part of its length. So a change of writer is soon found.
@@ -206,18 +206,18 @@ impl Reading {
     }
 
     pub fn on_batch(&mut self, cx: &mut Context, batch: &Batch) {
-        self.on_batches(cx, batch, &[(batch.last(), cx.now)]);
+        self.on_batches(cx, batch, &[Arrival::of(batch, cx.now)]);
     }
 
-    /// Takes some batches that have been joined. `came` has the last position of each, and when it came.
-    pub fn on_batches(&mut self, cx: &mut Context, batch: &Batch, came: &[(Position, Moment)]) {
+    /// Takes some batches that have been joined. `came` has an entry for each.
+    pub fn on_batches(&mut self, cx: &mut Context, batch: &Batch, came: &[Arrival]) {
         if self.head().is_none_or(|head| batch.first > head.next()) {
             rare!("gateway: a gap in a feed");
             return self.reopen(cx);
         }
         self.trouble = None;
         if self.head() < Some(batch.first) {
-            self.lag.on_batch(came.last().map_or(cx.now, |(_, came)| *came), batch.stamp);
+            self.lag.on_batch(came.last().map_or(cx.now, |came| came.at), batch.stamp);
             self.intake.add(batch.last(), batch.txns.len(), cx.config.long_history_bytes);
         }
         self.tip = self.tip.max(Some((batch.last(), batch.stamp)));

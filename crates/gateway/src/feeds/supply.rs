@@ -375,8 +375,8 @@ impl Supply {
         }
         let older_than =
             |age: Duration| history.position_before(Moment(now.0.saturating_sub(age.as_micros() as u64)));
-        let mut upto = older_than(kept).max(older_than(assured).min(intake.crowded_out));
-        let too_old = older_than(kept + PIN_LIMIT);
+        let expired = older_than(kept).max(older_than(assured).min(intake.crowded_out));
+        let [mut upto, too_old] = [expired, older_than(kept + PIN_LIMIT)].map(|it| history.start_of_lull(it));
         if too_old > history.oldest() {
             self.least_pin = self.least_pin.max(too_old);
         }
@@ -404,7 +404,8 @@ impl Supply {
             return;
         }
         let mirrored = Moment(now.0 - horizon.as_micros() as u64);
-        let upto = history.position_before(mirrored).min(pinned.unwrap_or(history.head()));
+        let upto = history.start_of_lull(history.position_before(mirrored));
+        let upto = upto.min(pinned.unwrap_or(upto));
         if upto > oldest {
             rare!("gateway: history within the retention is given up");
             cx.metrics.history_cuts += 1;
@@ -427,9 +428,10 @@ impl Supply {
         coming.or(self.mirror().map(|mirror| mirror.feed_filter)).expect("a supply has a reading")
     }
 
-    /// Nodes send a little more of the past than they are asked for, which is enough for live streams.
+    /// Nodes send a little more of the past than they are asked for, which is enough for live streams. Those may have
+    /// left closings unpassed.
     fn since_head(&self) -> Option<Since> {
-        self.mirror().map(|mirror| Since::Position(mirror.head()))
+        self.mirror().map(|mirror| Since::Position(mirror.history.start_of_lull(mirror.head())))
     }
 
     fn make_anew(&mut self, cx: &mut Context, feed_filter: FeedFilter, since: Option<Since>) {

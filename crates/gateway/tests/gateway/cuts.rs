@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::{Cells, Frontier, Key, ShardId};
+use zonedb_model::{Cells, Frontier, Key, ShardId, Stamp};
 use zonedb_protocol::{ClientMessage, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
 fn stalls(world: &World) -> Vec<&[ShardId]> {
@@ -373,19 +373,30 @@ fn closings_beyond_the_retention_expire_a_token_only_if_a_change_is_among_them()
 /// The west has stopped with a shout that is earlier than the east's closing.
 #[test]
 fn no_frame_passes_a_lull_before_its_other_zones_have_been_heard_that_far() {
-    let mut world = watching_both_ends();
-    let before = world.token().frontier;
-    world.stopped.push(WEST);
-    shout(&mut world, 256, "held up");
-    put_up(&mut world, MIDDLE, 7, "later");
-    close_the_east_for_another(&mut world);
-    world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
-    world.pass(70);
-    assert_eq!(world.token().frontier, before);
-    world.stopped.clear();
-    world.pass(3);
-    assert_eq!((world.heard(), resets(&world)), (vec!["held up".to_owned()], vec![]));
-    assert_eq!(world.token().frontier.get(EAST), Some(world.head(EAST).1));
+    for hides_lulls in [false, true] {
+        let mut world = watching_both_ends();
+        world.log(EAST).hides_lulls = hides_lulls;
+        let (before, seen) = (world.token().frontier, world.frames().count());
+        world.stopped.push(WEST);
+        shout(&mut world, 256, "held up");
+        put_up(&mut world, MIDDLE, 7, "later");
+        close_the_east_for_another(&mut world);
+        world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
+        world.pass(70);
+        // The other client's frames have the middle.
+        let own = |world: &World| {
+            Vec::from_iter(
+                world.frames().skip(seen).map(|it| it.frontier.clone()).filter(|it| !it.contains(MIDDLE)),
+            )
+        };
+        assert!(own(&world).iter().all(|it| *it == before));
+        world.stopped.clear();
+        world.pass(3);
+        assert_eq!((world.heard(), resets(&world)), (vec!["held up".to_owned()], vec![]));
+        // A stream that knows the closing for one has no reason to pass it.
+        let east = if hides_lulls { Some(world.head(EAST).1) } else { before.get(EAST) };
+        assert_eq!(own(&world).last().unwrap().get(EAST), east);
+    }
 }
 
 /// The world is put back to a copy, and a closing with an old stamp takes the place of the client's last change.
@@ -563,4 +574,63 @@ fn a_change_far_from_a_parked_view_closes_no_zone_and_one_within_it_does() {
     shout(&mut world, 490, "near");
     world.pass_briefly(4);
     assert_eq!(world.heard(), ["near"]);
+}
+
+/// Bug brink-4.
+#[test]
+fn a_change_beside_a_followed_row_closes_no_zone_and_one_of_that_row_does() {
+    let mut world = watching(WEST, None, &["around"]);
+    put_up(&mut world, EAST, 7, "followed");
+    world.subscribe("track", []);
+    world.pass(2);
+    let (_, before) = world.head(WEST);
+    for key in 100..120 {
+        put_up(&mut world, EAST, key, "beside it");
+        world.pass_briefly(4);
+    }
+    assert_eq!(world.head(WEST).1, before);
+    world.update(world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("changed"))]));
+    world.pass_briefly(4);
+    assert_eq!(world.heard(), ["followed", "changed"]);
+}
+
+/// Bug brink-7. The stream outlasts its mirror's retention, and more closings than a mirror keeps beyond that.
+#[test]
+fn closings_cost_a_stream_next_to_nothing_however_long_it_stays_before_them() {
+    for (closings, most) in [(0, 0), (100, 0), (1500, 3)] {
+        let mut world = watching_both_ends();
+        world.pass(2);
+        let counts = |world: &World| (world.frames().count(), world.rig.gateway.metrics().feed_snapshots);
+        let ((_, before), earlier, token) = (world.head(WEST), counts(&world), world.token());
+        let first = world.log(EAST).stamp();
+        for step in 1..=closings {
+            world.log(EAST).close(EAST, Stamp(first.0 + step));
+            world.pass_and_feed(Duration::from_millis(100));
+        }
+        world.pass_in_steps(700, Duration::from_millis(100));
+        assert!(world.head(WEST).1.0 - before.0 <= most, "{:?}", world.head(WEST));
+        // One mirror is narrowed meanwhile, with or without closings.
+        assert_eq!(counts(&world), (earlier.0, earlier.1 + 1));
+        shout(&mut world, 256, "at last");
+        world.pass_briefly(4);
+        assert_eq!((world.heard(), counts(&world).1), (vec!["at last".to_owned()], earlier.1 + 1));
+
+        world.log(EAST).trimmed = world.head(EAST).1.0 as usize - 1;
+        world.resume(token, Frontier::default());
+        world.pass(2);
+        assert_eq!((world.heard(), resets(&world)), (vec!["at last".to_owned()], vec![]));
+    }
+}
+
+/// A filtered feed makes a change that it leaves out look like a closing, but no lull would keep a token before it good.
+#[test]
+fn a_change_that_a_feed_filter_hides_is_passed_in_time() {
+    let mut world = watching(WEST, None, &["around"]);
+    put_up(&mut world, EAST, 7, "followed");
+    world.log(EAST).is_sifted = true;
+    world.subscribe("track", []);
+    world.pass(2);
+    shout(&mut world, middle(EAST), "filtered out");
+    world.pass(2);
+    assert_eq!(world.token().frontier.get(EAST), Some(world.head(EAST).1));
 }

@@ -422,7 +422,12 @@ fn the_work_of_a_frame_is_linear_in_its_zones_even_if_all_depend_on_each_other()
         world.play(200);
         let stranger = row(RowId::new(TableId(1), Key(7)), Value::Point(Point { x: 600_000, y: 0 }));
         world.commit(ShardId(1), Change::Insert(stranger));
-        (0..50).map(|_| world.poll()).max().unwrap()
+        // The client cannot see it, so the frame comes after a second.
+        let seen = world.told.len();
+        let most = (0..2000).map(|_| world.poll()).max().unwrap();
+        let is_wide = |it: &_| matches!(it, ServerMessage::Frame(it) if it.frontier.len() > 1);
+        assert!(world.told[seen..].iter().any(is_wide));
+        most
     };
     let (small, large) = (work_of_a_frame(200), work_of_a_frame(800));
     assert!(large < small * 5, "{small:?} and {large:?}");

@@ -31,6 +31,8 @@ pub struct Log {
     pub ahead: Duration,
     /// Whether feeds get blanks for the transactions that their feed filters do not ask for.
     pub is_sifted: bool,
+    /// Its node is of release 0.5, whose batches do not say that they are part of a lull.
+    pub hides_lulls: bool,
     rows: BTreeMap<RowId, Cells>,
     condemned: Vec<Row>,
     outline: Outline,
@@ -408,6 +410,10 @@ fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer,
 }
 
 impl Log {
+    pub fn stamp(&self) -> Stamp {
+        self.outline.stamp
+    }
+
     pub fn close(&mut self, shard: ShardId, stamp: Stamp) -> Answer {
         if self.outline.stamp < stamp {
             (self.outline.position, self.outline.stamp) = (self.outline.position.next(), stamp);
@@ -425,7 +431,11 @@ impl Log {
             sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), feed_filter);
             bytes = sifted.finish();
         }
-        Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
+        let is_quiet = txns.iter().all(Txn::is_empty) && self.restarts.iter().all(|had| *had < count);
+        let lull = Lull { after: Position(count as u64), stamp, last: self.outline.position };
+        let lull = (is_quiet && !self.hides_lulls).then_some(lull);
+        let count = txns.len() as u32;
+        Some(Batch { first, count, stamp, txns: bytes.into(), ..Batch::default() }.with_lull(lull))
     }
 
     fn contradicts(&self, position: Position, stamp: Stamp) -> bool {

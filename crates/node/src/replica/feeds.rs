@@ -9,6 +9,7 @@ use crate::backfill::{Job, Owed};
 use crate::context::NodeContext;
 use crate::empty_runs::EmptyRun;
 use crate::feed_snapshot::{FeedSnapshot, start_of_past};
+use crate::machine::Machine;
 use crate::parcel::{Detail, Digests, Parcel};
 use std::time::Duration;
 use zonedb_consensus::Log;
@@ -151,7 +152,7 @@ impl Feeds {
         node: &mut NodeContext,
         log: &Log,
         applied: u64,
-        game_version: u64,
+        machine: &Machine,
     ) -> Option<Moment> {
         if node.now < self.pump_at {
             return self.open.first().map(|_| self.pump_at);
@@ -163,7 +164,7 @@ impl Feeds {
         let pump = |feed: &mut Feed| {
             let held = if holds_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
             held.or_else(|| {
-                feed.send_batches(node, log, (upto, game_version), usize::MAX, &mut digests);
+                feed.send_batches(node, log, (upto, machine), usize::MAX, &mut digests);
                 feed.due()
             })
         };
@@ -301,7 +302,7 @@ impl Replica {
                 work
             }
             Stage::Batches(_) => {
-                feed.send_batches(node, log, (upto, game_version), PART_BYTES, &mut Digests::default())
+                feed.send_batches(node, log, (upto, &self.machine), PART_BYTES, &mut Digests::default())
             }
         };
         node.budgets.spend_on_feeds(work);
@@ -363,7 +364,7 @@ impl Feed {
         &mut self,
         node: &mut NodeContext,
         log: &'log Log,
-        (applied, game_version): (u64, u64),
+        (applied, machine): (u64, &Machine),
         most: usize,
         digests: &mut Digests<'log>,
     ) -> usize {
@@ -387,8 +388,9 @@ impl Feed {
             }
             let is_due = cursor.parcel.has_news() || cursor.due.is_some_and(|due| due <= node.now);
             if (cursor.parcel.is_full(self.detail) || !more && is_due)
-                && let Some(batch) = cursor.parcel.take()
+                && let Some(batch) = cursor.parcel.take(machine.lull())
             {
+                let game_version = machine.game_version();
                 (cursor.sent, cursor.due) = (batch.last(), None);
                 node.send(
                     self.reader,

@@ -147,7 +147,7 @@ impl Replica {
             let applied = self.applied;
             self.drive(node, |consensus, host| consensus.on_applied(host, applied));
         }
-        let feeding = self.feeds.pump(node, self.consensus.log(), self.applied, self.machine.game_version());
+        let feeding = self.feeds.pump(node, self.consensus.log(), self.applied, &self.machine);
         let tending = (!self.is_settled(node)).then_some(self.tend_at);
         [applying, writing, chasing, bordering, planning, feeding, tending]
             .into_iter()

@@ -221,6 +221,38 @@ fn a_gateway_is_told_of_the_empty_transactions_that_have_expired() {
     }
 }
 
+/// Bug brink-7.
+#[test]
+fn a_feed_says_which_batches_are_only_closings() {
+    let mut rig = Rig::new(Shape::default());
+    rig.run(ms(1000));
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let [writer, follower, _] = rig.cast();
+    for (opening, node) in (1..).zip([writer, follower]) {
+        let (feed, start) = (FeedId { shard: ZONE, track: 0, opening }, Start::After(rig.auditor.end(ZONE)));
+        let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::default() };
+        rig.ask_as(crate::rig::GATEWAY, node, Message::FeedRequest(open));
+        let lulls = |rig: &mut Rig| {
+            rig.run(ms(300));
+            Vec::from_iter(rig.received.drain(..).filter_map(feed_event).filter_map(|event| match event {
+                FeedEvent::Batch { feed: id, batch, .. } if id == feed => Some(batch.is_in_lull()),
+                _ => None,
+            }))
+        };
+        let ask = Ask::Close(ZONE, Stamp(rig.auditor.last_stamp(ZONE).0 + 1));
+        let early =
+            rig.ask(writer, Message::Request(Request { ticket: 1, shard: ZONE, awaiting: None, ask }));
+        rig.received.extend(early);
+        assert_eq!(lulls(&mut rig), [true]);
+        rig.players.active = true;
+        rig.run(ms(300));
+        rig.players.active = false;
+        let blanks = lulls(&mut rig);
+        assert!(!blanks.is_empty() && !blanks.contains(&true), "{blanks:?}");
+    }
+}
+
 #[test]
 fn a_past_that_begins_among_closings_says_where_they_began_even_after_a_restart() {
     let mut rig = Rig::new(Shape { retention: ms(1000), ..Shape::default() });

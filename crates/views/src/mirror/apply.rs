@@ -8,19 +8,34 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{CellsBuf, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, prefetch, rare};
 use zonedb_protocol::{At, prepare_update};
 
+/// What a mirror must know of one batch that has been joined to others.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub last: Position,
+    pub at: Moment,
+    is_in_lull: bool,
+}
+
+impl Arrival {
+    #[inline]
+    pub fn of(batch: &Batch, now: Moment) -> Self {
+        Self { last: batch.last(), at: now, is_in_lull: batch.is_in_lull() }
+    }
+}
+
 impl Mirror {
     /// Takes what is new in a batch, which begins no later than just after the head.
     pub fn take(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
-        self.take_joined(batch, &[(NEVER, now)])
+        self.take_joined(batch, &[Arrival::of(batch, now)])
     }
 
-    /// The same for batches that have been joined. `came` has the last position of each, and when it came.
-    pub fn take_joined(&mut self, batch: &Batch, mut came: &[(Position, Moment)]) -> Result<(), Malformed> {
+    /// The same for batches that have been joined. `came` has an entry for each.
+    pub fn take_joined(&mut self, batch: &Batch, mut came: &[Arrival]) -> Result<(), Malformed> {
         let mut came_after = |head: Position| {
-            while came.len() > 1 && came[0].0 <= head {
+            while came.len() > 1 && came[0].last <= head {
                 came = &came[1..];
             }
-            came[0].1
+            came[0]
         };
         let (mut txns, mut next) = (&batch.txns[..], batch.first);
         while self.head() >= next && !txns.is_empty() {
@@ -45,13 +60,16 @@ impl Mirror {
             }
             for update in updates {
                 self.update(update.stamp, update.id, update.new);
-                self.history.end_txn(update.stamp, came_after(self.head()));
+                self.history.end_txn(update.stamp, came_after(self.head()).at);
             }
         }
         Ok(())
     }
 
-    pub(super) fn apply(&mut self, now: Moment, txn: Txn) {
+    pub(super) fn apply(&mut self, came: Arrival, txn: Txn) {
+        if came.is_in_lull && txn.is_empty() {
+            return self.history.add_closing(txn.stamp, came.at);
+        }
         let at = self.next_at();
         for dependency in txn.dependencies {
             self.dependencies.raise(dependency.shard, at.position, dependency.now.0);
@@ -112,7 +130,7 @@ impl Mirror {
             let old = self.set(id, stays.map(|cells| Version { cells, since: at.position }));
             self.history.push_event(Event { at, stamp: txn.stamp, id, kind, old, new, changed }, None);
         }
-        self.history.end_txn(txn.stamp, now);
+        self.history.end_txn(txn.stamp, came.at);
     }
 
     fn update(&mut self, stamp: Stamp, id: RowId, patch: CellsRef) {

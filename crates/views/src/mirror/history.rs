@@ -31,6 +31,8 @@ const STEP_BACK: usize = 4 * BLOCK;
 /// fit in the zone.
 const STRIPED_CHANGES_MIN: usize = 24;
 const STRIPED_AREAS_A_ZONE: usize = 6;
+/// A stream leaves up to this many closings of a zone unpassed, for any time. A history keeps twice as many beyond its age.
+pub const UNPASSED_CLOSINGS_MAX: u64 = 512;
 /// What an event typically takes for the allocation of its value, and in the indexes of old values.
 const EVENT_EXTRA_BYTES: usize = 48;
 
@@ -210,6 +212,8 @@ struct Boundary {
     /// How many events there had been, trimmed ones included.
     events: usize,
     mirrored: Moment,
+    /// The last transaction up to here that is not known to be a closing. It is no earlier than the mirror.
+    last_real: Position,
 }
 
 /// A pass over those of some changes that may fit a clue.
@@ -445,7 +449,7 @@ pub struct History {
 impl History {
     pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
         let mut boundaries = Reel::new();
-        let first = Boundary { stamp, events: 0, mirrored: Moment(0) };
+        let first = Boundary { stamp, events: 0, mirrored: Moment(0), last_real: position };
         boundaries.push_back(first);
         Self {
             oldest: position,
@@ -537,9 +541,16 @@ impl History {
         if events == self.head.1.events + 1 {
             self.blocks.back_mut().expect("a block is open").lone |= 1 << ((events - 1) % BLOCK);
         }
-        let boundary = Boundary { stamp, events, mirrored };
+        let boundary = Boundary { stamp, events, mirrored, last_real: self.head().next() };
         self.boundaries.push_back(boundary);
         self.head = (self.head().next(), boundary);
+    }
+
+    /// Like `end_txn`, for a transaction that is part of a lull.
+    pub fn add_closing(&mut self, stamp: Stamp, mirrored: Moment) {
+        assert!(stamp > self.head.1.stamp, "a shard's stamps rise");
+        self.head = (self.head().next(), Boundary { stamp, mirrored, ..self.head.1 });
+        self.boundaries.push_back(self.head.1);
     }
 
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
@@ -596,6 +607,12 @@ impl History {
     #[inline]
     pub fn changes_until(&self, position: Position) -> usize {
         self.boundary(position).events
+    }
+
+    /// Some changes by their numbers, the last first.
+    #[inline]
+    pub fn backwards(&self, numbers: Range<usize>) -> impl Iterator<Item = (&Mark, &Event)> {
+        numbers.rev().map(|it| (&self.block(it).marks[it % BLOCK], &self.events[it - self.trimmed_events]))
     }
 
     /// Visits those of some changes that are watched, each with its number.
@@ -833,6 +850,39 @@ impl History {
     #[inline]
     pub fn mirrored_after(&self, position: Position) -> Option<Moment> {
         (self.oldest..self.head()).contains(&position).then(|| self.boundary(position.next()).mirrored)
+    }
+
+    /// The last *real* transaction up to `position`: only closings follow it. It may have been trimmed.
+    #[inline]
+    pub fn last_real(&self, position: Position) -> Position {
+        self.boundary(position).last_real
+    }
+
+    /// The first real transaction after `position` that it still has, with its stamp and when it was mirrored.
+    #[inline]
+    pub fn first_real_after(&self, position: Position) -> Option<(Stamp, Moment)> {
+        let position = position.max(self.oldest);
+        (self.head.1.last_real > position).then(|| {
+            let mut first = self.boundary(position.next());
+            if first.last_real <= position {
+                first = self.boundary(self.last_where(|it| it.last_real <= position).next());
+            }
+            (first.stamp, first.mirrored)
+        })
+    }
+
+    /// The earliest position at which a stream may be that has passed all real transactions up to `position`.
+    pub fn start_of_lull(&self, position: Position) -> Position {
+        let kept = Position(position.0.saturating_sub(2 * UNPASSED_CLOSINGS_MAX));
+        self.last_real(position).max(kept).max(self.oldest)
+    }
+
+    /// Whether a stream at `position` has nothing to pass here but closings, and may leave those.
+    #[inline]
+    pub fn is_at_rest(&self, position: Position) -> bool {
+        let (head, last) = &self.head;
+        (last.last_real.max(self.oldest)..=*head).contains(&position)
+            && head.0 - position.0 < UNPASSED_CLOSINGS_MAX
     }
 
     /// The last position whose stamp is at most `stamp`, or the oldest.

@@ -25,8 +25,9 @@ mod timeline;
 mod unmigrated;
 mod verdicts;
 
+pub use apply::Arrival;
 pub use census::Tally;
-pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
+pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, UNPASSED_CLOSINGS_MAX, Version};
 pub use index::{Clue, Watch};
 pub use lifetimes::Whose;
 pub use plane::{PLANE, Room, is_on_plane_of, on_plane, plane_of};
@@ -538,12 +539,6 @@ impl Mirror {
     /// How far each of them must be for this one to be at its head.
     pub fn all_dependencies(&self) -> std::sync::Arc<zonedb_model::Frontier> {
         self.dependencies.all_latest()
-    }
-
-    /// Whether it has come to need more of any shard after `position`.
-    #[inline]
-    pub fn has_raised_dependencies_after(&self, position: Position) -> bool {
-        self.dependencies.has_risen_after(position)
     }
 
     /// The last position that needs no more of `other` than `has`. It may be before the oldest.

@@ -151,12 +151,13 @@ impl Replay {
     }
 
     fn redo_batch(&mut self, now: Moment, batch: &Batch) -> Result<(), Malformed> {
+        let came = super::Arrival::of(batch, now);
         for txn in codec::each::<Txn>(&batch.txns) {
             let mut txn = txn?;
             if Bug::ForgetEventsInNewMirror.is_planted() {
                 txn.changes.retain(|change| !matches!(change, Change::Emit(_)));
             }
-            self.mirror.apply(now, txn);
+            self.mirror.apply(came, txn);
         }
         Ok(())
     }

@@ -55,11 +55,6 @@ impl Timeline {
         all
     }
 
-    #[inline]
-    pub fn has_risen_after(&self, position: Position) -> bool {
-        self.last_rise > position
-    }
-
     pub fn value_at(&self, shard: ShardId, position: Position) -> u64 {
         let Some(Line { latest, rises }) = self.lines.get(&shard) else { return 0 };
         if position >= self.last_rise {

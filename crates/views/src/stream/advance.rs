@@ -55,15 +55,18 @@ pub struct Underway {
 }
 
 impl Stream {
-    /// Whether there is certainly nothing new.
+    /// Whether there is certainly nothing new but closings.
     #[inline]
     pub fn is_current(&self, mirrors: &dyn Mirrors) -> bool {
-        let at_head =
-            |(shard, position)| mirrors.mirror(shard).is_some_and(|mirror| mirror.head() == position);
-        !self.owes_frame
-            && self.starting.queries.is_empty()
-            && self.underway.is_none()
-            && self.frontier.iter().all(at_head)
+        let is_at_rest =
+            |(shard, position)| mirrors.mirror(shard).is_some_and(|it| it.history.is_at_rest(position));
+        !self.has_other_business() && self.frontier.iter().all(is_at_rest)
+    }
+
+    /// Whether it needs a turn even if its mirrors have nothing new.
+    #[inline]
+    pub(super) fn has_other_business(&self) -> bool {
+        self.owes_frame || !self.starting.queries.is_empty() || self.underway.is_some()
     }
 
     /// Whether it has yet to begin its first frame after a token, and may then be parked, by all that is known so far.

@@ -7,7 +7,7 @@ use zonedb_model::Stamp;
 
 /// What the mirrors of a stream's shards have beyond its frontier.
 pub struct Backlog {
-    /// The logical time from the first such transaction to the time that every zone has reached.
+    /// The logical time from the first real one to the time that every zone has reached.
     pub span: Duration,
     /// Those transactions' changes, whether they concern the stream or not. Catching up costs in proportion to them.
     pub changes: usize,
@@ -28,8 +28,8 @@ impl Stream {
             if is_zone {
                 closed = closed.min(mirror.head_stamp());
             }
-            if is_zone && position < mirror.head() {
-                first = first.min(mirror.history.stamp_at(position.next()));
+            if let Some((stamp, _)) = mirror.history.first_real_after(position).filter(|_| is_zone) {
+                first = first.min(stamp);
             }
         }
         let span = Duration::from_micros(closed.0.saturating_sub(first.0));

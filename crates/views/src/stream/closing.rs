@@ -2,13 +2,29 @@
 //!
 //! A mirror cannot tell a quiet zone from a late one. Only a committed transaction shows that a zone has nothing more up
 //! to some time. So a stream names the zones that hold it back, and its gateway asks them to *close* their time.
+//!
+//! Each closing costs its zone a commit, so a stream asks only for one of these reasons. See `journal/needless-closings.md`.
+//!
+//! - It is held back from a change that its client may see, or from the answer to its client's call.
+//! - It has been held back from any other *real* transaction, which is one outside a lull, for about a second. Its client's
+//!   token would otherwise leave the retention too soon.
+//! - It is hundreds of transactions behind, or its mirror no longer has its position.
+//!
+//! So closings cause no closings. A stream may stay before them for any time, since a lull keeps its token good.
 
 use super::Stream;
 use crate::Mirrors;
-use crate::mirror::{Mirror, Watch};
+use crate::mirror::{Event, History, Mark, Mirror, Spot, UNPASSED_CLOSINGS_MAX};
 use crate::work::Step;
 use smallvec::SmallVec;
-use zonedb_model::{Frontier, Moment, Position, ShardId, Stamp, rare};
+use std::ops::Range;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Cells, Frontier, Moment, Position, ShardId, Stamp, rare};
+
+/// More changes than this are passed without a look. A closing costs less than judging them at every turn.
+const UNSEEN_MAX: usize = 256;
+/// The same for a zone's changes times a stream's selections.
+const JUDGED_MAX: usize = 1024;
 
 /// Zones whose logs a stream needs to reach a stamp.
 #[derive(Clone, Debug)]
@@ -30,37 +46,50 @@ impl Closing {
         (!zones.is_empty()).then_some(Self { stamp, zones })
     }
 
-    /// See [`Stream::closing`]. The client has been `answered` so far. If it has a `watch`, only the changes in
-    /// that can mean anything to it.
+    /// What a frontier lacks to pass all that it must. This is the one rule for single streams and groups.
+    ///
+    /// The client has been `answered` so far, and real transactions that were mirrored before `overdue` must be passed.
+    /// `last_seen` returns the stamp of the last of some changes, given by their numbers, that may mean anything to it.
+    #[inline]
     pub(super) fn to_pass(
         mirrors: &dyn Mirrors,
-        frontier: &Frontier,
-        answered: &Frontier,
-        watch: Option<&Watch>,
+        (frontier, answered): (&Frontier, &Frontier),
         overdue: Moment,
+        last_seen: impl Fn(&History, Range<usize>) -> Option<Stamp>,
     ) -> Option<Self> {
-        if frontier.len() < 2 {
-            return None;
-        }
+        let closed = closed_until(mirrors, frontier).filter(|_| frontier.len() > 1)?;
+        // No frame can end within a lull that is beyond a mirror's history.
+        let mut least = Stamp(0);
         let times = zones_of(mirrors, frontier).filter_map(|(mirror, position)| {
             let (history, head) = (&mirror.history, mirror.head());
-            if mirror.lull_since(position).is_some()
-                || history.mirrored_after(position)? < overdue
-                || mirror.has_raised_dependencies_after(position)
+            let start = mirror.lull_since(position).map_or(position, |_| history.oldest());
+            if start > position {
+                least = least.max(history.stamp_at(start));
+            }
+            if !(history.oldest()..head).contains(&start) || history.stamp_at(head) <= closed {
+                return None;
+            }
+            let Some((_, mirrored)) = history.first_real_after(start) else {
+                let is_owed = !history.is_at_rest(start) || Bug::ClosingsCauseClosings.is_planted();
+                return is_owed.then(|| history.stamp_at(head));
+            };
+            let held_back = history.numbers(history.position_by_stamp_from(start, closed), head);
+            if mirrored < overdue && !Bug::UnseenChangesStayUnpassed.is_planted()
+                || held_back.len() > UNSEEN_MAX
                 || answered.get(mirror.shard).is_some_and(|it| position < it && it <= head)
             {
-                return Some(mirror.head_stamp());
+                return Some(history.stamp_at(history.last_real(head)));
             }
-            let Some(watch) = watch else {
-                return history.stamp_beyond(position, head, history.count(position, head).checked_sub(1)?);
-            };
-            let (numbers, mut last) = (history.numbers(position, head), None);
-            mirrors.work().add(Step::Point, 2 * numbers.len());
-            history.visit_watched(numbers, watch, |_, mark, _| last = Some(mark.stamp));
-            last
+            last_seen(history, held_back)
         });
-        Self::of(mirrors, frontier, times.max()?)
+        let time = times.max().unwrap_or_default().max(least);
+        if time > closed { Self::of(mirrors, frontier, time) } else { None }
     }
+}
+
+/// The time up to which all the mirrored zones of a frontier are known.
+fn closed_until(mirrors: &dyn Mirrors, frontier: &Frontier) -> Option<Stamp> {
+    zones_of(mirrors, frontier).map(|(mirror, _)| mirror.head_stamp()).min()
 }
 
 /// The mirrored zones of a frontier, each with its position there.
@@ -74,10 +103,53 @@ fn zones_of<'a>(
 }
 
 impl Stream {
-    /// What it lacks to pass all that its mirrors have. A transaction that means nothing to the client is worth no
-    /// closing unless it was mirrored before `overdue`, since the client's token must then be kept within the retention.
+    /// What it lacks to pass the changes that its client can see, and any real transaction that was mirrored before `overdue`.
     pub fn closing(&self, mirrors: &dyn Mirrors, overdue: Moment) -> Option<Closing> {
-        Closing::to_pass(mirrors, &self.frontier, &self.answered, None, overdue)
+        Closing::to_pass(mirrors, (&self.frontier, &self.answered), overdue, |history, numbers| {
+            if self.may_shrink || !self.starting.queries.is_empty() {
+                // It may be waiting for a release, or for anything else that no query shows.
+                return Some(history.stamp_at(history.last_real(history.head())));
+            }
+            let selections = self.live.bindings().count();
+            let may_judge = numbers.len() * selections <= JUDGED_MAX;
+            let seen = history.backwards(numbers).find(|(mark, event)| {
+                mirrors.work().add(Step::Change, selections);
+                !may_judge || self.may_see(mark, event)
+            });
+            seen.map(|(mark, _)| mark.stamp)
+        })
+    }
+
+    /// Whether a change may alter a result or a binding, if nothing else alters them first.
+    fn may_see(&self, mark: &Mark, event: &Event) -> bool {
+        let reads_columns = || self.live.iter().any(|query| query.plan.has_references);
+        if self.anchor(mark.id).is_some() && (!event.is_in_place() || reads_columns()) {
+            return true;
+        }
+        let values = [(mark.from, event.old()), (mark.to, event.new.as_ref())];
+        self.live.bindings().any(|(selection, binding)| {
+            let shows = |&(spot, cells): &(Spot, Option<&Cells>)| {
+                binding.target.covers(selection, mark.id, spot)
+                    && cells.is_some_and(|cells| binding.shows(selection, mark.id, cells))
+            };
+            let values = &values[usize::from(Bug::LeavingRowsGoUnseen.is_planted())..];
+            selection.reads(mark.id) && values.iter().any(shows) && !selection.is_silent(event)
+        })
+    }
+
+    /// Whether a frame could pass nothing but closings, and has no other purpose. It may still need a [`Self::closing`].
+    #[inline]
+    pub fn is_held_back(&self, mirrors: &dyn Mirrors) -> bool {
+        let is_near_head = |(shard, position): (_, Position)| {
+            mirrors.mirror(shard).is_some_and(|it| {
+                (it.history.oldest()..=it.head()).contains(&position)
+                    && it.head().0 - position.0 < UNPASSED_CLOSINGS_MAX
+            })
+        };
+        !self.has_other_business()
+            && self.awaited.is_none()
+            && self.frontier.iter().all(is_near_head)
+            && self.oldest_unsent(mirrors).is_none()
     }
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.
@@ -100,14 +172,14 @@ impl Stream {
             .for_each(|(zone, position)| self.frontier.set(zone, position));
     }
 
-    /// When the oldest transaction was mirrored that it could have passed by now, and has not.
+    /// When the oldest real transaction was mirrored that it could have passed by now, and has not.
     pub fn oldest_unsent(&self, mirrors: &dyn Mirrors) -> Option<Moment> {
-        let closed = zones_of(mirrors, &self.frontier).map(|(mirror, _)| mirror.head_stamp()).min();
+        let closed = closed_until(mirrors, &self.frontier);
         let moments = self.frontier.iter().filter_map(|(shard, position)| {
-            let history = &mirrors.mirror(shard)?.history;
-            history.mirrored_after(position).filter(|_| {
-                Some(history.stamp_at(position.next())) <= closed || shard == mirrors.grid().shared_shard()
-            })
+            let mirror = mirrors.mirror(shard)?;
+            let is_mirrored = position >= mirror.history.oldest() || mirror.lull_since(position).is_some();
+            let (stamp, mirrored) = mirror.history.first_real_after(position).filter(|_| is_mirrored)?;
+            (Some(stamp) <= closed || shard == mirrors.grid().shared_shard()).then_some(mirrored)
         });
         moments.min()
     }

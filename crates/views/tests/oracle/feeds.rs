@@ -43,10 +43,11 @@ impl Feeds {
                 Some(Since::Stamp(stamp)) => batch.stamp <= stamp,
             }));
         let (head, stamp_before_past) = (outline.position, skipped.last().map_or(Stamp(0), |it| it.stamp));
+        let lull = world.shards[shard].lull();
         let parts = [
             Part::Rows(rows.collect()),
             Part::Condemned(condemned.collect()),
-            Part::Past(past.iter().map(|batch| sifted(batch, feed_filter)).collect()),
+            Part::Past(past.iter().map(|batch| sifted(batch, feed_filter).with_lull(lull)).collect()),
             Part::End(Outline { stamp_before_past, ..outline }),
         ];
         let events =
@@ -61,7 +62,7 @@ impl Feeds {
             let (shard, log) = (usize::from(feed.shard.0), &world.logs[usize::from(feed.shard.0)]);
             for batch in &log[log.partition_point(|batch| batch.last() <= *sent)..] {
                 *sent = batch.last();
-                let batch = sifted(batch, *feed_filter);
+                let batch = sifted(batch, *feed_filter).with_lull(world.shards[shard].lull());
                 self.queues[shard].push_back(FeedEvent::Batch { feed: *feed, batch, game_version: 1 });
             }
         }

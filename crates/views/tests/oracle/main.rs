@@ -4,6 +4,7 @@
 //! client's resumes. The checker judges the same runs, so that a mistake in either model shows as a disagreement.
 //! `ORACLE_SEEDS=1000..2000` runs other seeds. A range of one seed also prints the frame that is wrong.
 
+mod closings;
 mod definition;
 mod feeds;
 mod host;

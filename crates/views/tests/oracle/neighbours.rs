@@ -115,7 +115,7 @@ impl Play {
     }
 
     /// Looks at the play as each client in turn.
-    fn for_all<T>(&mut self, look: impl Fn(&Self) -> T) -> impl Iterator<Item = T> {
+    pub fn for_all<T>(&mut self, look: impl Fn(&Self) -> T) -> impl Iterator<Item = T> {
         (0..self.clients.len()).map(move |client| {
             self.present = client;
             look(self)

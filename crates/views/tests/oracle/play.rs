@@ -278,11 +278,14 @@ impl Play {
         }
     }
 
-    /// Whether the client has all its snapshots, and is at the heads of its shards.
+    /// Whether the client has all its snapshots, and lacks nothing that its shards will not remember as a lull.
     pub fn has_caught_up(&self) -> bool {
         let (token, heads) = (&self.held.token, self.world.heads());
-        token.subscriptions.iter().map(|it| &it.id).eq(&self.wanted)
-            && token.frontier.iter().all(|(shard, position)| heads.get(shard) == Some(position))
+        let is_at_rest = |(shard, position): (ShardId, Position)| {
+            let (head, lull) = (heads.get(shard).unwrap(), self.world.shards[usize::from(shard.0)].lull());
+            position == head || lull.is_some_and(|lull| lull.covers(position) && lull.covers(head))
+        };
+        token.subscriptions.iter().map(|it| &it.id).eq(&self.wanted) && token.frontier.iter().all(is_at_rest)
     }
 
     pub fn selects(&self, id: SubscriptionId) -> &[Select] {

@@ -191,9 +191,7 @@ pub struct Advance {
     sections: Range<u32>,
     /// Whether the client would learn more from it than a later frontier.
     pub is_news: bool,
-    /// Whether the member was at the heads of its mirrors before.
-    pub was_current: bool,
-    /// When the oldest of its transactions was mirrored.
+    /// When the oldest of its real transactions was mirrored. It has none if it passes only closings.
     pub oldest: Option<Moment>,
     /// The work that it has taken so far.
     pub cost: Cost,
@@ -274,19 +272,13 @@ impl Group<'_> {
             self.sections.truncate(sections as usize);
             return None;
         };
-        let was_current = std::mem::replace(&mut member.at, self.end) == self.heads;
+        member.at = self.end;
         if member.is_answered_ahead {
             self.note_answers(member);
         }
         let sections = sections..self.sections.len() as u32;
         let is_news = has_stepped || !sections.is_empty();
-        Some(Advance {
-            sections,
-            is_news,
-            was_current,
-            oldest: start.oldest_unsent,
-            cost: self.cut.work.take(),
-        })
+        Some(Advance { sections, is_news, oldest: start.oldest_unsent, cost: self.cut.work.take() })
     }
 
     /// Takes along the rims of the selections that have read no change, if the window would have had any that concerns them.
@@ -317,8 +309,8 @@ impl Group<'_> {
                 self.window.first_from(&numbers)?
             }
         };
-        let moved = self.cut.iter().zip(at).filter(|((_, end), at)| at < end);
-        let oldest_unsent = moved.filter_map(|((mirror, _), at)| mirror.history.mirrored_after(at)).min();
+        let moved = self.cut.iter().zip(at).filter(|((it, end), at)| *at < it.history.last_real(*end));
+        let oldest_unsent = moved.filter_map(|((it, _), at)| Some(it.history.first_real_after(at)?.1)).min();
         let frontier = &self.cut.frontier;
         let span = [FrontierHash::of(frontier.shards().zip(at)), FrontierHash::of(frontier.iter())];
         Some(*self.start.insert(Start { at, span, first, oldest_unsent, readable: 0 }))
@@ -450,8 +442,13 @@ impl Group<'_> {
         frame.finish()
     }
 
-    /// What the members that have been advanced lack to pass all that their mirrors have. See [`Stream::closing`](super::Stream::closing).
+    /// What the members that have been advanced lack to pass what they must. See [`Stream::closing`](super::Stream::closing).
     pub fn closing(&self, overdue: Moment) -> Option<Closing> {
-        Closing::to_pass(self.mirrors, &self.cut.frontier, &self.answered, Some(&self.window.watch), overdue)
+        Closing::to_pass(self.mirrors, (&self.cut.frontier, &self.answered), overdue, |history, numbers| {
+            let mut last = None;
+            self.cut.work.add(Step::Point, 2 * numbers.len());
+            history.visit_watched(numbers, &self.window.watch, |_, mark, _| last = Some(mark.stamp));
+            last
+        })
     }
 }

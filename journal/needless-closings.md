@@ -1,0 +1,53 @@
+# Closings that nobody needs
+
+## The problem
+
+Every frame [ends at one time](exact-cuts.md), so a stream asks its quiet zones to close their time, and each closing is a Raft entry. An independent tester of overload (a model) counted them.
+Players who follow three friends made nine transactions a call ([brink-4](bugs/brink-4-party-frames-cost-empty-commits.md)), and ten walkers cost an idle world 2,700 a second ([brink-7](bugs/brink-7-closings-spread-over-an-idle-world.md)).
+
+Only [groups](sparse-worlds.md) asked whether a change could be seen. And every stream passed every transaction after a second, even another stream's closing, and then told its client so.
+
+## The rule
+
+`Closing::to_pass` has it for groups and single streams alike. A transaction is *real* unless it is part of a lull. A stream asks for a closing only:
+
+- for a change that its client may see, or for the answer to its call,
+- for any other real transaction that has waited for a second,
+- or once it is 256 changes or 512 closings behind.
+
+A stream that has only closings to pass is at rest, and its client gets no frame. One that is held back from all real transactions makes no draft either.
+A single stream judges the changes beyond its cut by its bindings at the frontier. That is enough, since the first change that alters a binding is itself seen. A wrong "no" would cost a second, and never a wrong frame.
+
+## What made it harder than it looks
+
+| Question | What we found |
+|---|---|
+| Can an unseen change wait until it nears the retention? | No. A client that leaves may come back a whole retention later, and then needs the log from its token on. Logs have only two seconds of slack, so the second stays |
+| Is a transaction without changes a closing? | Not through a feed filter, and a followed row's zone nearly always has one. Nor is a rejected call, which no shard [remembers](bugs/laps-5-restarts-expire-a-quiet-token.md) across a restart. The tester's rough patch would have expired such tokens. So the node says which batches are part of a stored lull, in a field of the batch that gateways were sent empty. Release 0.5 ignores that, and its nodes' closings count as real |
+| What if the mirror forgets the stream's position? | Trimming keeps up to 1,024 closings beyond the retention, which is 32 kB. A stream passes them once it is half as far behind, so one closing in 512 can cause another. A mirror that is made anew asks for its past from the start of the lull |
+| Could streams pass closings slowly, say after 30 s? | That is simpler. By reasoning, a wave would then cross an idle world of 40 zones for twenty minutes after the last call |
+
+A raised dependency was a reason to close as well, so every message and crossing made all of a zone's streams ask. Now only a stream that waits for a release or a snapshot does.
+
+## Results
+
+These are the two bugs' scripts, on eight cores of a busy machine, with the checker on. The counts hardly depend on the load.
+
+| | Before | The rule |
+|---|--:|--:|
+| Ten walkers among 4,000 idle players: transactions a second | 2,326 | 148 |
+| Frames a second there | 10,617 | 130 |
+| Three friends each: transactions a call | 9.0 | 6.9 |
+
+The rule is not enough for three friends. Each zone there has eight streams, which together see 45 changes a second elsewhere, so nearly every closing is needed.
+
+## Tests
+
+The oracle's `closings` lets the world rest after every few steps. No section may come later than 400 ms, every token must have passed all real transactions within the slack, and a stranger's closing must cost nothing. A planted bug shows that each of the three is found.
+
+The oracle and the simulator used to demand that a client's frontier reach the end of each log. They now let it stay within the log's last lull.
+
+## Costs
+
+- A history takes eight more bytes for each transaction, and a batch of closings about 16 more on a feed.
+- A client whose zones have had only closings for five minutes is now [queued like a newcomer](bugs/logins-1-quiet-token-is-queued.md), as one in a silent zone already was.
