@@ -45,7 +45,8 @@ The rule is not enough for three friends. Each zone there has eight streams, whi
 
 The oracle's `closings` lets the world rest after every few steps. No section may come later than 400 ms, every token must have passed all real transactions within the slack, and a stranger's closing must cost nothing. A planted bug shows that each of the three is found.
 
-The oracle and the simulator used to demand that a client's frontier reach the end of each log. They now let it stay within the log's last lull.
+The oracle, the simulator and the audit used to wait until a client's frontier had reached the end of each log. They now let it stay within the log's last lull.
+In return, the checker and the audit no longer excuse a reset by the age of a closing that the client lacked.
 
 ## Costs
 

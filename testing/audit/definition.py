@@ -4,10 +4,12 @@ Each of them reads the logs and evaluates its own game's queries. This module ta
 says which changes it is owed: those whose row is in its result just before their transaction or just after it.
 """
 
+import json
 from bisect import bisect_left
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from heapq import nsmallest
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 Row = tuple[str, int]
@@ -306,3 +308,16 @@ class Walk:
             self.reached.update(destinations, self.shards_of(owner, self.followed[owner]))
             if is_new or len(self.reached) > had_reached:
                 self.owned = {row: step for row, step in self.state().items() if self.is_owned(step)} | self.owned
+
+
+def is_closing(transaction: Mapping[str, Any]) -> bool:
+    """Whether a line of `zonedb log` is one that no stream needs to pass."""
+    is_empty = not (transaction["changes"] or "received" in transaction or "needs" in transaction)
+    return is_empty and transaction["cause"]["kind"] == "upkeep"
+
+
+def before_closings(ends: Mapping[str, int], log: Path) -> dict[str, int]:
+    """Where each shard's last run of closings begins, as far as a file that is still being written tells."""
+    lines = (json.loads(line) for line in log.read_text().split("\n")[:-1] if '"upkeep"' in line)
+    closings = {(str(line["shard"]), line["position"]) for line in lines if is_closing(line)}
+    return {shard: next(at for at in range(end, -1, -1) if (shard, at) not in closings) for shard, end in ends.items()}

@@ -8,7 +8,7 @@ may let a shard join a frame.
 from collections import Counter, defaultdict, deque
 from math import inf
 
-from definition import Logs, home_zone
+from definition import Logs, home_zone, is_closing
 
 from . import driftmere
 from .post import UNWRITTEN, Post
@@ -60,10 +60,15 @@ class Shard:
         self.steps, self.releases, self.times_s, self.stamps = [[]], [[]], [0], [0]
         self.needs = [(0,) * count]
         self.saved = [({}, {})]
+        self.closings = set()
 
     @property
     def end(self):
         return len(self.steps) - 1
+
+    def first_missed_s(self, position: int) -> float:
+        """The time of the first later transaction that is no closing."""
+        return next((self.times_s[at] for at in range(position + 1, self.end + 1) if at not in self.closings), inf)
 
     def append(self, steps, releases, needs, time_s):
         self.steps.append(steps)
@@ -185,6 +190,8 @@ class History:
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
         self.shards[shard].stamps.append(transaction["stamp"])
+        if is_closing(transaction):
+            self.shards[shard].closings.add(position)
         self.seen["transactions"] += 1
 
     def step(self, change, shard, position):

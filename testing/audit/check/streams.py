@@ -184,10 +184,8 @@ class Connection:
         self.seen[f"resets for {reset}{'' if self.resuming else ', in mid-stream'}"] += 1
         if reset == "expired":
             shards = self.history.shards
-            missed = [
-                shards[shard].times_s[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end
-            ]
-            behind_s = time_s - min(missed, default=time_s)
+            missed = [shards[shard].first_missed_s(at) for shard, at in self.held.frontier.items()]
+            behind_s = time_s - min([time_s, *missed])
             error_s = CLOCK_ERROR_S + self.history.skew_s("node", time_s - 2 * self.history.world.retention_s, time_s)
             if behind_s < self.history.world.retention_s - error_s:
                 raise Broken("resumes", f"expired at {self.held.frontier}, only {behind_s:.1f} s behind")

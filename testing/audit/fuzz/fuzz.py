@@ -523,6 +523,7 @@ def play(world):
             heard, quiet = count, now()
         if now() - quiet > (6 if M.faults else 3):
             heads = {str(zone["shard"]): zone["position"] or 0 for zone in world.status()["zones"]}
+            heads = frames.before_closings(heads, world.stage.folder / "log.json")
             if all(at >= heads.get(shard, 0) for w in watchers for shard, at in w.frontier.items()):
                 break
             quiet = now() - 2

@@ -5,6 +5,7 @@ import json
 import time
 from random import Random
 
+from definition import before_closings
 from wire.encodings import Binary, Json
 
 from .cluster import PATIENCE_S, CannotRun, until
@@ -204,7 +205,7 @@ class Run:
             return not any(client.unanswered for client in clients)
 
         async def caught_up():
-            ends = last["ends"]
+            ends = await asyncio.to_thread(before_closings, last["ends"], self.cluster.folder / "log.jsonl")
             return all(client.has_reached(ends) for client in clients) and await self.sentinels.have_reached(ends)
 
         for condition in (answered, gone, calm, caught_up):

@@ -9,7 +9,7 @@ import queries
 from cluster import shunned
 from history import SHARED, present
 
-from definition import Change, Frame, differences, unevenness
+from definition import Change, Frame, differences, is_closing, unevenness
 
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
 FILLS_A_FRAME = 3, 256  # This game takes more seconds, and more transactions, to make more changes than a frame holds.
@@ -260,7 +260,10 @@ class Stream:
     def reset(self, frame, time):
         self.seen[f"resets ({frame['reset']})"] += 1
         shards, retention = self.history.shards, self.history.record.setup["retention"]
-        missed = [shards[shard].times[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end]
+        missed = [
+            next((log.times[at] for at in range(had + 1, log.end + 1) if not is_closing(log.entries[at])), time)
+            for log, had in ((shards[shard], had) for shard, had in self.held.frontier.items())
+        ]
         behind = time - min(missed, default=time)
         if frame["reset"] != "expired" and self.may_be_cut(self.held.results):
             return

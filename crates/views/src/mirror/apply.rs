@@ -9,7 +9,7 @@ use zonedb_model::{CellsBuf, CellsRef, ColumnSet, Moment, Place, Position, RowId
 use zonedb_protocol::{At, prepare_update};
 
 /// What a mirror must know of one batch that has been joined to others.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Arrival {
     pub last: Position,
     pub at: Moment,

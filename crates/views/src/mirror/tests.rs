@@ -1,7 +1,7 @@
 use super::*;
 use std::cell::Cell;
 use zonedb_format::log::{Change, Txn};
-use zonedb_model::{Key, Moment, Row, Value};
+use zonedb_model::{Key, Row, Value};
 
 const ZONE: Rect = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };
 const TABLES: [TableId; 2] = [TableId(0), TableId(1)];
@@ -12,7 +12,7 @@ fn mirror() -> Mirror {
 
 fn commit(mirror: &mut Mirror, changes: impl IntoIterator<Item = Change>) {
     let stamp = Stamp(mirror.head().0 + 1);
-    mirror.apply(Moment(0), Txn { stamp, changes: changes.into_iter().collect(), ..Txn::default() });
+    mirror.apply(Arrival::default(), Txn { stamp, changes: changes.into_iter().collect(), ..Txn::default() });
 }
 
 fn scramble(number: u64) -> u64 {

@@ -261,8 +261,16 @@ fn was_late(step: &Step) -> bool {
         Some(timeline.edits_between(had, step.end.get(shard).unwrap_or(timeline.last())).len())
     });
     stream.connected_at + age <= step.now
-        && stream.frontier.iter().any(|had| is_next_older(step, had, age))
+        && lacks_any_older(step, age)
         && missed.sum::<usize>() > history.setting.changes_a_frame
+}
+
+/// Whether the client lacked a transaction that was at least so old when the frame came. Closings do not count.
+fn lacks_any_older(step: &Step, age: Duration) -> bool {
+    step.stream.frontier.iter().any(|(shard, had)| {
+        let had = step.stream.history.timeline(shard).map_or(had, |timeline| timeline.past_closings(had));
+        is_next_older(step, (shard, had), age)
+    })
 }
 
 /// Whether the transaction after this position was at least so old when the frame came.
@@ -281,8 +289,7 @@ fn is_next_older(step: &Step, (shard, had): (ShardId, Position), age: Duration) 
 fn may_have_expired(step: &Step) -> bool {
     let history = step.stream.history;
     let is_old = |had| is_next_older(step, had, history.setting.retention);
-    let frontier = &step.stream.frontier;
-    if !history.covers(frontier) || frontier.iter().any(is_old) {
+    if !history.covers(&step.stream.frontier) || lacks_any_older(step, history.setting.retention) {
         return true;
     }
     joining::joining_shards(step).into_iter().any(|(shard, reached)| {

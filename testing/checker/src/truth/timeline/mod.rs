@@ -154,6 +154,8 @@ pub struct Timeline {
     pub shared_versions: Vec<(Position, Position)>,
     /// The transactions that wrote rows for an operator.
     pub loads: Vec<Position>,
+    /// Those that are part of a lull.
+    closings: Vec<Position>,
     /// Those that made row transfers.
     pub row_transfers: Vec<Position>,
     /// Those that logged a row transfer twice, or the landing of one that was not on its way.
@@ -201,6 +203,13 @@ pub fn digest(value: &impl serde::Serialize) -> u64 {
 impl Timeline {
     pub fn last(&self) -> Position {
         Position(self.base.0 + self.stamps_and_times.len() as u64)
+    }
+
+    /// The last position up to which only closings follow `position`. A client that is anywhere in between lacks nothing.
+    pub fn past_closings(&self, position: Position) -> Position {
+        let later = &self.closings[self.closings.partition_point(|it| *it <= position)..];
+        let run = later.iter().zip(position.0 + 1..).take_while(|(it, next)| it.0 == *next);
+        Position(position.0 + run.count() as u64)
     }
 
     pub fn at(&self, position: Position) -> At {

@@ -94,6 +94,7 @@ impl Replay {
         let timeline = &mut self.timeline;
         let time = timeline.stamps_and_times.last().map_or(story.time, |(_, time)| story.time.max(*time));
         timeline.stamps_and_times.push((txn.stamp, time));
+        timeline.closings.extend((story.cause == Cause::Upkeep && txn.is_empty()).then_some(position));
         if let Some(Receipt { from, seq }) = txn.received {
             timeline.receipts.entry(from).or_default().push((position, seq));
         }
