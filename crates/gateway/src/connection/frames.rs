@@ -310,8 +310,9 @@ impl Connection {
             || self.pace.waiting.is_some();
         if !is_owed && self.stream.is_current(&services.feeds) {
             self.pace.unclosed.clear();
-        } else if !is_owed && self.pace.is_plain(cx.now) && self.stream.is_held_back(&services.feeds) {
-            self.ask_for_closing(cx, &mut services.feeds);
+        } else if !is_owed && self.pace.is_plain(cx.now) && Closing::holds_back(&self.stream, &services.feeds)
+        {
+            ask_for_closing(self, cx, &mut services.feeds);
         } else {
             // The frames that follow one that was cut short find its rows in the cache, and share its packet.
             let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
@@ -394,7 +395,7 @@ impl Connection {
             self.pace.scouting = None;
             self.pace.awaited_rows_in = None;
         }
-        self.ask_for_closing(cx, &mut services.feeds);
+        ask_for_closing(self, cx, &mut services.feeds);
         let mut waiting_for = None;
         for wait in waits {
             if matches!(wait, Wait::Mirrors(_) | Wait::Past(..)) && self.bounce(cx, &services.router, true)? {
@@ -501,18 +502,6 @@ impl Connection {
         cx.metrics.resets += u64::from(frame.reset.is_some());
         self.tell_answers(cx);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
-    }
-
-    /// Asks for the closing that its stream needs, unless it is resting from the last.
-    fn ask_for_closing(&mut self, cx: &mut Context, feeds: &mut Feeds) {
-        self.pace.unclosed.clear();
-        if let Some(closing) = self.stream.closing(feeds, passed_before(cx.now)) {
-            if self.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
-                self.want_closing(cx, feeds, &closing);
-            } else {
-                self.pace.unclosed = closing.zones;
-            }
-        }
     }
 
     /// The connection pays for the requests, so that a query of very many zones is served less often.
@@ -748,7 +737,19 @@ impl Connection {
     }
 }
 
-/// A transaction that was mirrored before this must be passed by now. See [`PASSED_AFTER`].
+/// Asks for the closing that a connection's stream needs, unless it is resting from the last.
+fn ask_for_closing(connection: &mut Connection, cx: &mut Context, feeds: &mut Feeds) {
+    connection.pace.unclosed.clear();
+    if let Some(closing) = connection.stream.closing(feeds, passed_before(cx.now)) {
+        if connection.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
+            connection.want_closing(cx, feeds, &closing);
+        } else {
+            connection.pace.unclosed = closing.zones;
+        }
+    }
+}
+
+/// A real transaction that was mirrored before this must be passed by now. See [`PASSED_AFTER`].
 pub fn passed_before(now: Moment) -> Moment {
     Moment(now.0.saturating_sub(PASSED_AFTER.as_micros() as u64))
 }

@@ -1,5 +1,6 @@
 //! A stream's one operation: advancing within a budget.
 
+use super::closing::has_other_business;
 use super::cut::Cut;
 use super::draft::{Draft, Terms, has_moved};
 use super::kept::{FrontierHash, Kept};
@@ -60,13 +61,7 @@ impl Stream {
     pub fn is_current(&self, mirrors: &dyn Mirrors) -> bool {
         let is_at_rest =
             |(shard, position)| mirrors.mirror(shard).is_some_and(|it| it.history.is_at_rest(position));
-        !self.has_other_business() && self.frontier.iter().all(is_at_rest)
-    }
-
-    /// Whether it needs a turn even if its mirrors have nothing new.
-    #[inline]
-    pub(super) fn has_other_business(&self) -> bool {
-        self.owes_frame || !self.starting.queries.is_empty() || self.underway.is_some()
+        !has_other_business(self) && self.frontier.iter().all(is_at_rest)
     }
 
     /// Whether it has yet to begin its first frame after a token, and may then be parked, by all that is known so far.

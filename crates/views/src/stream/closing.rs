@@ -85,6 +85,44 @@ impl Closing {
         let time = times.max().unwrap_or_default().max(least);
         if time > closed { Self::of(mirrors, frontier, time) } else { None }
     }
+
+    /// Whether a stream's next frame could pass nothing but closings, and has no other purpose. It may still need a closing.
+    #[inline]
+    pub fn holds_back(stream: &Stream, mirrors: &dyn Mirrors) -> bool {
+        let is_near_head = |(shard, position): (_, Position)| {
+            mirrors.mirror(shard).is_some_and(|it| {
+                (it.history.oldest()..=it.head()).contains(&position)
+                    && it.head().0 - position.0 < UNPASSED_CLOSINGS_MAX
+            })
+        };
+        !has_other_business(stream)
+            && stream.awaited.is_none()
+            && stream.frontier.iter().all(is_near_head)
+            && stream.oldest_unsent(mirrors).is_none()
+    }
+}
+
+/// Whether a change may alter a result or a binding, if nothing else alters them first.
+fn may_see(stream: &Stream, mark: &Mark, event: &Event) -> bool {
+    let reads_columns = || stream.live.iter().any(|query| query.plan.has_references);
+    if stream.anchor(mark.id).is_some() && (!event.is_in_place() || reads_columns()) {
+        return true;
+    }
+    let values = [(mark.from, event.old()), (mark.to, event.new.as_ref())];
+    stream.live.bindings().any(|(selection, binding)| {
+        let shows = |&(spot, cells): &(Spot, Option<&Cells>)| {
+            binding.target.covers(selection, mark.id, spot)
+                && cells.is_some_and(|cells| binding.shows(selection, mark.id, cells))
+        };
+        let values = &values[usize::from(Bug::LeavingRowsGoUnseen.is_planted())..];
+        selection.reads(mark.id) && values.iter().any(shows) && !selection.is_silent(event)
+    })
+}
+
+/// Whether a stream needs a turn even if its mirrors have nothing new.
+#[inline]
+pub(super) fn has_other_business(stream: &Stream) -> bool {
+    stream.owes_frame || !stream.starting.queries.is_empty() || stream.underway.is_some()
 }
 
 /// The time up to which all the mirrored zones of a frontier are known.
@@ -114,42 +152,10 @@ impl Stream {
             let may_judge = numbers.len() * selections <= JUDGED_MAX;
             let seen = history.backwards(numbers).find(|(mark, event)| {
                 mirrors.work().add(Step::Change, selections);
-                !may_judge || self.may_see(mark, event)
+                !may_judge || may_see(self, mark, event)
             });
             seen.map(|(mark, _)| mark.stamp)
         })
-    }
-
-    /// Whether a change may alter a result or a binding, if nothing else alters them first.
-    fn may_see(&self, mark: &Mark, event: &Event) -> bool {
-        let reads_columns = || self.live.iter().any(|query| query.plan.has_references);
-        if self.anchor(mark.id).is_some() && (!event.is_in_place() || reads_columns()) {
-            return true;
-        }
-        let values = [(mark.from, event.old()), (mark.to, event.new.as_ref())];
-        self.live.bindings().any(|(selection, binding)| {
-            let shows = |&(spot, cells): &(Spot, Option<&Cells>)| {
-                binding.target.covers(selection, mark.id, spot)
-                    && cells.is_some_and(|cells| binding.shows(selection, mark.id, cells))
-            };
-            let values = &values[usize::from(Bug::LeavingRowsGoUnseen.is_planted())..];
-            selection.reads(mark.id) && values.iter().any(shows) && !selection.is_silent(event)
-        })
-    }
-
-    /// Whether a frame could pass nothing but closings, and has no other purpose. It may still need a [`Self::closing`].
-    #[inline]
-    pub fn is_held_back(&self, mirrors: &dyn Mirrors) -> bool {
-        let is_near_head = |(shard, position): (_, Position)| {
-            mirrors.mirror(shard).is_some_and(|it| {
-                (it.history.oldest()..=it.head()).contains(&position)
-                    && it.head().0 - position.0 < UNPASSED_CLOSINGS_MAX
-            })
-        };
-        !self.has_other_business()
-            && self.awaited.is_none()
-            && self.frontier.iter().all(is_near_head)
-            && self.oldest_unsent(mirrors).is_none()
     }
 
     /// Passes the closings that others have asked for, if they are all that it has missed of what is beyond the retention.
