@@ -138,7 +138,11 @@ impl<'a> Bot<'a> {
         self.routine_due.min(self.core.deadline()).min(self.line.next_toggle()).min(wire)
     }
 
-    pub fn on_socket(&mut self, now: Moment, event: &mio::event::Event, shared: &mut Shared) {
+    /// The loop learned of the event when it `polled`.
+    pub fn on_socket(&mut self, now: Moment, polled: Moment, event: &mio::event::Event, shared: &mut Shared) {
+        if let Some(wire) = self.wire.as_mut().filter(|_| event.is_readable() && self.attempts.is_empty()) {
+            wire.announce(polled);
+        }
         for wire in wires(&mut self.wire, &mut self.attempts) {
             wire.notice(event.is_readable(), event.is_read_closed() || event.is_error());
         }
@@ -195,13 +199,18 @@ impl<'a> Bot<'a> {
             self.last_heard = now;
             self.core.on_activity(now);
         }
-        let mut open = true;
+        let (mut open, mut arrival) = (true, wire.arrival);
         for bytes in heard.drain(..) {
             self.codec.receive(bytes);
             while open && let Some(message) = self.codec.next_message().transpose() {
+                let frames = traffic.frames;
                 now = self.on_message(now, message, &mut traffic, shared);
+                if let Some(arrival) = arrival.filter(|_| traffic.frames > frames) {
+                    self.note_wait(now, arrival.first, frames > 0, shared);
+                }
                 open = self.carry_out(now, shared);
             }
+            arrival.iter_mut().for_each(|arrival| arrival.first = arrival.last);
         }
         if open && (received.is_err() || split.is_err()) {
             self.core.on_closed(now, self.socket);
@@ -253,6 +262,15 @@ impl<'a> Bot<'a> {
         now
     }
 
+    /// For a frame that has just been applied.
+    fn note_wait(&mut self, now: Moment, arrived: Moment, follows_another: bool, shared: &mut Shared) {
+        self.diary.frame_waits.push((now, (now - arrived).as_micros() as u32));
+        if shared.measured.contains(&now) {
+            shared.tally.frame_waits.record(Some(now - arrived), 1);
+            shared.tally.frames_read_with_the_next += u64::from(follows_another);
+        }
+    }
+
     pub(super) fn abandon_connection(&mut self, shared: &mut Shared) {
         if let Some(wire) = self.wire.take() {
             shared.abandoned.push(wire.abandon(shared.registry));
@@ -294,6 +312,9 @@ impl<'a> Bot<'a> {
     pub(super) fn switch_to(&mut self, socket: SocketId, wire: Option<Wire>, address: SocketAddr) {
         (self.socket, self.wire, self.address, self.codec) =
             (socket, wire, Some(address), ClientCodec::default());
+        if self.transcript.detail > checker::Detail::Calls {
+            self.wire.iter_mut().for_each(Wire::stamp_arrivals);
+        }
     }
 }
 

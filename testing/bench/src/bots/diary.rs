@@ -35,6 +35,10 @@ pub struct Tally {
     pub lateness: Latencies,
     /// How long the loop took to come round. Bytes may wait this long to be read.
     pub turns: Latencies,
+    /// From when a frame came to an observer's socket to when it was applied.
+    pub frame_waits: Latencies,
+    /// How many of those were still unread when the next came. They waited longer than is known.
+    pub frames_read_with_the_next: u64,
     /// Calls that found no candidate.
     pub skipped: u64,
     /// What the client's own checks found.
@@ -78,6 +82,8 @@ impl Tally {
         }
         self.lateness.absorb(&other.lateness);
         self.turns.absorb(&other.turns);
+        self.frame_waits.absorb(&other.frame_waits);
+        self.frames_read_with_the_next += other.frames_read_with_the_next;
         self.skipped += other.skipped;
         self.overtime.limit = self.overtime.limit.max(other.overtime.limit);
         self.overtime.late.absorb(&other.overtime.late);
@@ -153,6 +159,8 @@ pub struct Diary {
     pub resnapshots: Vec<Moment>,
     /// The shards that its frontier has had, each with when it was there.
     pub shards: Vec<(ShardId, Range<Moment>)>,
+    /// If it is an observer: when it applied each frame, and the microseconds for which that had waited for it.
+    pub frame_waits: Vec<(Moment, u32)>,
 }
 
 impl Diary {
@@ -169,7 +177,14 @@ impl Diary {
             resumes: Vec::new(),
             resnapshots: Vec::new(),
             shards: Vec::new(),
+            frame_waits: Vec::new(),
         }
+    }
+
+    /// How long the frame that it applied at this moment had waited for it, as far as is known.
+    pub fn frame_wait(&self, applied: Moment) -> Duration {
+        let found = self.frame_waits.binary_search_by_key(&applied, |(at, _)| *at);
+        Duration::from_micros(found.map_or(0, |index| self.frame_waits[index].1.into()))
     }
 
     #[inline]
@@ -204,6 +219,8 @@ fn current_between<T: Copy>(changes: &[(Moment, T)], from: Moment, until: Moment
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CallEntry {
     pub scheduled: Moment,
+    /// The microseconds from then until the bot made it.
+    pub late_us: u32,
     /// Never `Crossing`.
     pub class: CallClass,
     /// For a move or a teleport, the zone that it leads to.

@@ -10,6 +10,7 @@ mod cues;
 pub mod diary;
 mod line;
 mod routine;
+mod stamps;
 mod tls;
 mod walk;
 mod wire;
@@ -289,6 +290,7 @@ impl<'a> Troupe<'a> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
+            let polled = host::now();
             sockets.events.iter().take(2).for_each(|event| self.bots[event.token().0].prefetch());
             let (mut now, mut ready) = (self.fire_timers(TIMERS_A_TURN), 0);
             let mut upcoming = sockets.events.iter().map(|event| event.token().0).skip(1).peekable();
@@ -296,7 +298,7 @@ impl<'a> Troupe<'a> {
                 upcoming.next().inspect(|next| self.bots[*next].prefetch_connection());
                 upcoming.peek().inspect(|later| self.bots[**later].prefetch());
                 let index = event.token().0;
-                self.bots[index].on_socket(now, event, &mut self.shared);
+                self.bots[index].on_socket(now, polled, event, &mut self.shared);
                 schedule(&mut self.timers, &mut self.wakes[index], index, self.bots[index].deadline());
                 // Calls are not kept waiting behind the rest of the reads.
                 (now, ready) = (self.fire_timers(TIMERS_A_READ), ready + 1);

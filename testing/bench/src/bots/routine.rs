@@ -197,10 +197,11 @@ impl<'a> Bot<'a> {
             self.core
                 .call(now, chosen.class.name(), chosen.args)
                 .expect("bots have no limit on unanswered calls");
-            let (class, to) = (chosen.class, chosen.to);
+            let (class, to, late) = (chosen.class, chosen.to, host::now() - scheduled);
             self.diary.zones.extend(to.filter(|to| *to != shard).map(|to| (scheduled, to)));
             self.diary.calls.push(CallEntry {
                 scheduled,
+                late_us: late.as_micros() as u32,
                 class,
                 to,
                 shard,
@@ -208,7 +209,7 @@ impl<'a> Bot<'a> {
                 ending: Ending::Unknown,
                 waited_to_log_in: self.is_waiting_to_log_in(),
             });
-            shared.tally.lateness.record(Some(host::now() - scheduled), 1);
+            shared.tally.lateness.record(Some(late), 1);
         }
     }
 

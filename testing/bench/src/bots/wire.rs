@@ -5,6 +5,7 @@
 //! window, so that the gateway feels them.
 
 use super::line::{Line, NEVER};
+use super::stamps::{Arrival, Stamps};
 use super::tls::{Buffers, Session};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -44,8 +45,11 @@ pub struct Wire {
     outgoing: Vec<u8>,
     /// Bytes that have crossed the link, and that the socket has not taken.
     unsent: Vec<u8>,
-    arriving: VecDeque<(Moment, Vec<u8>)>,
+    arriving: VecDeque<(Moment, Vec<u8>, Option<Arrival>)>,
     leaving: VecDeque<(Moment, Vec<u8>)>,
+    stamps: Option<Stamps>,
+    /// When the bytes that were last received could have been, by a bot that is never late.
+    pub arrival: Option<Arrival>,
 }
 
 /// Gives a socket a loopback address that only this process uses. Linux searches for a free port in `connect`, and
@@ -89,6 +93,8 @@ impl Wire {
             unsent: Vec::new(),
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
+            stamps: None,
+            arrival: None,
         };
         match SockRef::from(&wire.stream).connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => return Err(error),
@@ -113,6 +119,16 @@ impl Wire {
     /// Announces a read or a write.
     pub fn prefetch(&self) {
         self.tls.as_deref().inspect(|session| zonedb_model::prefetch(*session));
+    }
+
+    /// Has the kernel stamp what arrives from now on, if it can.
+    pub fn stamp_arrivals(&mut self) {
+        self.stamps = Stamps::new(&self.stream).ok();
+    }
+
+    /// The socket had bytes when the loop `polled` it.
+    pub fn announce(&mut self, polled: Moment) {
+        self.stamps.iter_mut().for_each(|stamps| stamps.announce(polled));
     }
 
     pub fn notice(&mut self, readable: bool, closing: bool) {
@@ -162,7 +178,7 @@ impl Wire {
             return first(&self.leaving);
         }
         let read = if self.readable { line.allowance().0 } else { NEVER };
-        let arrival = self.arriving.front().map_or(self.ends, |(due, _)| *due);
+        let arrival = self.arriving.front().map_or(self.ends, |(due, ..)| *due);
         first(&self.leaving).min(arrival).min(read)
     }
 
@@ -177,11 +193,16 @@ impl Wire {
             match self.read(now, line, &mut buffer[..most]) {
                 0 => {}
                 count if line.is_direct() && self.arriving.is_empty() => return Ok(count),
-                count => self.arriving.push_back((line.carry(now, count), buffer[..count].to_vec())),
+                count => {
+                    let due = line.carry(now, count);
+                    let arrival = self.arrival.map(|arrival| arrival.later_by(due - now));
+                    self.arriving.push_back((due, buffer[..count].to_vec(), arrival));
+                }
             }
         }
-        match self.arriving.pop_front_if(|(due, _)| *due <= now) {
-            Some((_, bytes)) => {
+        match self.arriving.pop_front_if(|(due, ..)| *due <= now) {
+            Some((_, bytes, arrival)) => {
+                self.arrival = arrival;
                 buffer[..bytes.len()].copy_from_slice(&bytes);
                 Ok(bytes.len())
             }
@@ -191,14 +212,20 @@ impl Wire {
     }
 
     fn read(&mut self, now: Moment, line: &mut Line, buffer: &mut [u8]) -> usize {
-        match self.stream.read(buffer) {
-            Ok(count @ 1..) => {
+        // A limited link leaves bytes in the socket on purpose.
+        let read = match self.stamps.as_mut().filter(|_| !line.is_limited()) {
+            Some(stamps) => stamps.read(&self.stream, buffer),
+            None => self.stream.read(buffer).map(|count| (count, None)),
+        };
+        match read {
+            Ok((count @ 1.., arrival)) => {
+                self.arrival = arrival;
                 self.readable = self.closing || count == buffer.len();
                 return count;
             }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
-            Ok(0) | Err(_) => {
+            Ok((0, _)) | Err(_) => {
                 (self.readable, self.ends) = (false, self.ends.min(self.established.max(now + line.delay())))
             }
         }

@@ -90,6 +90,8 @@ pub struct Sums {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Second {
     pub view: Latencies,
+    /// Each view less its caller's lateness and its frame's wait for the watcher. No expectation judges it.
+    pub view_without_bots: Latencies,
     pub ack: Latencies,
     pub calls: u64,
     pub commits: u64,
@@ -97,7 +99,13 @@ pub struct Second {
 
 impl Sums {
     fn new(plan: &Plan, series: usize) -> Self {
-        let second = Second { view: Latencies::coarse(), ack: Latencies::coarse(), calls: 0, commits: 0 };
+        let second = Second {
+            view: Latencies::coarse(),
+            view_without_bots: Latencies::coarse(),
+            ack: Latencies::coarse(),
+            calls: 0,
+            commits: 0,
+        };
         let timeline = vec![second; plan.workload.duration.ceil() as usize];
         let (view_by_zone, ack_by_zone) = Default::default();
         Self {
@@ -114,6 +122,7 @@ impl Sums {
         self.figures.iter_mut().zip(&other.figures).for_each(|(mine, theirs)| mine.absorb(theirs));
         for (mine, theirs) in self.timeline.iter_mut().zip(&other.timeline) {
             mine.view.absorb(&theirs.view);
+            mine.view_without_bots.absorb(&theirs.view_without_bots);
             mine.ack.absorb(&theirs.ack);
             mine.calls += theirs.calls;
             mine.commits += theirs.commits;

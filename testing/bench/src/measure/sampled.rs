@@ -6,6 +6,7 @@ use crate::part::marks::Transaction;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::time::Duration;
 use zonedb_checker::ShardLog;
 use zonedb_format::log::Cause;
 use zonedb_model::{CallId, FastMap, Frontier, Moment, Position, ShardId, Timestamp};
@@ -24,6 +25,8 @@ pub struct SampledView {
     pub ran_by_wall: u64,
     /// `None` if it never came.
     pub applied: Option<f32>,
+    /// How late the caller made the call, and how long the frame waited for the watcher.
+    pub bots_delays: [f32; 2],
 }
 
 /// A marked transaction that ran a call.
@@ -53,8 +56,8 @@ impl Run {
         self,
         (observer, weight, from): (&Diary, u64, &Frontier),
         zero: Moment,
-        scheduled: Moment,
-        applied: Option<Moment>,
+        (scheduled, applied): (Moment, Option<Moment>),
+        bots_delays: [Duration; 2],
     ) -> Option<SampledView> {
         let (seconds, last) = (|moment: Moment| (moment - zero).as_secs_f32(), applied.unwrap_or(scheduled));
         (from.get(self.shard)? < self.position).then(|| SampledView {
@@ -66,6 +69,7 @@ impl Run {
             scheduled: seconds(scheduled),
             ran_by_wall: self.time.0,
             applied: applied.map(seconds),
+            bots_delays: bots_delays.map(|delay| delay.as_secs_f32()),
         })
     }
 }

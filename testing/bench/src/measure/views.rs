@@ -10,6 +10,7 @@ use crate::workload::Metric;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use zonedb_checker::{Delivery, Detail};
 use zonedb_model::{FastMap, Key, Moment};
 
@@ -23,6 +24,7 @@ const CALLS_A_LOOKUP: usize = 1 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Sending {
     scheduled: Moment,
+    late_us: u32,
     /// A bit for each series of the batch that takes it.
     series: u64,
     /// False if the call waited in the queue of logins.
@@ -62,6 +64,7 @@ impl Callers<'_> {
             |one: &Selector| one.takes_caller(caller.member.group) && one.takes_call(caller, call, &[]);
         Some(Sending {
             scheduled: call.scheduled,
+            late_us: call.late_us,
             series: bits(batch, takes),
             is_timed: !call.waited_to_log_in,
         })
@@ -137,8 +140,10 @@ impl Survey<'_> {
             }
             let zone = diary.zones_between(end, end).next();
             let hurt = if choosy == 0 { 0 } else { bits(batch, |one| !one.spares_shards(frontier.shards())) };
+            let unread = diary.frame_wait(end);
             for owed in owed {
-                let Some(&Some(Sending { scheduled, series, is_timed })) = sendings.get(owed.deed as usize)
+                let Some(&Some(Sending { scheduled, late_us, series, is_timed })) =
+                    sendings.get(owed.deed as usize)
                 else {
                     sums.untimed += u64::from(marked.is_some());
                     continue;
@@ -153,11 +158,21 @@ impl Survey<'_> {
                 }
                 let latency = applied.map(|applied| applied - scheduled);
                 if let Some(marked) = marked {
-                    self.second(sums, scheduled).view.record(latency, weight);
+                    let (second, late) =
+                        (self.second(sums, scheduled), Duration::from_micros(late_us.into()));
+                    second.view.record(latency, weight);
+                    second
+                        .view_without_bots
+                        .record(latency.map(|it| it.saturating_sub(late + unread)), weight);
                     if let Some((zone, at)) = zone.zip(self.time_in_zone(diary, scheduled)) {
                         sums.view_by_zone.record(zone, at, latency, weight);
                         let seen = |run: &Run| {
-                            run.seen((diary, weight, frontier), self.recording.zero, scheduled, applied)
+                            run.seen(
+                                (diary, weight, frontier),
+                                self.recording.zero,
+                                (scheduled, applied),
+                                [late, unread],
+                            )
                         };
                         sums.sampled_views.extend(marked.get(&owed.deed).and_then(seen));
                     }

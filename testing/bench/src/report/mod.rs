@@ -89,8 +89,10 @@ pub struct Report {
     /// The most by which the clocks of any two machines of bots may have differed.
     clock_error_ms: f64,
     last_hop_was_loopback: bool,
-    /// How late calls were made, and how long the bots' loops took to come round.
-    bots: [Spread; 2],
+    /// How late calls were made, how long the bots' loops took to come round, and how long observers' frames waited.
+    bots: [Spread; 3],
+    /// The part of those frames whose wait is understated, since the next had come before they were read.
+    frames_read_with_the_next: f64,
     calls_skipped: u64,
     changes_untimed: u64,
     checked: Counts,
@@ -152,6 +154,15 @@ impl Spread {
             p999,
             max,
         }
+    }
+
+    fn of_views(timeline: &[Second], window: &Range<f64>) -> [Self; 2] {
+        let [mut measured, mut corrected] = [Latencies::coarse(), Latencies::coarse()];
+        for second in timeline.iter().take(window.end as usize).skip(window.start.ceil() as usize) {
+            measured.absorb(&second.view);
+            corrected.absorb(&second.view_without_bots);
+        }
+        [Self::of("view, as measured", &measured), Self::of("view, less the bots' delays", &corrected)]
     }
 }
 
@@ -299,7 +310,10 @@ impl Report {
             bots: [
                 Spread::of("calls made late by", &outcome.tally.lateness),
                 Spread::of("a turn of the bots' loop", &outcome.tally.turns),
+                Spread::of("a frame's wait for its bot", &outcome.tally.frame_waits),
             ],
+            frames_read_with_the_next: outcome.tally.frames_read_with_the_next as f64
+                / outcome.tally.frame_waits.samples.max(1) as f64,
             calls_skipped: outcome.tally.skipped,
             changes_untimed: outcome.sums.untimed,
             checked: verdict.counts,

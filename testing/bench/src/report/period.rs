@@ -1,5 +1,6 @@
 //! Where the time went in one period of a run: the calm window before the first fault, or the whole run.
 
+use super::Spread;
 use super::gateway_threads::GatewayThreads;
 use super::phases::Phases;
 use super::stages::StageRow;
@@ -15,6 +16,8 @@ pub(super) struct Period {
     /// Seconds from time 0.
     from: f64,
     until: f64,
+    /// The views of the calls that were scheduled in its whole seconds: as measured, and without the bots' own delays.
+    views: [Spread; 2],
     phases: Option<Phases>,
     stages: Vec<StageRow>,
     threads: Vec<ThreadRow>,
@@ -37,6 +40,7 @@ impl Period {
                 what,
                 from: window.start,
                 until: window.end,
+                views: Spread::of_views(&outcome.sums.timeline, &window),
                 phases: Phases::of(plan, outcome, &traces, &window),
                 stages: StageRow::all(&outcome.footprints, end),
                 threads: ThreadRow::all(&outcome.footprints, &outcome.hosts, &window),
@@ -50,6 +54,8 @@ impl Period {
 impl Display for Period {
     fn fmt(&self, f: &mut Formatter) -> Result {
         let when = format!("{}, {:.0} to {:.0} s", self.what, self.from, self.until);
+        writeln!(f, "\np50, p99, p99.9, max and samples, {when}")?;
+        self.views.iter().try_for_each(|views| writeln!(f, "{views}"))?;
         self.phases.iter().try_for_each(|phases| phases.write(&when, f))?;
         StageRow::write_all(&self.stages, &when, f)?;
         ThreadRow::write_all(&self.threads, &when, f)?;

@@ -16,6 +16,9 @@ const SLOWEST: Range<f64> = 0.99..1.0;
 /// A server is ranked only if it has this many views.
 const VIEWS_TO_RANK: usize = 5;
 const HOLDERS_SHOWN: usize = 12;
+/// The bots' own delays, each with the phase that it is part of.
+const BOTS_DELAYS: [(&str, usize); 2] =
+    [("of 1, the calling bot was late", 0), ("of 9, the watching bot was late", 8)];
 
 /// All figures weigh a view by the bots that its observer stands for. Times are in milliseconds.
 #[derive(Serialize)]
@@ -26,6 +29,8 @@ pub(super) struct Phases {
     traced: usize,
     /// The last is the whole, which the others add up to.
     rows: Vec<PhaseRow>,
+    /// The parts of those that were the bots' own delays.
+    bots: Vec<PhaseRow>,
     groups: Vec<GroupRow>,
     /// How many traces the rest is based on.
     slowest: usize,
@@ -128,8 +133,16 @@ impl Phases {
         };
         let rows = PHASES.into_iter().enumerate().map(|(phase, what)| PhaseRow {
             held: slowest.mean(|it| (holding(it) == phase).into()),
-            servers: by_server(&all, phase, outcome),
+            servers: by_server(&all, phase, outcome, |it| it.phases[phase]),
             ..row(what, &|it| it.phases[phase])
+        });
+        let bots = BOTS_DELAYS.into_iter().enumerate().map(|(index, (what, phase))| {
+            let delay = |it: &Trace| (f64::from(it.view.bots_delays[index]) * 1000.0).min(it.phases[phase]);
+            PhaseRow {
+                held: slowest.mean(|it| (holding(it) == phase && delay(it) > it.phases[phase] / 2.0).into()),
+                servers: by_server(&all, phase, outcome, delay),
+                ..row(what, &delay)
+            }
         });
         let groups = all.by(|it| it.view.group).into_iter().map(|(group, traces)| GroupRow {
             name: plan.workload.groups[group].name.clone(),
@@ -143,6 +156,7 @@ impl Phases {
             unfinished: sampled.filter(|it| it.applied.is_none()).count(),
             traced: all.0.len(),
             rows: rows.chain([row("call to view", &|it| it.total)]).collect(),
+            bots: bots.collect(),
             groups: groups.collect(),
             slowest: slowest.0.len(),
             causes,
@@ -157,9 +171,11 @@ impl Phases {
             "\nphases of call to view, in milliseconds, {when}: {traced} of {sampled} sampled views traced, {unfinished} never came"
         )?;
         writeln!(f, "{:<35}    mean  typical  slowest 1%  held  servers' means: median, 90%, worst", "")?;
-        for (number, PhaseRow { what, mean, typical, slowest, held, servers }) in (1..).zip(&self.rows) {
-            let number = if number > PHASES.len() { "=".into() } else { number.to_string() };
-            write!(f, "| {number} {what:<31} {mean:7.1} {typical:8.1} {slowest:11.1} {:4.0}%", held * 100.0)?;
+        let marks = "123456789=  ".chars();
+        for (mark, PhaseRow { what, mean, typical, slowest, held, servers }) in
+            marks.zip(self.rows.iter().chain(&self.bots))
+        {
+            write!(f, "| {mark} {what:<31} {mean:7.1} {typical:8.1} {slowest:11.1} {:4.0}%", held * 100.0)?;
             if let Some([(_, median), (_, p90), (name, worst)]) = servers {
                 write!(f, "  {median:7.1} {p90:7.1} {worst:7.1} {name}")?;
             }
@@ -187,12 +203,16 @@ impl Phases {
     }
 }
 
-fn by_server(all: &Weighed, phase: usize, outcome: &Outcome) -> Option<[(String, f64); 3]> {
+fn by_server(
+    all: &Weighed,
+    phase: usize,
+    outcome: &Outcome,
+    value: impl Fn(&Trace) -> f64,
+) -> Option<[(String, f64); 3]> {
     let servers =
         all.by(|it| it.places[phase].0).into_iter().filter(|(_, traces)| traces.0.len() >= VIEWS_TO_RANK);
-    let means = servers.map(|(server, traces)| {
-        (outcome.footprints[server].name.clone(), traces.mean(|it| it.phases[phase]))
-    });
+    let means =
+        servers.map(|(server, traces)| (outcome.footprints[server].name.clone(), traces.mean(&value)));
     ranked(means.collect(), |it| it.1)
 }
 

@@ -46,6 +46,12 @@ impl Display for Report {
             .chain(&self.bots)
             .filter(|spread| spread.samples > 0)
             .try_for_each(|spread| writeln!(f, "{spread}"))?;
+        if let percent @ 0.01.. = self.frames_read_with_the_next * 100.0 {
+            writeln!(
+                f,
+                "{percent:.2}% of frames were read together with the next, and waited longer than that"
+            )?;
+        }
         if let Some((start, p99)) = self.worst_five_seconds {
             writeln!(f, "the worst five seconds, from {start} s: view_ms p99 {p99}")?;
         }

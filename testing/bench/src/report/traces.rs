@@ -149,6 +149,7 @@ fn each_phase_ends_at_its_mark_and_belongs_to_its_server() {
         scheduled: 0.0,
         ran_by_wall: 6000,
         applied: Some(0.038),
+        bots_delays: [0.0; 2],
     };
     let [stayed, moved] = &traces(&[5, 6, 7].map(view), &servers)[..] else {
         panic!("watcher 7 has no mark")

@@ -60,6 +60,19 @@ fn the_phases_add_up_to_the_views_that_the_bots_measured() {
 }
 
 #[test]
+fn the_bots_own_delays_are_reported_apart() {
+    let (whole, number) = (&SMOKE.report["periods"][1], |value: &serde_json::Value| value.as_f64().unwrap());
+    let (views, phases) = (&whole["views"], &whole["phases"]);
+    assert_eq!(views[0]["samples"], views[1]["samples"]);
+    assert!(number(&views[1]["p50"]) <= number(&views[0]["p50"]), "{views}");
+    assert!(number(&SMOKE.report["bots"][2]["samples"]) > 1000.0, "{}", SMOKE.report["bots"]);
+    for (delay, phase) in [(0, 0), (1, 8)] {
+        let (part, all) = (number(&phases["bots"][delay]["mean"]), number(&phases["rows"][phase]["mean"]));
+        assert!(0.0 < part && part < all, "{phases}");
+    }
+}
+
+#[test]
 fn the_calm_window_has_its_own_stages_and_threads() {
     let calm = &SMOKE.report["periods"][0];
     let has = |table: &str, what: &str| calm[table].as_array().unwrap().iter().any(|row| row["what"] == what);
