@@ -4,7 +4,7 @@
 //! around its region to check its bots.
 
 use super::{Plan, Purpose, Ranks, draw_keys};
-use crate::workload::{Action, Area, BotChange, EventKind, Query, Schedule, Watch};
+use crate::workload::{Action, Area, BotChange, EventKind, Group, Query, Schedule, Watch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -15,6 +15,8 @@ use zonedb_model::{Key, Point, Rect, ShardId};
 /// `view_ms` is measured at this many bots of each group.
 const OBSERVERS: usize = 1000;
 const OBSERVER_SECONDS_A_MARK: f64 = 2000.0;
+/// Bots that call some times as often as this are marked that much more rarely, or marks would take a tenth of a gateway.
+const USUAL_CALLS_A_SECOND: f64 = 2.0;
 /// This many bots are checked in full, shared among the groups by size.
 const IN_FULL: u32 = 200;
 const IN_FULL_OF_A_GROUP: usize = 5;
@@ -200,8 +202,11 @@ impl Plan {
     /// Servers mark the transactions whose positions are multiples of this. That keeps a run to a few million marks.
     pub fn marks_every(&self) -> u64 {
         let observers: usize = (0..self.workload.groups.len()).map(|group| self.observers(group)).sum();
-        (observers as f64 * self.workload.duration.max(100.0) / OBSERVER_SECONDS_A_MARK).ceil().max(1.0)
-            as u64
+        let calls =
+            |group: &Group| f64::from(group.count) * group.calls.iter().map(|it| it.rate).sum::<f64>();
+        let rate = self.workload.groups.iter().map(calls).sum::<f64>() / self.bot_count().max(1) as f64;
+        let seconds = self.workload.duration.max(100.0) * (rate / USUAL_CALLS_A_SECOND).floor().max(1.0);
+        (observers as f64 * seconds / OBSERVER_SECONDS_A_MARK).ceil().max(1.0) as u64
     }
 
     fn in_full(&self, group: usize) -> usize {
