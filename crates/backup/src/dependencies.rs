@@ -4,6 +4,7 @@
 //! that a point can be restored, and before it deletes the points that came earlier.
 
 use crate::replay::{Attempt, Culprit, Failure, flaw};
+use crate::restore::no_point;
 use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
 use std::collections::BTreeSet;
@@ -38,9 +39,7 @@ pub fn succeeded<T>(attempt: Attempt<T>) -> Result<bool> {
 
 impl Backup<'_> {
     pub(crate) fn point(&self, landmark: &Landmark) -> Attempt<Point> {
-        let missing =
-            || Failure::Flaw("a restore point is missing".into(), Culprit::Segment(landmark.segment));
-        self.segment(landmark.segment)?.point.ok_or_else(missing)
+        self.segment(landmark.segment)?.point.ok_or_else(|| no_point(landmark.segment))
     }
 
     /// Fails unless the store lists all these objects, and none is known to be damaged.

@@ -317,6 +317,12 @@ impl<'a> Location<'a> {
 
     fn rebuild(&self, target: Target) -> Result<Restored> {
         let (chain, mut found) = (self.readable(), Vec::new());
+        if let Target::Latest | Target::Mended = target {
+            let partial = chain[0].backup.restore_partial(target == Target::Mended);
+            if let Some(restored) = partial.or_else(|error| advise(error, &chain, 0))? {
+                return Ok(restored);
+            }
+        }
         for (index, Timeline { backup, .. }) in chain.iter().enumerate() {
             found.extend(match target {
                 Target::At(time) => backup.newest_at(time)?.map(|it| (time - it.time, index)),
@@ -334,7 +340,7 @@ impl<'a> Location<'a> {
                     }
                     before.map(|_| (Duration::ZERO, index))
                 }
-                Target::Latest => Some((Duration::ZERO, index)),
+                Target::Latest | Target::Mended => Some((Duration::ZERO, index)),
             });
         }
         let index = found.into_iter().min().map_or(chain.len() - 1, |(_, index)| index);
@@ -348,6 +354,7 @@ impl<'a> Location<'a> {
         for (index, timeline) in chain.iter().enumerate().rev() {
             timeline.backup.verify(&mut verified).or_else(|error| advise(error, &chain, index))?;
         }
+        chain[0].backup.verify_partial(&mut verified).or_else(|error| advise(error, &chain, 0))?;
         Ok(verified)
     }
 
@@ -366,7 +373,7 @@ fn restore_from(timeline: &Timeline, next: Option<&Timeline>, target: Target) ->
     let is_before_target = |end: &Landmark| match target {
         Target::At(time) => end.time < time,
         Target::BeforeGame(version) => end.game_versions[1] < version,
-        Target::Latest => false,
+        Target::Latest | Target::Mended => false,
     };
     let Some((end, next)) = timeline.newest().filter(is_before_target).zip(next) else {
         return timeline.backup.restore(target);

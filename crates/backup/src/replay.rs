@@ -6,6 +6,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use zonedb_format::backup::objects::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use zonedb_format::log::Batch;
+use zonedb_format::shard::mail::Envelope;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, Grid, ShardId, codec, rare};
@@ -81,8 +82,19 @@ impl Backup<'_> {
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let queues = shards.iter().map(|_| VecDeque::new()).collect();
         let (limits, reads, forgotten) = (Vec::new(), Frontier::default(), BTreeMap::new());
-        let mut replay =
-            Replay { grid, shards, queues, segment: 0, limits, recent_from: 0, reads, forgotten };
+        let (stopped, taken_by_stopped) = Default::default();
+        let mut replay = Replay {
+            grid,
+            shards,
+            queues,
+            segment: 0,
+            limits,
+            recent_from: 0,
+            reads,
+            forgotten,
+            stopped,
+            taken_by_stopped,
+        };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         for numbers in numbers.chunks(threads) {
             for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
@@ -112,13 +124,16 @@ pub struct Replay {
     queues: Vec<VecDeque<(u64, Batch)>>,
     /// The segment that was read last, and the limits of its point.
     segment: u64,
-    limits: Vec<Limit>,
+    pub limits: Vec<Limit>,
     /// What the batches of earlier segments read in other shards is taken to be in the cut already.
     pub recent_from: u64,
     /// The positions of other shards that transactions have read, and that the cut may still lack.
     reads: Frontier,
     /// By sender and receiver: the last envelope that has been forgotten, if the cut may still lack its taking.
     forgotten: BTreeMap<(ShardId, ShardId), Prerequisite>,
+    /// The shards whose stored logs may end early, and the envelopes to them that their senders have recently forgotten.
+    pub stopped: Vec<ShardId>,
+    pub taken_by_stopped: Vec<Envelope>,
 }
 
 impl Replay {
@@ -161,8 +176,13 @@ impl Replay {
         };
         if segment >= self.recent_from {
             let sender = &self.shards[index];
-            self.forgotten
-                .extend(sender.forgotten_in(&batch).into_iter().map(|(to, it)| ((sender.id(), to), it)));
+            for envelope in sender.forgotten_in(&batch) {
+                let taken = Prerequisite::Taken(envelope.seq, envelope.stamp);
+                self.forgotten.insert((sender.id(), envelope.to), taken);
+                if self.stopped.contains(&envelope.to) {
+                    self.taken_by_stopped.push(envelope);
+                }
+            }
         }
         if self.shards[index].apply(&batch).is_err() {
             return Err(

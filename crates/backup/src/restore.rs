@@ -2,19 +2,21 @@
 
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
-use zonedb_format::backup::objects::Landmark;
+use zonedb_format::backup::objects::{Landmark, Point, Segment};
 use zonedb_format::map::Issuers;
 use zonedb_format::map::{Map, World};
 use zonedb_format::versions::{ClusterVersion, Release};
-use zonedb_model::Timestamp;
 use zonedb_model::schema::Game;
+use zonedb_model::{ShardId, Timestamp};
 use zonedb_shard::Shard;
 
 /// Which moment to restore.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Target {
-    /// The newest restore point.
+    /// The newest restore point. For a [`Location`](crate::Location), that may be a partial one whose cut is consistent.
     Latest,
+    /// The same, but a partial point's cut is mended if it is not consistent.
+    Mended,
     /// The newest restore point that is not after this time.
     At(Timestamp),
     /// The newest restore point that was begun before this version of the game was known, and has not used it.
@@ -76,6 +78,10 @@ impl Restored {
     }
 }
 
+pub(crate) fn no_point(segment: u64) -> Failure {
+    Failure::Flaw("a restore point is missing".into(), Culprit::Segment(segment))
+}
+
 pub(crate) fn in_gap(time: Timestamp) -> String {
     format!("{} is in a gap of the backup", show_time(time))
 }
@@ -120,7 +126,8 @@ impl Backup<'_> {
             Err(refusal) => refusal,
         };
         let earlier = self.newest_restorable(fallback)?;
-        let newest = if target == Target::Latest { earlier } else { self.newest_moment()? };
+        let newest =
+            if matches!(target, Target::Latest | Target::Mended) { earlier } else { self.newest_moment()? };
         Err(Error::Refused { why, newest, earlier })
     }
 
@@ -160,7 +167,7 @@ impl Backup<'_> {
         };
         let expired = || ("that is before the oldest moment in the backup".to_owned(), None);
         Ok(match target {
-            Target::Latest => match self.segment(self.last.unwrap_or_default()) {
+            Target::Latest | Target::Mended => match self.segment(self.last.unwrap_or_default()) {
                 Ok(_) => Ok(newest),
                 Err(Failure::Flaw(why, _)) => Err((why, Some(newest))),
                 Err(Failure::Error(error)) => return Err(error),
@@ -184,7 +191,7 @@ impl Backup<'_> {
     /// A search passes over segments that it cannot read, so this fails if the point that `target` means may have been in
     /// one of those. If the point is the last one only because a gap follows, it fails for a time and warns for a publish.
     fn check_is_last(&self, found: &Landmark, target: Target) -> Attempt<Option<String>> {
-        if target == Target::Latest || target == Target::At(found.time) {
+        if matches!(target, Target::Latest | Target::Mended) || target == Target::At(found.time) {
             return Ok(None);
         }
         for number in found.segment + 1..=self.last.unwrap_or_default() {
@@ -206,20 +213,32 @@ impl Backup<'_> {
     }
 
     pub(crate) fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
-        let segment = self.segment(landmark.segment)?;
+        let mut segment = self.segment(landmark.segment)?;
+        let point = segment.point.take().ok_or_else(|| no_point(landmark.segment))?;
+        Ok(self.rebuild_point((landmark.segment, segment), &point, point.surveyed_in, &[])?.0)
+    }
+
+    /// Rebuilds the world at a point from the segments up to this one, and says whether its cut was consistent.
+    /// What earlier segments than `recent_from` have read is taken to be in the cut.
+    pub(crate) fn rebuild_point(
+        &self,
+        (number, segment): (u64, Segment),
+        point: &Point,
+        recent_from: u64,
+        stopped: &[ShardId],
+    ) -> Attempt<(Restored, bool)> {
         let (world, mut failure) = (segment.catalog.world, None);
-        let no_point =
-            || Failure::Flaw("a restore point is missing".into(), Culprit::Segment(landmark.segment));
-        let point = segment.point.ok_or_else(no_point)?;
         for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
-            let replayed = self.replay(world.grid, base, landmark.segment, |replay, _| {
-                replay.recent_from = point.surveyed_in;
-                replay.advance(&point)
+            let replayed = self.replay(world.grid, base, number, |replay, _| {
+                (replay.recent_from, replay.stopped) = (recent_from, stopped.to_vec());
+                replay.advance(point)
             });
             match replayed {
                 Ok(mut replay) => {
-                    replay.settle(&point)?;
-                    let (game_version, game) = self.game_for(&point, &replay.shards)?;
+                    replay.limits = segment.limits;
+                    let is_consistent = replay.settle(point)?;
+                    zonedb_shard::send_again(&mut replay.shards, replay.taken_by_stopped);
+                    let (game_version, game) = self.game_for(point, &replay.shards)?;
                     let mut warnings = match failure {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
                         _ => Vec::new(),
@@ -228,25 +247,30 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
-                    warnings.extend(zonedb_shard::reconcile(&mut shards));
-                    return Ok(Restored {
-                        world,
-                        time: point.time,
-                        ticks_from: segment.ticks_from,
-                        cluster_version: segment.cluster_version,
-                        issuers: segment.issuers,
-                        game_version,
-                        game,
-                        shards,
-                        warnings,
-                    });
+                    let mended = zonedb_shard::reconcile(&mut shards);
+                    let is_consistent = is_consistent && mended.is_empty();
+                    warnings.extend(mended);
+                    return Ok((
+                        Restored {
+                            world,
+                            time: point.time,
+                            ticks_from: segment.ticks_from,
+                            cluster_version: segment.cluster_version,
+                            issuers: segment.issuers,
+                            game_version,
+                            game,
+                            shards,
+                            warnings,
+                        },
+                        is_consistent,
+                    ));
                 }
                 Err(flaw @ Failure::Flaw(_, Culprit::Base(_))) => _ = failure.get_or_insert(flaw),
                 Err(other @ Failure::Error(_)) => return Err(other),
                 Err(other) => return Err(failure.unwrap_or(other)),
             }
         }
-        Err(failure.unwrap_or_else(no_point))
+        Err(failure.unwrap_or_else(|| no_point(number)))
     }
 
     /// The newest point before the one in `segment` that does not need `culprit`.

@@ -128,11 +128,12 @@ fn lineage_of(map: &Map, surveys: &[Survey]) -> Option<(TimelineId, Lineage)> {
 
 /// Fails unless the store is empty or holds a backup of this cluster, and keeps an object from being created twice.
 fn check_store(root: &dyn Store, cluster: HistoryId) -> Result<()> {
-    use objects::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
+    use objects::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, PARTIAL, RESTORES};
     let (refuse, object) = (|why: String| Err(Error::Unusable(why)), objects::encode(CLUSTER, cluster, &()));
     if Backup::find(root, TimelineId::NONE)?.is_none() {
         // A mistyped location may be public, and the retention may delete whatever is named like a part of a backup.
-        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES, "lost+found"];
+        let expected =
+            [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, PARTIAL, RESTORES, "lost+found"];
         for name in
             root.list("")?.iter().filter(|it| !it.starts_with('.') && !expected.contains(&it.as_str()))
         {

@@ -1,5 +1,6 @@
 //! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
 
+use crate::partial::{Partial, name_shards};
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::Gap;
@@ -18,6 +19,8 @@ pub struct Verified {
     pub rows: usize,
     /// What was wrong with the world itself at some moments. A restore of one of those mends it.
     pub warnings: Vec<String>,
+    /// A sentence on the play that is stored beyond the newest moment, if some shard has had no writer since.
+    pub partial: Option<String>,
     /// That of the last moment.
     reach: std::time::Duration,
 }
@@ -76,6 +79,25 @@ impl Backup<'_> {
             verified.reach = reach;
         }
         verified.rows = rows.unwrap_or(0);
+        Ok(())
+    }
+
+    /// Restores the partial point, if that is the newest.
+    pub(crate) fn verify_partial(&self, verified: &mut Verified) -> Result<()> {
+        let describe = |Partial { restored, stopped, is_mended }| {
+            let (time, flag) = (show_time(restored.time), if is_mended { " with --mend" } else { "" });
+            format!(
+                "No writer of {} was found since. The other shards can be restored to {time}{flag}.",
+                name_shards(&stopped)
+            )
+        };
+        verified.partial = match self.rebuild_partial() {
+            Ok(partial) => partial.map(describe),
+            Err(Failure::Flaw(why, _)) => {
+                return Err(Error::Refused { why, newest: self.newest_moment()?, earlier: None });
+            }
+            Err(Failure::Error(error)) => return Err(error),
+        };
         Ok(())
     }
 

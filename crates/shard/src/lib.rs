@@ -45,6 +45,7 @@ pub use restore::holdings::{
     held_jobs, last_effects_at_cut, last_period_at_cut, messages_at_cut, online_at_cut, timers_at_cut,
     turns_at_cut,
 };
+pub use restore::in_transit::send_again;
 pub use restore::reconcile::{disagreements, reconcile};
 pub use shard::Shard;
 pub use state::image::{Image, Rows};

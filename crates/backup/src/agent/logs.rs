@@ -17,6 +17,8 @@ pub struct Source {
     pub holders: Vec<NodeId>,
     /// How far they had committed.
     pub committed: Tip,
+    /// They had no writer among them. Replicas that are cut off from the rest may lack a log that the rest still have.
+    pub is_in_doubt: bool,
     /// Where an earlier timeline's log ends, until a replica has shown whether it can be continued.
     pub earlier_tip: Option<Tip>,
     /// Where the new base's snapshot is, until the copied log has passed through there.
@@ -111,6 +113,7 @@ impl Agent {
                     self.logs.push((shard, batches));
                 }
                 LogPage::Nothing => source.miss(self.now),
+                LogPage::Lost if source.is_in_doubt => source.miss(self.now),
                 LogPage::Differs if source.earlier_tip.is_some() => source.earlier_tip = None,
                 LogPage::Differs => {
                     return self

@@ -6,6 +6,7 @@
 mod bases;
 mod games;
 mod logs;
+mod partial;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use survey::OpenSurvey;
 use upload::Object;
-use zonedb_format::backup::objects::{Base, Catalog, Landmark, Limit, Point, Segment};
+use zonedb_format::backup::objects::{Base, Catalog, Landmark, Limit, PartialPoint, Point, Segment};
 use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Takeover, Tip};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Issuers, Map, MapUpdate};
@@ -124,6 +125,8 @@ pub struct Confirmed {
     limits: Vec<Limit>,
     bases: Vec<Base>,
     game_version: u64,
+    /// The same at the second survey.
+    later_game_version: u64,
     /// What the map said before the first survey. The cut has every claim that was made before that word.
     issuers: Issuers,
     /// The shards whose writers were not heard from.
@@ -159,6 +162,11 @@ pub struct Agent {
     confirmed: VecDeque<Confirmed>,
     /// The latest moments since then.
     doubtful: VecDeque<Confirmed>,
+    /// When it last made a restore point, and when the moment of its last partial point ended.
+    last_point: Moment,
+    last_partial: Moment,
+    /// The time of the partial point that it has stored since the last restore point.
+    stored_partial: Option<Timestamp>,
     /// A shard that the last survey could not confirm.
     unconfirmed: Option<ShardId>,
     /// By shard.
@@ -231,6 +239,9 @@ impl Agent {
             next_survey: now,
             confirmed: VecDeque::new(),
             doubtful: VecDeque::new(),
+            last_point: now,
+            last_partial: now,
+            stored_partial: None,
             unconfirmed: None,
             sources: Vec::new(),
             log_reads: BTreeMap::new(),
@@ -379,7 +390,9 @@ impl Agent {
             Object::Commands(_) | Object::Diverged(_) => {}
             Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
             Object::Game(name, _) => self.games.on_stored(name),
-            Object::Segment(_, segment) => {
+            Object::Segment(_, segment, partial) => {
+                let earlier = self.stored_partial.filter(|_| segment.point.is_none());
+                self.stored_partial = partial.map(|it| it.point.time).or(earlier);
                 self.unannounced = segment.point.as_ref().map(|point| point.time).or(self.unannounced);
                 if upload.is_announced {
                     self.stored = segment.catalog.clone();
@@ -426,6 +439,7 @@ impl Agent {
         }
         self.store_games();
         self.seal_points();
+        self.seal_partial_point();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
         // Otherwise a small buffer would fill with logs that are not yet on their way to the store.
         let is_full = self.log_bytes >= SEGMENT_BYTES.min(self.settings.buffer_bytes / 4);
@@ -454,8 +468,13 @@ impl Agent {
         let age = newest.map_or(self.now - self.started, |time| self.wall - time);
         let first_base =
             self.new_base.as_ref().filter(|_| self.catalog.bases.is_empty()).map(NewBase::progress);
+        let others = self.stored_partial.map(crate::show_time);
+        let others = others.map(|time| format!(", but the other shards' play is stored up to {time}"));
+        let others = others.unwrap_or_default();
         let trouble = (self.store_trouble.clone())
-            .or(self.unconfirmed.map(|shard| format!("no writer of shard {shard} answers with a majority")))
+            .or(self
+                .unconfirmed
+                .map(|shard| format!("no writer of shard {shard} answers with a majority{others}")))
             .or(first_base
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
             .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()))
@@ -532,7 +551,7 @@ impl Agent {
         let (cluster, timeline) = (self.catalog.world.history, self.timeline);
         let (cluster_version, is_last) = (self.cluster_version(), self.segments.len() == 1);
         let is_announced =
-            matches!(object, Object::Segment(number, _) if is_last || number % ANNOUNCE_EVERY == 0);
+            matches!(object, Object::Segment(number, ..) if is_last || number % ANNOUNCE_EVERY == 0);
         let upload = Upload { cluster, cluster_version, timeline, object, is_announced };
         self.effects.push(Effect::Upload(upload));
     }
@@ -623,10 +642,19 @@ impl Agent {
         let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
         let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
-        // Replicas that are cut off from the rest may lack a log that the rest still have.
         let shards = self.sources.iter_mut().zip(&mut self.catalog.tips).zip(findings);
-        for ((source, stored), finding) in shards.filter(|(_, it)| it.is_confirmed) {
-            (source.holders, source.committed) = (finding.holders, finding.committed);
+        for ((source, stored), finding) in shards {
+            if !finding.is_confirmed {
+                // Other shards may have seen what these replicas have committed, and a partial point then needs it.
+                let known = stored.map(|tip| tip.position.max(source.committed.position));
+                if known.is_some_and(|known| known < finding.committed.position) {
+                    (source.holders, source.committed) = (finding.holders, finding.committed);
+                    source.is_in_doubt = true;
+                }
+                continue;
+            }
+            (source.holders, source.committed, source.is_in_doubt) =
+                (finding.holders, finding.committed, false);
             if let Some(tip) = source.earlier_tip.take_if(|it| it.position >= finding.committed.position) {
                 *stored = (tip == finding.committed).then_some(tip);
             }
@@ -685,8 +713,9 @@ impl Agent {
     fn keep_doubtful(&mut self, survey: OpenSurvey, ends: &[Tip], limits: &[Limit], doubts: Vec<usize>) {
         let mut known = ends.to_vec();
         for &index in &doubts {
-            known[index] =
-                std::cmp::max_by_key(ends[index], self.sources[index].committed, |tip| tip.position);
+            let earlier = survey.known.get(index).into_iter().flatten().copied();
+            let all = [ends[index]].into_iter().chain(earlier).chain([self.sources[index].committed]);
+            known[index] = all.max_by_key(|tip| tip.position).unwrap_or_default();
         }
         let has_gone_back = known.iter().zip(&survey.known).any(|(now, before)| is_undone(now, before));
         if !has_gone_back {
@@ -703,7 +732,8 @@ impl Agent {
             // The time is rounded up, and the next moment must have all that is committed until then.
             let ended = self.now + (time - self.wall);
             self.next_survey = self.next_survey.max(ended);
-            self.doubtful.push_back(Confirmed { time, ended, limits, ..first });
+            let later_game_version = survey.greatest(|it| it.game_version);
+            self.doubtful.push_back(Confirmed { time, ended, limits, later_game_version, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
             // If no node has answered, the moment is kept only if the game turns out to be the one that the agent knows.
             let heard = survey.answers.values().filter_map(|it| it.timeline.and(Some(it.game_version))).max();
@@ -717,6 +747,7 @@ impl Agent {
                 limits,
                 bases,
                 game_version,
+                later_game_version: game_version,
                 issuers: survey.issuers,
                 doubts,
             }));
@@ -771,6 +802,10 @@ impl Agent {
 
     /// Ends the segment that is being filled.
     fn seal(&mut self, point: Option<(Point, Vec<Limit>, Issuers)>) {
+        self.seal_with(point, None);
+    }
+
+    fn seal_with(&mut self, point: Option<(Point, Vec<Limit>, Issuers)>, partial: Option<PartialPoint>) {
         let issuers = point.as_ref().map_or(self.map.issuers, |it| it.2.stricter(self.map.issuers));
         let (point, limits) = point.map(|(point, limits, _)| (point, limits)).unzip();
         if let Some(point) = &point {
@@ -786,11 +821,12 @@ impl Agent {
             issuers,
             cluster_version: self.cluster_version(),
         };
-        self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
+        self.upload(Object::Segment(self.next_segment, Arc::new(segment), partial.map(Arc::new)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }
 
     fn note_point(&mut self, point: &Point) {
+        self.last_point = self.now;
         let reach = self.settings.gap_min();
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);

@@ -5,7 +5,7 @@ use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
 use std::sync::Arc;
-use zonedb_format::backup::objects::{self, Base, GameRef, Segment};
+use zonedb_format::backup::objects::{self, Base, GameRef, PartialPoint, Segment};
 use zonedb_format::command::Command;
 use zonedb_model::schema::Game;
 use zonedb_model::{HistoryId, ShardId, TimelineId};
@@ -23,7 +23,8 @@ pub struct Upload {
 
 #[derive(Clone)]
 pub enum Object {
-    Segment(u64, Arc<Segment>),
+    /// With the partial point that it completes, if any.
+    Segment(u64, Arc<Segment>, Option<Arc<PartialPoint>>),
     Snapshot(Base, ShardId, Bytes),
     Game(GameRef, Arc<Game>),
     /// Never empty.
@@ -35,7 +36,7 @@ impl Object {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Segment(_, segment) => {
+            Self::Segment(_, segment, _) => {
                 let logs: usize = segment.logs.iter().map(|(_, batches)| batches.len()).sum();
                 logs + size_of::<Segment>() + 2 * size_of_val(&segment.catalog.tips[..])
             }
@@ -73,7 +74,7 @@ impl Upload {
                 let name = format!("{}/{:020}-{:020}", objects::COMMANDS, first.time.0, last.time.0);
                 put(&name, objects::encode_at(&name, origin, commands))
             }
-            Object::Segment(number, segment) => {
+            Object::Segment(number, segment, partial) => {
                 let name = objects::segment_name(*number);
                 let bytes = objects::encode_at(&name, origin, segment);
                 if !store.claim(&name, bytes.clone())? {
@@ -92,6 +93,9 @@ impl Upload {
                 }
                 if self.is_announced {
                     put(objects::NEWEST, objects::encode(objects::NEWEST, self.cluster, number))?;
+                }
+                if let Some(partial) = partial {
+                    put(objects::PARTIAL, objects::encode_at(objects::PARTIAL, origin, partial))?;
                 }
                 Ok(bytes.len())
             }

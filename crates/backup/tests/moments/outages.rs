@@ -88,3 +88,68 @@ fn a_moment_has_the_causes_of_the_transactions_in_doubt_however_those_are_dated(
     assert_eq!((keys(&restored), restored.warnings), (vec![key_at(0, 0)], vec![]));
     assert!(rig.verify().unwrap().warnings.is_empty());
 }
+
+/// Bug k-backup-stalls.
+#[test]
+fn a_restore_has_the_other_zones_play_while_one_has_no_writer() {
+    for restarts in [false, true] {
+        let (mut rig, mut rows) = (Rig::new(), vec![key_at(1, 0)]);
+        rig.plant(rows[0], 1);
+        stop_zone(&mut rig);
+        for n in 0..3 {
+            rig.run(5);
+            if restarts {
+                rig.known_commit = Some(Limit::default());
+                rig.restart(1);
+            }
+            rig.publish();
+            rows.push(key_at(0, n));
+            rig.plant(key_at(0, n), n as u16 % 2);
+        }
+        rig.run(5);
+        rows.sort();
+        let restored = rig.restore(Target::Latest).unwrap();
+        assert_eq!((keys(&restored), restored.game_version), (rows, 4));
+        assert!(matches!(&restored.warnings[..], [only] if only.contains("no writer of shard 1")));
+        let (status, verified) = (rig.agent.status(), rig.verify().unwrap());
+        assert!(!status.is_current() && status.trouble.unwrap().contains(&show_time(restored.time)));
+        assert!(verified.partial.unwrap().contains(&show_time(restored.time)));
+        heal_zone(&mut rig);
+        assert_eq!((check(&rig).warnings, rig.verify().unwrap().partial), (vec![], None));
+    }
+}
+
+/// The zone's last transactions take one row and send another. The replica that is left knows of them, or does not.
+#[test]
+fn what_other_zones_have_seen_of_a_stopped_one_is_restored_or_is_mended_on_request() {
+    for is_known in [true, false] {
+        let (mut rig, mut rows) = (Rig::new(), [key_at(0, 0), key_at(0, 1), key_at(0, 2), key_at(1, 0)]);
+        rig.plant(rows[0], 1);
+        rig.carry(0, 1);
+        rig.plant(rows[3], 0);
+        rig.run(3);
+        stop_zone(&mut rig);
+        rig.plant(rows[1], 1);
+        rig.carry(0, 1);
+        rig.carry(1, 0);
+        if is_known {
+            stop_zone(&mut rig);
+        }
+        rig.plant(rows[2], 0);
+        rig.run(8);
+        assert!(is_known || refusal(&rig, Target::Latest).contains("--mend"));
+        let restored = rig.restore(if is_known { Target::Latest } else { Target::Mended }).unwrap();
+        rows.sort();
+        assert_eq!((keys(&restored), restored.warnings.len() == 1), (rows.to_vec(), is_known));
+
+        let mut rig = Rig::of(restored.shards);
+        for _ in 0..2 {
+            rig.carry(0, 1);
+            rig.carry(1, 0);
+        }
+        rig.run(3);
+        let restored = check(&rig);
+        assert_eq!((keys(&restored), restored.warnings), (rows.to_vec(), vec![]));
+        assert!(restored.shards.iter().all(|shard| shard.image().rows().count() == 2));
+    }
+}

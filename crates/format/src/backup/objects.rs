@@ -14,6 +14,7 @@
 //! ID/games/VERSION-CHECKSUM  each game that a restore point may need
 //! ID/commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
 //! ID/newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
+//! ID/partial                 the other shards' newest moment, from the last time that some shard had no writer
 //! ID/oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
 //! ID/diverged                why an agent stopped, if the world has lost transactions that the timeline has
 //! ```
@@ -23,7 +24,7 @@
 //! Formats 1 and 2 have one timeline, with the id 0. It has no `lineage`, and its objects are at the top, beside `cluster`.
 //! An object's name does not include its timeline.
 //!
-//! Only `newest`, `oldest` and `keep` ever change, and a restore can do without them. A segment is stored only once
+//! Only `newest`, `partial`, `oldest` and `keep` ever change, and a restore can do without them. A segment is stored only once
 //! everything that it names has been, so a backup is whole wherever its agent is killed.
 //!
 //! Every object has the same frame. The numbers are little-endian.
@@ -59,6 +60,7 @@ const COMPRESSION_MAX: u64 = 255;
 
 pub const CLUSTER: &str = "cluster";
 pub const NEWEST: &str = "newest";
+pub const PARTIAL: &str = "partial";
 pub const OLDEST: &str = "oldest";
 pub const LINEAGE: &str = "lineage";
 pub const BEGAN: &str = "began";
@@ -216,6 +218,20 @@ pub struct Point {
     pub bases: Vec<Base>,
     /// The game at the time of the survey, and one that is no older than any that the point's cut can have used.
     pub games: [GameRef; 2],
+}
+
+/// A [`Point`] at which some shards had no writer, so that it may lack their last transactions. Release 0.5 does not read it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartialPoint {
+    /// This segment and those before it are enough to restore it.
+    pub segment: u64,
+    pub point: Point,
+    /// By shard: how far its cut may go.
+    pub limits: Vec<Limit>,
+    /// The shards that had no writer.
+    pub stopped: Vec<ShardId>,
+    /// That of the world's map.
+    pub issuers: Issuers,
 }
 
 /// What a search needs to know of a [`Point`]. Each field rises from one point to the next, unless a clock is set back.

@@ -86,24 +86,25 @@ impl Shard {
         reached.chain(shared).chain(sent).chain(received).collect()
     }
 
-    /// The dependencies that this shard gains by forgetting envelopes in its next batch. Its state does not show them later.
-    pub fn forgotten_in(&self, batch: &Batch) -> Vec<(ShardId, Prerequisite)> {
+    /// The envelopes that this shard forgets in its next batch, in order. It then depends on their taking, and its state does
+    /// not show that.
+    pub fn forgotten_in(&self, batch: &Batch) -> Vec<Envelope> {
         let (outbox, mut posted) = (&self.state().system_state.outbox, FastMap::default());
-        let mut last = BTreeMap::<ShardId, Seq>::new();
+        let (mut last, mut forgotten) = (BTreeMap::<ShardId, Seq>::new(), Vec::new());
         for system_change in codec::each(&batch.system_state).map_while(Result::ok) {
             match system_change {
-                SystemChange::Posted(it) => _ = posted.insert((it.to, it.seq), it.stamp),
+                SystemChange::Posted(it) => _ = posted.insert((it.to, it.seq), it),
                 SystemChange::Delivered(to) => {
-                    last.entry(to).or_insert(outbox.get(&to).map_or(Seq(0), |it| it.last_removed())).0 += 1
+                    let queue = outbox.get(&to);
+                    let seq = last.entry(to).or_insert(queue.map_or(Seq(0), |it| it.last_removed()));
+                    seq.0 += 1;
+                    let queued = queue.and_then(|queue| queue.get(*seq)).cloned();
+                    forgotten.extend(queued.or_else(|| posted.remove(&(to, *seq))));
                 }
                 _ => {}
             }
         }
-        let taken = |(to, seq)| {
-            let queued = outbox.get(&to).and_then(|queue| queue.get(seq)).map(|it| it.stamp);
-            Some((to, Prerequisite::Taken(seq, queued.or(posted.get(&(to, seq)).copied())?)))
-        };
-        last.into_iter().filter_map(taken).collect()
+        forgotten
     }
 
     /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless

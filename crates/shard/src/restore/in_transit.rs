@@ -19,6 +19,20 @@ pub fn under_way(shards: &[Shard]) -> impl Iterator<Item = &Envelope> {
     })
 }
 
+/// Gives forgotten envelopes back to their senders, if their receivers lack the transactions that took them. Those of each
+/// queue must be the last that have left it, in order.
+pub fn send_again(shards: &mut [Shard], forgotten: Vec<Envelope>) {
+    for envelope in forgotten.into_iter().rev() {
+        let is_untaken = envelope.seq > taken(shards, envelope.from, envelope.to);
+        let outbox = &mut shards[usize::from(envelope.from.0)].state_to_restore().system_state.outbox;
+        if let Some(queue) =
+            outbox.get_mut(&envelope.to).filter(|it| is_untaken && it.last_removed() == envelope.seq)
+        {
+            queue.undo_pop(envelope);
+        }
+    }
+}
+
 pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Envelope)) {
     for from in 0..shards.len() {
         for to in shards[from].destinations() {

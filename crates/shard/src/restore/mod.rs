@@ -2,6 +2,6 @@
 
 pub mod cut;
 pub mod holdings;
-mod in_transit;
+pub mod in_transit;
 pub mod reconcile;
 mod row_messages;

@@ -74,6 +74,10 @@ pub(crate) struct When {
     /// The last moment before this version of the game was published.
     #[arg(long, value_name = "VERSION", conflicts_with = "at", requires = "from")]
     before_publish: Option<u64>,
+    /// Take the newest play although the backup lacks transactions that other shards had seen of a shard without a writer.
+    /// The cut is mended, and warnings say what was wrong.
+    #[arg(long, conflicts_with_all = ["at", "before_publish"], requires = "from")]
+    mend: bool,
     /// Refuse a backup of any cluster but the one with this id, which `zonedb status` shows.
     #[arg(long, value_name = "ID", requires = "from")]
     cluster: Option<u64>,
@@ -98,7 +102,8 @@ impl Timeline {
 
 impl When {
     fn target(&self) -> Target {
-        self.at.map(Target::At).or(self.before_publish.map(Target::BeforeGame)).unwrap_or(Target::Latest)
+        let newest = if self.mend { Target::Mended } else { Target::Latest };
+        self.at.map(Target::At).or(self.before_publish.map(Target::BeforeGame)).unwrap_or(newest)
     }
 
     fn open<'a>(&self, store: &'a dyn Store) -> Result<Location<'a>> {

@@ -26,7 +26,7 @@ pub struct Args {
     from: Option<String>,
     /// Read these data folders of stopped nodes, and no backup. They are not changed. Give all that are left. Each is
     /// copied to TMPDIR while it is read. ZONEDB_BACKUP must not be set.
-    #[arg(long, value_name = "DIR", num_args = 1.., conflicts_with_all = ["from", "copy", "at", "before_publish", "cluster", "timeline"])]
+    #[arg(long, value_name = "DIR", num_args = 1.., conflicts_with_all = ["from", "copy", "at", "before_publish", "mend", "cluster", "timeline"])]
     from_folders: Vec<PathBuf>,
     /// Give up all the rows of these shards, of which the folders have no copy. Separate them by commas.
     #[arg(

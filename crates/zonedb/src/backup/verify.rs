@@ -29,15 +29,15 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn as_json(cluster: HistoryId, Verified { moments, gaps, rows, warnings, .. }: &Verified) -> String {
+fn as_json(cluster: HistoryId, Verified { moments, gaps, rows, warnings, partial, .. }: &Verified) -> String {
     let moments: Vec<_> = moments.iter().copied().map(show_time).collect();
     let gaps: Vec<_> =
         gaps.iter().map(|gap| json!({ "from": show_time(gap.from), "to": show_time(gap.to) })).collect();
-    json!({ "cluster": cluster, "moments": moments, "gaps": gaps, "rows": rows, "warnings": warnings })
+    json!({ "cluster": cluster, "moments": moments, "gaps": gaps, "rows": rows, "warnings": warnings, "partial": partial })
         .to_string()
 }
 
-fn as_text(cluster: HistoryId, Verified { moments, gaps, rows, .. }: &Verified) -> String {
+fn as_text(cluster: HistoryId, Verified { moments, gaps, rows, partial, .. }: &Verified) -> String {
     let [oldest, newest] = [0, moments.len() - 1].map(|index| show_time(moments[index]));
     let gaps =
         gaps.iter().map(|gap| format!("\nGAP: from {} to {}.", show_time(gap.from), show_time(gap.to)));
@@ -45,6 +45,6 @@ fn as_text(cluster: HistoryId, Verified { moments, gaps, rows, .. }: &Verified) 
         "The backup of cluster {cluster} is sound. All its {} moments were restored, from {oldest} to {newest}. \
          The newest has {rows} rows.{}",
         moments.len(),
-        gaps.collect::<String>()
+        gaps.chain(partial.iter().map(|it| format!("\n{it}"))).collect::<String>()
     )
 }
